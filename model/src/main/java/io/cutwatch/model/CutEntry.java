@@ -1,0 +1,34 @@
+package io.cutwatch.model;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's interval in a detection. Positions count the events of a history, from 1.
+ *
+ * @param process the name; {@code name#history} when two processes of the cut share a name
+ * @param from the position of the starting event, or 0 if the part held from the start
+ * @param until the first position at which the part is not known to hold
+ * @param clock the vector clock at the start, without zeros; empty when the cut has only a join
+ * @param clockIsBound the clock is an upper bound, because history that it needs is missing
+ * @param open no ending event was known at detection
+ * @param exited the process had closed or died with the interval open
+ * @param startMicros the wall time of the start, if it has one
+ * @param endMicros the wall time of the end; if open, when the process was last seen alive
+ * @param note what the application attached to the starting event
+ * @param unstamped how many messages had reached the process with no stamp
+ */
+public record CutEntry(
+    String process,
+    String history,
+    long interval,
+    long from,
+    long until,
+    Map<String, Long> clock,
+    boolean clockIsBound,
+    boolean open,
+    boolean exited,
+    @Nullable Long startMicros,
+    @Nullable Long endMicros,
+    @Nullable String note,
+    long unstamped) {}

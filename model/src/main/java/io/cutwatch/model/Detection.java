@@ -1,0 +1,22 @@
+package io.cutwatch.model;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The earliest match of one instance of a watch.
+ *
+ * @param instance 32 hex digits that every checker derives alike; unique within the watch
+ * @param join the join of the clocks, given in their place for a cut of over 1,000 processes
+ * @param overlappedOnWallClock null where a time is missing
+ * @param afterGaps lost history in which an earlier match may hide
+ */
+public record Detection(
+    String watch,
+    String instance,
+    Map<String, String> bindings,
+    List<CutEntry> cut,
+    @Nullable Map<String, Long> join,
+    @Nullable Boolean overlappedOnWallClock,
+    List<Gap> afterGaps) {}

@@ -1,0 +1,25 @@
+package io.cutwatch.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something missing that stands in the way of "never held".
+ *
+ * @param process whose history it is, or {@link #WHOLE_RUN}
+ * @param lost true if it will never arrive, false if it is merely late
+ * @param fromMicros the wall time at which the missing stretch starts, where known
+ * @param toMicros the wall time at which it ends, where known
+ */
+public record Gap(
+    String process,
+    String reason,
+    boolean lost,
+    @Nullable String history,
+    @Nullable Long fromMicros,
+    @Nullable Long toMicros) {
+  public static final String WHOLE_RUN = "*";
+
+  public static Gap late(String process, String reason) {
+    return new Gap(process, reason, false, null, null, null);
+  }
+}

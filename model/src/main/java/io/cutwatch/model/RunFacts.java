@@ -1,0 +1,35 @@
+package io.cutwatch.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the ledger knows of a run that a checker needs besides the histories.
+ *
+ * @param version rises with every change of these facts
+ * @param roster null until it is given
+ * @param unconfirmedHosts hosts of the run that have not listed their histories since the finish
+ * @param listed the histories that hosts have listed since the finish
+ * @param losses what will never arrive
+ */
+public record RunFacts(
+    long version,
+    @Nullable List<String> roster,
+    boolean finished,
+    List<String> unconfirmedHosts,
+    List<Listed> listed,
+    List<Loss> losses) {
+  public static final RunFacts NONE = new RunFacts(0, null, false, List.of(), List.of(), List.of());
+
+  /**
+   * A history as its host listed it. If the byte at {@code length} closes or seals it, it is final.
+   * Otherwise it is unfinished, and the host lists it again once it ends.
+   */
+  public record Listed(long history, String process, long length, long aliveMicros) {}
+
+  /**
+   * The rest of a history is lost. With no history id, it stands for a process that never appeared
+   * or, with {@link Gap#WHOLE_RUN} as the process, for a host that will never list its histories.
+   */
+  public record Loss(@Nullable Long history, String process, String cause) {}
+}

@@ -1,0 +1,10 @@
+package io.cutwatch.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How often a term of a watch came to hold, over all of its processes and keys.
+ *
+ * @param suggestion for a term that never held, the nearest flag name that the run has
+ */
+public record TermCount(String term, long held, @Nullable String suggestion) {}

@@ -1,0 +1,26 @@
+package io.cutwatch.watch;
+
+import java.util.List;
+
+/** The processes of an ALL term: these literal pieces, with any text between neighbours. */
+public record Glob(List<String> pieces) implements Operand {
+  public boolean matches(String process) {
+    String first = pieces.get(0);
+    if (pieces.size() == 1) {
+      return process.equals(first);
+    }
+    if (!process.startsWith(first)) {
+      return false;
+    }
+    int at = first.length();
+    for (String piece : pieces.subList(1, pieces.size() - 1)) {
+      at = process.indexOf(piece, at);
+      if (at < 0) {
+        return false;
+      }
+      at += piece.length();
+    }
+    String last = pieces.get(pieces.size() - 1);
+    return process.length() - last.length() >= at && process.endsWith(last);
+  }
+}

@@ -1,0 +1,6 @@
+package io.cutwatch.watch;
+
+import org.jspecify.annotations.Nullable;
+
+/** {@code [ALL] [NOT] flag[key]@process}. A term with ALL has a {@link Glob} as its process. */
+public record Term(boolean negated, String flag, @Nullable Operand key, Operand process) {}
