@@ -12,6 +12,9 @@
     <module>probe</module>
     <module>model</module>
     <module>history</module>
+    <module>wire</module>
+    <module>store</module>
+    <module>shipper</module>
     <module>watch</module>
     <module>checker</module>
   </modules>

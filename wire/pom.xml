@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutwatch</groupId>
+    <artifactId>cutwatch-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cutwatch-wire</artifactId>
+  <description>The messages between shippers and stores, their transport, and the cluster's credential.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+      <version>4.2.21.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <version>2.0.17</version>
+    </dependency>
+  </dependencies>
+</project>

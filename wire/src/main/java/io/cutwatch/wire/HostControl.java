@@ -1,0 +1,13 @@
+package io.cutwatch.wire;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The ledger, as shippers reach it through a store. */
+@FunctionalInterface
+public interface HostControl {
+  /**
+   * Must not block. The result completes once the request is committed, or is moot because its run
+   * was deleted. After a failure or a few seconds of silence, the shipper asks another node.
+   */
+  CompletableFuture<?> submit(HostRequest request);
+}
