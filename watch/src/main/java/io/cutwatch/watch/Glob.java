@@ -1,6 +1,7 @@
 package io.cutwatch.watch;
 
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The processes of an ALL term: these literal pieces, with any text between neighbours. */
 public record Glob(List<String> pieces) implements Operand {
@@ -22,5 +23,15 @@ public record Glob(List<String> pieces) implements Operand {
     }
     String last = pieces.get(pieces.size() - 1);
     return process.length() - last.length() >= at && process.endsWith(last);
+  }
+
+  @Override
+  public String toString() {
+    if (pieces.stream().allMatch(piece -> piece.isEmpty() || Names.isBare(piece))) {
+      return String.join("*", pieces);
+    }
+    return pieces.stream()
+        .map(piece -> Names.escape(piece).replace("*", "\\*"))
+        .collect(Collectors.joining("*", "\"", "\""));
   }
 }

@@ -1,0 +1,70 @@
+package io.cutwatch.watch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.model.BadInputException;
+import java.text.Normalizer;
+
+/** The rules that every name and key follows, and how a watch spells one. */
+public final class Names {
+  /** The most UTF-8 bytes in a name or key, which is what a history can record. */
+  public static final int MAX_BYTES = 1024;
+
+  private static final int EXCERPT_CHARS = 60;
+
+  private Names() {}
+
+  /**
+   * Returns a name in NFC, or refuses it.
+   *
+   * @param what its role, for the error message, such as "a process name"
+   */
+  public static String normalize(String text, String what) {
+    if (text.isEmpty()) {
+      throw new BadInputException(what + " is empty");
+    }
+    return normalizeKey(text, what);
+  }
+
+  /** Like {@link #normalize}, for text that may be empty. */
+  public static String normalizeKey(String text, String what) {
+    if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+      throw new BadInputException(what + " is not valid Unicode: it has half a surrogate pair");
+    }
+    String normal = Normalizer.normalize(text, Normalizer.Form.NFC);
+    if (normal.getBytes(UTF_8).length > MAX_BYTES) {
+      throw new BadInputException(
+          what + " is longer than " + MAX_BYTES + " bytes: " + excerpt(normal));
+    }
+    return normal;
+  }
+
+  /** The name as a watch spells it: bare if it can be, otherwise in double quotes. */
+  public static String spell(String name) {
+    return isBare(name) ? name : '"' + escape(name) + '"';
+  }
+
+  /** The start of a user's text in quotes, short enough for an error message. */
+  public static String excerpt(String text) {
+    if (text.codePointCount(0, text.length()) <= EXCERPT_CHARS) {
+      return '"' + text + '"';
+    }
+    return '"' + text.substring(0, text.offsetByCodePoints(0, EXCERPT_CHARS)) + "...\"";
+  }
+
+  static String escape(String name) {
+    return name.replace("\\", "\\\\").replace("\"", "\\\"");
+  }
+
+  static boolean isBare(String name) {
+    return !name.isEmpty() && name.codePoints().allMatch(Names::isBareCharacter);
+  }
+
+  static boolean isBareCharacter(int c) {
+    return switch (Character.getType(c)) {
+      case Character.NON_SPACING_MARK, Character.COMBINING_SPACING_MARK, Character.ENCLOSING_MARK ->
+          true;
+      default -> Character.isLetterOrDigit(c) || "_-.:/".indexOf(c) >= 0;
+    };
+  }
+}

@@ -1,0 +1,64 @@
+package io.cutwatch.watch;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the name that a user probably meant. */
+public final class NearestName {
+  private NearestName() {}
+
+  /**
+   * Returns the candidate fewest edits away, ignoring case, or null if none is close or {@code
+   * name} is itself a candidate. The answer does not depend on the candidates' order.
+   */
+  public static @Nullable String of(String name, Iterable<String> candidates) {
+    String wanted = name.toLowerCase(Locale.ROOT);
+    String nearest = null;
+    int least = Math.max(1, (wanted.length() + 1) / 2);
+    for (String candidate : candidates) {
+      if (candidate.equals(name)) {
+        return null;
+      }
+      if (Math.abs(candidate.length() - name.length()) > least) {
+        continue;
+      }
+      int edits = edits(wanted, candidate.toLowerCase(Locale.ROOT));
+      boolean sharesSomething = edits < Math.max(wanted.length(), candidate.length());
+      if (sharesSomething
+          && (edits < least
+              || (edits == least && (nearest == null || candidate.compareTo(nearest) < 0)))) {
+        least = edits;
+        nearest = candidate;
+      }
+    }
+    return nearest;
+  }
+
+  /** Insertions, deletions, substitutions and swaps of neighbours that turn a into b. */
+  private static int edits(String a, String b) {
+    int[] twoBack = new int[b.length() + 1];
+    int[] previous = new int[b.length() + 1];
+    int[] row = new int[b.length() + 1];
+    for (int j = 0; j <= b.length(); j++) {
+      row[j] = j;
+    }
+    for (int i = 1; i <= a.length(); i++) {
+      int[] spare = twoBack;
+      twoBack = previous;
+      previous = row;
+      row = spare;
+      row[0] = i;
+      for (int j = 1; j <= b.length(); j++) {
+        int substitution = previous[j - 1] + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
+        row[j] = Math.min(substitution, Math.min(previous[j], row[j - 1]) + 1);
+        if (i > 1
+            && j > 1
+            && a.charAt(i - 1) == b.charAt(j - 2)
+            && a.charAt(i - 2) == b.charAt(j - 1)) {
+          row[j] = Math.min(row[j], twoBack[j - 2] + 1);
+        }
+      }
+    }
+    return row[b.length()];
+  }
+}

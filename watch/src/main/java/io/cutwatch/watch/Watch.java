@@ -1,0 +1,42 @@
+package io.cutwatch.watch;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A watch that has been parsed.
+ *
+ * @param origin where the user wrote it, such as {@code watches.yaml:3}
+ */
+public record Watch(WatchSpec spec, Condition condition, String origin) {
+  /** Parses a watch. A refusal starts with the origin. */
+  public static Watch parse(String name, String condition, String origin) {
+    try {
+      return new Watch(
+          new WatchSpec(Names.normalize(name, "its name"), condition.strip(), null),
+          ConditionParser.parse(condition),
+          origin);
+    } catch (BadInputException e) {
+      throw refusal(origin, name, e.getMessage());
+    }
+  }
+
+  /** Applies {@link RosterCheck}. A refusal starts with the origin. */
+  public void checkRoster(Collection<String> roster) {
+    try {
+      RosterCheck.check(condition, roster);
+    } catch (BadInputException e) {
+      throw refusal(e.getMessage());
+    }
+  }
+
+  public BadInputException refusal(@Nullable String cause) {
+    return refusal(origin, spec.name(), cause);
+  }
+
+  private static BadInputException refusal(String origin, String name, @Nullable String cause) {
+    return new BadInputException(origin + ": watch " + Names.excerpt(name) + ": " + cause);
+  }
+}
