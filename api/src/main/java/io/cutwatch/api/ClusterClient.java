@@ -1,0 +1,197 @@
+package io.cutwatch.api;
+
+import static io.cutwatch.api.HttpNode.target;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The debugger as a cluster, reached over HTTP through whichever of its nodes can answer. */
+public final class ClusterClient implements Debugger {
+  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+  private static final Duration WAIT_SLICE = Duration.ofSeconds(1);
+
+  private final ExecutorService threads = Executors.newCachedThreadPool(ClusterClient::daemon);
+  private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
+  private final List<HttpNode> nodes;
+  private final Failover failover;
+
+  /** Talks plain HTTP, as nodes on loopback do. */
+  public ClusterClient(List<Address> addresses) {
+    this(addresses, null, DEFAULT_PATIENCE);
+  }
+
+  /**
+   * Connects to nothing until it is asked something.
+   *
+   * @param credential null for plain HTTP, on loopback only
+   * @param patience for how long to keep trying while no node can answer
+   */
+  public ClusterClient(
+      List<Address> addresses, @Nullable Credential credential, Duration patience) {
+    if (addresses.isEmpty()) {
+      throw new BadInputException("give the address of at least one node");
+    }
+    addresses.forEach(address -> Credential.requireBeyondLoopback(address, credential));
+    SSLSocketFactory sockets =
+        credential == null ? null : credential.sslContext().getSocketFactory();
+    nodes = addresses.stream().map(address -> new HttpNode(address, sockets)).toList();
+    failover = new Failover(nodes, patience, threads);
+  }
+
+  @Override
+  public void startRun(String run, RunStart start) {
+    change("POST", "/api/runs", start, "run", run);
+  }
+
+  @Override
+  public void finishRun(String run, RunFinish finish) {
+    change("POST", "/api/finish", finish, "run", run);
+  }
+
+  @Override
+  public List<RunInfo> runs() {
+    return List.of(get(RunInfo[].class, "/api/runs"));
+  }
+
+  @Override
+  public void deleteRun(String run) {
+    change("DELETE", "/api/runs", null, "run", run);
+  }
+
+  @Override
+  public void addWatches(String run, List<WatchSpec> watches) {
+    change("POST", "/api/watches", watches, "run", run);
+  }
+
+  @Override
+  public List<WatchSpec> watches(String run) {
+    return List.of(get(WatchSpec[].class, target("/api/watches", "run", run)));
+  }
+
+  @Override
+  public void removeWatch(String run, String watch) {
+    change("DELETE", "/api/watches", null, "run", run, "watch", watch);
+  }
+
+  @Override
+  public void abandon(String run, Abandon what) {
+    change("POST", "/api/abandon", what, "run", run);
+  }
+
+  @Override
+  public Report report(String run, int detectionsPerWatch) {
+    return get(Report.class, target("/api/report", "run", run, "limit", detectionsPerWatch));
+  }
+
+  @Override
+  public List<Reported> detections(
+      String run, @Nullable String watch, long afterSequence, int limit) {
+    String target =
+        target(
+            "/api/detections", "run", run, "watch", watch, "after", afterSequence, "limit", limit);
+    return List.of(get(Reported[].class, target));
+  }
+
+  @Override
+  public boolean awaitVerdicts(String run, Duration timeout) {
+    long start = System.nanoTime();
+    Duration left = timeout;
+    do {
+      long waitMs = (left.compareTo(WAIT_SLICE) < 0 ? left : WAIT_SLICE).toMillis();
+      if (get(Settled.class, target("/api/settled", "run", run, "wait_ms", waitMs)).settled()) {
+        return true;
+      }
+      left = timeout.minusNanos(System.nanoTime() - start);
+    } while (!left.isNegative());
+    return false;
+  }
+
+  @Override
+  public Subscription follow(String run, long afterSequence, Consumer<Reported> subscriber) {
+    OrderedDelivery delivery = new OrderedDelivery(afterSequence, subscriber);
+    subscriptions.removeIf(subscription -> subscription.ended().isDone());
+    subscriptions.add(delivery);
+    new DetectionStreams(nodes, run, delivery).start(threads);
+    return delivery;
+  }
+
+  /** Asks any node that answers, since status matters most when there is no majority. */
+  @Override
+  public Status status() {
+    return failover.anyNode(node -> read(node, Status.class, "/api/status"));
+  }
+
+  @Override
+  public List<StoredHistory> histories(String run) {
+    return List.of(get(StoredHistory[].class, target("/api/histories", "run", run)));
+  }
+
+  @Override
+  public byte[] readHistory(String run, long history, long offset, int length) {
+    String id = HistoryIds.format(history);
+    String target =
+        target("/api/history", "run", run, "history", id, "offset", offset, "length", length);
+    return failover.call(
+        node -> {
+          try (InputStream body = node.request("GET", target, null, SILENCE)) {
+            byte[] bytes = body.readAllBytes();
+            if (bytes.length != length) {
+              throw new IOException("the answer broke off");
+            }
+            return bytes;
+          }
+        });
+  }
+
+  @Override
+  public void removeMember(Address node) {
+    change("DELETE", "/api/members", null, "address", node);
+  }
+
+  @Override
+  public void close() {
+    subscriptions.forEach(Subscription::close);
+    threads.shutdownNow();
+  }
+
+  private void change(String method, String path, @Nullable Object body, Object... query) {
+    String target = target(path, query);
+    failover.call(
+        node -> {
+          try (InputStream answer = node.request(method, target, body, SILENCE)) {
+            return answer.readAllBytes();
+          }
+        });
+  }
+
+  private <T> T get(Class<T> type, String target) {
+    return failover.call(node -> read(node, type, target));
+  }
+
+  private static <T> T read(HttpNode node, Class<T> type, String target) throws IOException {
+    try (InputStream body = node.request("GET", target, null, SILENCE)) {
+      return Json.MAPPER.readValue(body, type);
+    }
+  }
+
+  private static Thread daemon(Runnable task) {
+    Thread thread = new Thread(task, "cutwatch-client");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,93 @@
+package io.cutwatch.api;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a user can ask of the debugger, be it a cluster or a node in this process. Thread-safe.
+ *
+ * <p>A change is durable when its call returns, and every later call sees it. A refused request
+ * throws {@link BadInputException}; one that the debugger could not serve throws {@link
+ * DebuggerException}.
+ *
+ * <pre>{@code
+ * debugger.startRun("nightly", RunStart.watching(watches));
+ * try (Subscription live = debugger.follow("nightly", 0, System.out::println)) {
+ *   runTheApplication();
+ *   debugger.finishRun("nightly", RunFinish.of(roster));
+ *   debugger.awaitVerdicts("nightly", Duration.ofMinutes(1));
+ * }
+ * Report report = debugger.report("nightly", 10);
+ * }</pre>
+ */
+public interface Debugger extends AutoCloseable {
+  /** The most detections in a page, or under one watch of a report. */
+  int MAX_PAGE = 10_000;
+
+  /** The most bytes that one {@link #readHistory} returns. */
+  int MAX_READ_BYTES = 8 << 20;
+
+  void startRun(String run, RunStart start);
+
+  /** Says that the application has ended, so that the hosts list their histories. */
+  void finishRun(String run, RunFinish finish);
+
+  List<RunInfo> runs();
+
+  /** Deletes a run's histories and findings. Its name cannot be used again. */
+  void deleteRun(String run);
+
+  /** Adds all of the watches or none. Each covers the run from its start. */
+  void addWatches(String run, List<WatchSpec> watches);
+
+  List<WatchSpec> watches(String run);
+
+  void removeWatch(String run, String watch);
+
+  /** Declares, for good, that something which the run waits for will never arrive. */
+  void abandon(String run, Abandon what);
+
+  /** Reports on every watch, with at most {@code detectionsPerWatch} of its first detections. */
+  Report report(String run, int detectionsPerWatch);
+
+  /**
+   * A page of detections in the order of their sequence numbers. An empty page is the last.
+   *
+   * @param watch null for all watches
+   */
+  List<Reported> detections(String run, @Nullable String watch, long afterSequence, int limit);
+
+  /**
+   * Waits until the run has finished, every host has listed its histories (or been abandoned), and
+   * every watch has been checked against all of them.
+   *
+   * @return false if the time ran out first
+   * @throws DebuggerException if the checkers keep failing
+   */
+  boolean awaitVerdicts(String run, Duration timeout);
+
+  /**
+   * Hands over each detection after {@code afterSequence} (0 for all): once, in order, one at a
+   * time, on another thread.
+   */
+  Subscription follow(String run, long afterSequence, Consumer<Reported> subscriber);
+
+  Status status();
+
+  /** The run's histories, as far as they are confirmed. */
+  List<StoredHistory> histories(String run);
+
+  /** Reads confirmed bytes of a history: exactly {@code length}, up to {@link #MAX_READ_BYTES}. */
+  byte[] readHistory(String run, long history, long offset, int length);
+
+  /** Takes a node out of the cluster. A node gets in by being started with the order to join. */
+  void removeMember(Address node);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,73 @@
+package io.cutwatch.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Follows a run on several nodes at once and takes each detection from whichever has it first. A
+ * node that is dead, paused or cut off then costs no time at all, since no timeout has to notice.
+ */
+final class DetectionStreams {
+  private static final int MAX_STREAMS = 3;
+
+  /** Nodes send a comment every second. */
+  private static final Duration SILENCE = Duration.ofSeconds(3);
+
+  private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
+
+  private final List<HttpNode> nodes;
+  private final String run;
+  private final OrderedDelivery delivery;
+
+  DetectionStreams(List<HttpNode> nodes, String run, OrderedDelivery delivery) {
+    this.nodes = nodes;
+    this.run = run;
+    this.delivery = delivery;
+  }
+
+  void start(Executor threads) {
+    int streams = Math.min(MAX_STREAMS, nodes.size());
+    for (int i = 0; i < streams; i++) {
+      int first = i;
+      threads.execute(() -> rotate(first, streams));
+    }
+  }
+
+  /** Each stream has its own share of the nodes, so that no two depend on the same one. */
+  private void rotate(int first, int stride) {
+    int next = first;
+    while (!delivery.ended().isDone()) {
+      try {
+        read(nodes.get(next));
+      } catch (IOException | DebuggerException e) {
+        LockSupport.parkNanos(RECONNECT_PAUSE.toNanos());
+      } catch (RuntimeException e) {
+        delivery.fail(e);
+      }
+      next = next + stride < nodes.size() ? next + stride : first;
+    }
+  }
+
+  private void read(HttpNode node) throws IOException {
+    String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
+    try (BufferedReader events =
+        new BufferedReader(
+            new InputStreamReader(node.request("GET", target, null, SILENCE), UTF_8))) {
+      String id = "0";
+      for (String line; !delivery.ended().isDone() && (line = events.readLine()) != null; ) {
+        if (line.startsWith("id: ")) {
+          id = line.substring("id: ".length());
+        } else if (line.startsWith("data: ") && Long.parseLong(id) > delivery.lastSequence()) {
+          delivery.offer(Json.MAPPER.readValue(line.substring("data: ".length()), Reported.class));
+        }
+      }
+    }
+  }
+}

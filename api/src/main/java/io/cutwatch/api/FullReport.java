@@ -1,0 +1,68 @@
+package io.cutwatch.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+
+/** Writes a report as JSON with every detection in it, in flat memory, however many there are. */
+public final class FullReport {
+  private static final int PAGE = 2_000;
+  private static final ObjectWriter WRITER =
+      Json.MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+
+  private FullReport() {}
+
+  /** Returns the report that was written, without its detections. */
+  public static Report write(Debugger debugger, String run, OutputStream out) throws IOException {
+    Report report = debugger.report(run, 0);
+    try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
+      // A report that breaks off must not pass for a whole one.
+      json.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT);
+      openWithFieldsExcept("watches", report, json);
+      for (WatchReport watch : report.watches()) {
+        openWithFieldsExcept("detections", watch, json);
+        writeDetections(debugger, run, watch, json);
+        json.writeEndArray();
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+      json.writeRaw('\n');
+    }
+    return report;
+  }
+
+  private static void openWithFieldsExcept(String array, Object value, JsonGenerator json)
+      throws IOException {
+    json.writeStartObject();
+    for (Map.Entry<String, JsonNode> field : Json.MAPPER.valueToTree(value).properties()) {
+      if (!field.getKey().equals(array)) {
+        json.writeFieldName(field.getKey());
+        WRITER.writeValue(json, field.getValue());
+      }
+    }
+    json.writeArrayFieldStart(array);
+  }
+
+  private static void writeDetections(
+      Debugger debugger, String run, WatchReport watch, JsonGenerator json) throws IOException {
+    long after = 0;
+    for (long left = watch.detectionCount(); left > 0; ) {
+      List<Reported> page =
+          debugger.detections(run, watch.name(), after, (int) Math.min(left, PAGE));
+      if (page.isEmpty()) {
+        throw new DebuggerException("watch " + watch.name() + " was removed during the report");
+      }
+      for (Reported detection : page) {
+        WRITER.writeValue(json, detection);
+        after = detection.sequence();
+      }
+      left -= page.size();
+    }
+  }
+}

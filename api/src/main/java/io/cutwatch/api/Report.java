@@ -1,0 +1,22 @@
+package io.cutwatch.api;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Where a run's watches stand.
+ *
+ * @param settled the run has finished, no host is awaited, and every watch has been checked against
+ *     all that there is
+ * @param lastSequence the sequence number of the run's latest detection, or 0
+ */
+public record Report(
+    String run, boolean finished, boolean settled, long lastSequence, List<WatchReport> watches) {
+  /** The most pressing verdict of any watch. */
+  public Verdict verdict() {
+    return watches.stream()
+        .map(WatchReport::verdict)
+        .max(Comparator.naturalOrder())
+        .orElse(Verdict.NEVER_HELD);
+  }
+}

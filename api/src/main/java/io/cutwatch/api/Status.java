@@ -1,0 +1,52 @@
+package io.cutwatch.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's health as one node sees it. It is advice for people, and decides no verdict. */
+public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
+  /**
+   * A member of the cluster. The figures of one that is not {@code up} are the last that it gave.
+   *
+   * @param missingCopies histories of which it should hold more than it does
+   * @param problems what is wrong with it, in plain words
+   */
+  public record Node(
+      String address,
+      boolean up,
+      boolean leader,
+      long diskUsedBytes,
+      long diskFreeBytes,
+      long heapUsedBytes,
+      long missingCopies,
+      List<String> problems) {}
+
+  /**
+   * An application host.
+   *
+   * @param spoolBytes what waits in its spools to be confirmed
+   */
+  public record Host(String name, boolean connected, long spoolBytes) {}
+
+  /** A run that is being checked. */
+  public record Run(String name, boolean finished, List<Watch> watches, List<Process> processes) {}
+
+  /**
+   * A watch, on the checker that is furthest along with it.
+   *
+   * @param checkers the nodes that are checking it
+   * @param lagBytes confirmed history that it has yet to be checked against
+   * @param waitingFor in plain words; empty if nothing in particular
+   */
+  public record Watch(
+      String name, List<String> checkers, long lagBytes, String waitingFor, long detections) {}
+
+  /**
+   * A history of a process.
+   *
+   * @param lagMillis how long ago the process was last known to have no more history than is
+   *     confirmed; null if that is not known
+   */
+  public record Process(
+      String name, String history, long confirmedBytes, @Nullable Long lagMillis) {}
+}

@@ -1,0 +1,24 @@
+package io.cutwatch.api;
+
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.TermCount;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one watch stands.
+ *
+ * @param gaps what is missing, whatever the verdict
+ * @param terms how often each term has held so far
+ * @param detectionCount how many detections there are, shown or not
+ * @param detections the first of them; {@link Debugger#detections} pages through the rest
+ */
+public record WatchReport(
+    String name,
+    String condition,
+    @Nullable Long sinceMicros,
+    Verdict verdict,
+    List<Gap> gaps,
+    List<TermCount> terms,
+    long detectionCount,
+    List<Reported> detections) {}
