@@ -17,6 +17,7 @@
     <module>shipper</module>
     <module>watch</module>
     <module>checker</module>
+    <module>ledger</module>
     <module>api</module>
   </modules>
 

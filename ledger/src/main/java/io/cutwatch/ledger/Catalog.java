@@ -1,0 +1,57 @@
+package io.cutwatch.ledger;
+
+import io.cutwatch.model.BadInputException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** All of the ledger but the detections. It lives in the heap; its fields are a stored format. */
+final class Catalog {
+  private static final int REMEMBERED_REQUESTS = 20_000;
+
+  final Map<String, RunRecord> runs = new LinkedHashMap<>();
+  final TreeSet<String> deletedRuns = new TreeSet<>();
+  final TreeSet<String> hosts = new TreeSet<>();
+  final Map<String, Member> members = new TreeMap<>();
+
+  /** The latest requests, oldest first, each with its refusal or the empty string. */
+  final Map<UUID, String> outcomes = new LinkedHashMap<>();
+
+  long version;
+  long clusterId;
+  private long lastRunId;
+
+  RunRecord run(String name) {
+    RunRecord run = runs.get(name);
+    if (run == null) {
+      throw Refusals.noSuchRun(name, deletedRuns.contains(name));
+    }
+    return run;
+  }
+
+  void start(Command.StartRun command) {
+    String name = command.run();
+    Refusals.checkName("run", name);
+    if (runs.containsKey(name)) {
+      throw new BadInputException("run \"" + name + "\" already exists");
+    }
+    if (deletedRuns.contains(name)) {
+      throw new BadInputException("run \"" + name + "\" was deleted, and a name is used only once");
+    }
+    var run = new RunRecord(lastRunId + 1, name, command.nowMicros());
+    run.describe(command.roster(), command.hosts());
+    run.addWatches(command.watches());
+    hosts.forEach(run::hostRegistered);
+    lastRunId++;
+    runs.put(name, run);
+  }
+
+  void remember(UUID request, String outcome) {
+    outcomes.put(request, outcome);
+    if (outcomes.size() > REMEMBERED_REQUESTS) {
+      outcomes.remove(outcomes.keySet().iterator().next());
+    }
+  }
+}

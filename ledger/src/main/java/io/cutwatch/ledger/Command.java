@@ -1,0 +1,86 @@
+package io.cutwatch.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the ledger. The names of these records and their fields are a stored format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Command {
+  /**
+   * Starts a run with its first watches, or not at all. Refused if the name was ever used.
+   *
+   * @param hosts must list their histories at the finish, besides those that are registered
+   */
+  record StartRun(
+      String run,
+      @Nullable List<String> roster,
+      List<String> hosts,
+      List<WatchSpec> watches,
+      long nowMicros)
+      implements Command {}
+
+  /**
+   * Finishes a run. It may be repeated, to give the roster or more hosts. Refused if the roster
+   * differs from a known one, or if a watch does not fit it.
+   */
+  record FinishRun(String run, @Nullable List<String> roster, List<String> hosts, long nowMicros)
+      implements Command {}
+
+  /** Deletes a run with its detections. */
+  record DeleteRun(String run) implements Command {}
+
+  /** Adds all of the watches or none. One that is there already, just as given, is left alone. */
+  record AddWatches(String run, List<WatchSpec> watches) implements Command {}
+
+  /** Removes all of the watches or none. Their detections keep their places in the run's sequence. */
+  record RemoveWatches(String run, List<String> names) implements Command {}
+
+  /** Checks a watch afresh, for intervals that had not ended by then. Its detections stay. */
+  record RearmWatch(String run, String watch, long sinceMicros) implements Command {}
+
+  /** Makes a shipper a host of every run that is not finished, and of those to come. */
+  record RegisterHost(String host) implements Command {}
+
+  /** Says that every history of the host has ended, is confirmed and is listed, in every run. */
+  record RetireHost(String host) implements Command {}
+
+  /**
+   * Lists histories whose bytes are confirmed. Lists add up; of one history, the longest counts.
+   *
+   * @param complete the host looked for histories after it had learned of the finish, and has now
+   *     listed them all. This confirms the host
+   */
+  record ListHistories(String run, String host, List<RunFacts.Listed> histories, boolean complete)
+      implements Command {}
+
+  /** Records for good that the rest of a history, or a process that never appeared, is lost. */
+  record Lose(String run, RunFacts.Loss loss) implements Command {}
+
+  /**
+   * Records for good that a host will not list its histories of this run. Runs that start later do
+   * not wait for it, unless it registers again.
+   */
+  record AbandonHost(String run, String host) implements Command {}
+
+  /** Made by {@link Ledger#record}. */
+  record RecordDetections(String run, long watchId, List<Encoded> detections) implements Command {
+    /** A detection as it is stored, so that no node has to decode it in order to keep it. */
+    public record Encoded(String instance, byte[] bytes) {}
+  }
+
+  /**
+   * Concludes one share of a watch; the whole watch is share 0 of 1. Submit it only once the
+   * share's detections are committed. It is dropped if the watch is gone or the facts have changed.
+   */
+  record Conclude(String run, long watchId, int share, int shares, Conclusion conclusion)
+      implements Command {}
+
+  /** Adds a node, or changes its addresses. */
+  record PutMember(Member member) implements Command {}
+
+  record RemoveMember(String name) implements Command {}
+}

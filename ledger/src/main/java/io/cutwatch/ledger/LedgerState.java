@@ -1,0 +1,264 @@
+package io.cutwatch.ledger;
+
+import io.cutwatch.model.BadInputException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * The deterministic state machine: the same commands in the same order give the same state, with no
+ * clock, randomness or thread of its own. One thread at a time applies commands; any may read.
+ */
+public final class LedgerState implements LedgerView {
+  private static final System.Logger LOG = System.getLogger(LedgerState.class.getName());
+  private static final String ACCEPTED = "";
+
+  private final List<LedgerListener> listeners = new CopyOnWriteArrayList<>();
+  private final DetectionTable detections;
+  private Catalog catalog = new Catalog();
+
+  public LedgerState(Table table) {
+    detections = new DetectionTable(table);
+  }
+
+  public void addListener(LedgerListener listener) {
+    listeners.add(listener);
+  }
+
+  public void removeListener(LedgerListener listener) {
+    listeners.remove(listener);
+  }
+
+  /** Applies a command and tells the listeners. Returns the reason if it is refused. */
+  public Optional<String> apply(UUID request, Command command) {
+    List<Consumer<LedgerListener>> news = new ArrayList<>();
+    String outcome;
+    synchronized (this) {
+      if (catalog.version++ == 0) {
+        catalog.clusterId = request.getLeastSignificantBits();
+      }
+      outcome = catalog.outcomes.get(request);
+      if (outcome == null) {
+        try {
+          change(command, news);
+          outcome = ACCEPTED;
+        } catch (BadInputException e) {
+          outcome = String.valueOf(e.getMessage());
+        }
+        // Findings are harmless to repeat, and would crowd out the requests that are not.
+        if (!(command instanceof Command.RecordDetections || command instanceof Command.Conclude)) {
+          catalog.remember(request, outcome);
+        }
+      }
+    }
+    tell(news);
+    return outcome.equals(ACCEPTED) ? Optional.empty() : Optional.of(outcome);
+  }
+
+  private void change(Command command, List<Consumer<LedgerListener>> news) {
+    if (command instanceof Command.RecordDetections found) {
+      RunRecord run = catalog.runs.get(found.run());
+      WatchRecord watch = run == null ? null : run.findWatch(found.watchId());
+      if (run != null && watch != null && detections.add(run, watch, found.detections())) {
+        news.add(listener -> listener.detectionsAdded(found.run()));
+      }
+    } else if (command instanceof Command.RegisterHost register) {
+      Refusals.checkName("host", register.host());
+      catalog.hosts.add(register.host());
+      catalog.runs.values().forEach(run -> run.hostRegistered(register.host()));
+      news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.RetireHost retire) {
+      catalog.hosts.remove(retire.host());
+      for (RunRecord run : catalog.runs.values()) {
+        run.hostRetired(retire.host());
+        news.add(listener -> listener.runChanged(run.name));
+      }
+      news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.PutMember put) {
+      Refusals.checkName("node", put.member().name());
+      catalog.members.put(put.member().name(), put.member());
+      news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.RemoveMember remove) {
+      catalog.members.remove(remove.name());
+      news.add(LedgerListener::clusterChanged);
+    } else {
+      String run = changeRun(command);
+      news.add(listener -> listener.runChanged(run));
+      if (command instanceof Command.AbandonHost abandon && catalog.hosts.remove(abandon.host())) {
+        news.add(LedgerListener::clusterChanged);
+      }
+    }
+  }
+
+  /** Applies a command that concerns one run, and returns the run's name. */
+  private String changeRun(Command command) {
+    if (command instanceof Command.StartRun start) {
+      catalog.start(start);
+      return start.run();
+    } else if (command instanceof Command.FinishRun finish) {
+      RunRecord run = catalog.run(finish.run());
+      run.describe(finish.roster(), finish.hosts());
+      run.finish(finish.nowMicros());
+      return finish.run();
+    } else if (command instanceof Command.DeleteRun delete) {
+      detections.deleteRun(catalog.run(delete.run()).id);
+      catalog.runs.remove(delete.run());
+      catalog.deletedRuns.add(delete.run());
+      return delete.run();
+    } else if (command instanceof Command.AddWatches add) {
+      catalog.run(add.run()).addWatches(add.watches());
+      return add.run();
+    } else if (command instanceof Command.RemoveWatches remove) {
+      catalog.run(remove.run()).removeWatches(remove.names());
+      return remove.run();
+    } else if (command instanceof Command.RearmWatch rearm) {
+      catalog.run(rearm.run()).rearm(rearm.watch(), rearm.sinceMicros());
+      return rearm.run();
+    } else if (command instanceof Command.ListHistories list) {
+      catalog.run(list.run()).list(list.host(), list.histories(), list.complete());
+      return list.run();
+    } else if (command instanceof Command.Lose lose) {
+      catalog.run(lose.run()).lose(lose.loss());
+      return lose.run();
+    } else if (command instanceof Command.AbandonHost abandon) {
+      catalog.run(abandon.run()).abandonHost(abandon.host());
+      return abandon.run();
+    }
+    var conclude = (Command.Conclude) command;
+    if (!catalog.deletedRuns.contains(conclude.run())) {
+      catalog.run(conclude.run()).conclude(conclude);
+    }
+    return conclude.run();
+  }
+
+  private void tell(List<Consumer<LedgerListener>> news) {
+    for (Consumer<LedgerListener> item : news) {
+      for (LedgerListener listener : listeners) {
+        try {
+          item.accept(listener);
+        } catch (RuntimeException e) {
+          LOG.log(Level.ERROR, "A listener of the ledger failed", e);
+        }
+      }
+    }
+  }
+
+  /** Everything that is not in the table. */
+  public synchronized byte[] saveCatalog() {
+    return Codec.encode(catalog);
+  }
+
+  /** Takes over a saved state. {@code restoreTable} puts the table's part of it in place. */
+  public void restore(byte[] savedCatalog, Runnable restoreTable) {
+    Catalog restored = Codec.decode(savedCatalog, Catalog.class);
+    Set<String> runs = new HashSet<>(restored.runs.keySet());
+    synchronized (this) {
+      runs.addAll(catalog.runs.keySet());
+      restoreTable.run();
+      catalog = restored;
+    }
+    List<Consumer<LedgerListener>> news = new ArrayList<>();
+    news.add(LedgerListener::clusterChanged);
+    for (String run : runs) {
+      news.add(listener -> listener.runChanged(run));
+      news.add(listener -> listener.detectionsAdded(run));
+    }
+    tell(news);
+  }
+
+  @Override
+  public synchronized List<Run> runs() {
+    return catalog.runs.values().stream().map(RunRecord::toRun).toList();
+  }
+
+  @Override
+  public synchronized Optional<Run> findRun(String name) {
+    return Optional.ofNullable(catalog.runs.get(name)).map(RunRecord::toRun);
+  }
+
+  @Override
+  public synchronized Run run(String name) {
+    return catalog.run(name).toRun();
+  }
+
+  @Override
+  public synchronized List<String> deletedRuns() {
+    return List.copyOf(catalog.deletedRuns);
+  }
+
+  @Override
+  public synchronized long version() {
+    return catalog.version;
+  }
+
+  @Override
+  public synchronized long clusterId() {
+    return catalog.clusterId;
+  }
+
+  @Override
+  public synchronized List<String> hosts() {
+    return List.copyOf(catalog.hosts);
+  }
+
+  @Override
+  public synchronized List<Member> members() {
+    return List.copyOf(catalog.members.values());
+  }
+
+  // Detections never change, so they are read and decoded without the lock.
+
+  @Override
+  public List<RecordedDetection> detections(String run, long after, int limit) {
+    long runId;
+    long last;
+    synchronized (this) {
+      RunRecord record = catalog.run(run);
+      runId = record.id;
+      last = record.detections;
+    }
+    return detections.page(runId, after, last, limit, sequence -> sequence);
+  }
+
+  @Override
+  public List<RecordedDetection> detections(String run, String watch, long skip, int limit) {
+    long runId;
+    long series;
+    long last;
+    synchronized (this) {
+      RunRecord record = catalog.run(run);
+      runId = record.id;
+      series = record.watch(watch).series();
+      last = record.watch(watch).detections;
+    }
+    return detections.page(
+        runId, skip, last, limit, ordinal -> detections.sequenceOfOrdinal(runId, series, ordinal));
+  }
+
+  @Override
+  public Optional<RecordedDetection> detection(String run, String watch, String instance) {
+    long sequence = 0;
+    synchronized (this) {
+      RunRecord record = catalog.run(run);
+      for (long watchId : record.watch(watch).ids) {
+        sequence = Math.max(sequence, detections.sequenceOfInstance(record.id, watchId, instance));
+      }
+    }
+    return sequence == 0 ? Optional.empty() : detections(run, sequence - 1, 1).stream().findFirst();
+  }
+
+  @Override
+  public synchronized boolean isSettled(String run, long watchId, String instance) {
+    RunRecord record = catalog.runs.get(run);
+    if (record == null) {
+      return catalog.deletedRuns.contains(run);
+    }
+    return record.isGone(watchId) || detections.sequenceOfInstance(record.id, watchId, instance) > 0;
+  }
+}

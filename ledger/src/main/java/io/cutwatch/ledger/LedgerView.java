@@ -1,0 +1,46 @@
+package io.cutwatch.ledger;
+
+import io.cutwatch.model.BadInputException;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads one node's copy of the ledger. Thread-safe; what it returns never changes. */
+public interface LedgerView {
+  /** A page of detections ends early, though never empty, once it is this large as stored. */
+  int PAGE_BYTES = 4 << 20;
+
+  /** How many commands this copy has applied. Copies of one version are alike. */
+  long version();
+
+  /** Tells this cluster from every other. It is 0 until the first command, and never changes then. */
+  long clusterId();
+
+  /** The runs that are not deleted, oldest first. */
+  List<Run> runs();
+
+  Optional<Run> findRun(String name);
+
+  /** Throws a {@link BadInputException} if there is no such run. */
+  Run run(String name);
+
+  /** The names of the runs that were deleted. They are never used again. */
+  List<String> deletedRuns();
+
+  /** The shippers that are registered and not retired, by name. */
+  List<String> hosts();
+
+  /** The nodes of the cluster, by name. */
+  List<Member> members();
+
+  /** The run's detections from sequence {@code after + 1} on, those of removed watches included. */
+  List<RecordedDetection> detections(String run, long after, int limit);
+
+  /** The watch's detections in the order of their commits, leaving out the first {@code skip}. */
+  List<RecordedDetection> detections(String run, String watch, long skip, int limit);
+
+  /** The instance's detection; if the watch was re-armed, its latest. */
+  Optional<RecordedDetection> detection(String run, String watch, String instance);
+
+  /** Whether a detection of this instance would be dropped: it has one, or the watch is gone. */
+  boolean isSettled(String run, long watchId, String instance);
+}

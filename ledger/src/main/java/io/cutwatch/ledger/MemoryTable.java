@@ -1,0 +1,36 @@
+package io.cutwatch.ledger;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** A table in the heap. */
+final class MemoryTable implements Table {
+  private final NavigableMap<byte[], byte[]> values =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return values.get(key);
+  }
+
+  @Override
+  public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
+    entries.forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    values.subMap(from, to).clear();
+  }
+
+  List<Map.Entry<byte[], byte[]>> entries() {
+    return List.copyOf(values.entrySet());
+  }
+
+  @Override
+  public void close() {}
+}

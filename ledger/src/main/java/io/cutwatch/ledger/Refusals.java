@@ -1,0 +1,34 @@
+package io.cutwatch.ledger;
+
+import io.cutwatch.model.BadInputException;
+
+/** The limits on what the ledger takes, and the refusals that several commands share. */
+final class Refusals {
+  static final int MAX_NAME_CHARS = 256;
+  static final int MAX_WATCHES = 10_000;
+  static final int MAX_ROSTER = 100_000;
+
+  private Refusals() {}
+
+  static BadInputException noSuchWatch(String run, String watch) {
+    return new BadInputException("run \"" + run + "\" has no watch \"" + watch + '"');
+  }
+
+  static BadInputException noSuchRun(String run, boolean deleted) {
+    return new BadInputException(
+        deleted ? "run \"" + run + "\" was deleted" : "there is no run \"" + run + '"');
+  }
+
+  static void checkName(String kind, String name) {
+    if (name.isEmpty() || name.length() > MAX_NAME_CHARS) {
+      throw new BadInputException(
+          "a %s's name has 1 to %d characters, not %d".formatted(kind, MAX_NAME_CHARS, name.length()));
+    }
+  }
+
+  static void checkCount(String what, int count, int limit) {
+    if (count > limit) {
+      throw new BadInputException("a run has at most " + limit + " " + what + ", not " + count);
+    }
+  }
+}

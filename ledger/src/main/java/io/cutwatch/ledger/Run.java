@@ -1,0 +1,36 @@
+package io.cutwatch.ledger;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunFacts;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run as the ledger had it at one moment.
+ *
+ * @param watches in the order in which they were added
+ * @param detections the sequence number of the latest detection, or 0
+ */
+public record Run(
+    String name,
+    long startedMicros,
+    @Nullable Long finishedMicros,
+    RunFacts facts,
+    List<Watch> watches,
+    long detections) {
+
+  public Optional<Watch> findWatch(String watch) {
+    return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();
+  }
+
+  /** Throws a {@link BadInputException} if there is no such watch. */
+  public Watch watch(String watch) {
+    return findWatch(watch).orElseThrow(() -> Refusals.noSuchWatch(name, watch));
+  }
+
+  /** The run is finished, and every watch has been checked against all that it has so far. */
+  public boolean concluded() {
+    return facts.finished() && watches.stream().allMatch(watch -> watch.conclusion() != null);
+  }
+}

@@ -1,0 +1,287 @@
+package io.cutwatch.ledger;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.RunFacts.Listed;
+import io.cutwatch.model.RunFacts.Loss;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.RosterCheck;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the state machine keeps of a run, and its rules. Each change checks all of its input before
+ * it touches anything. The fields are a stored format.
+ */
+final class RunRecord {
+  /** Where a host stands with the run. */
+  private enum HostState {
+    /** Awaited because its shipper is registered. Retiring excuses it. */
+    REGISTERED,
+    /** Awaited because the user named it. It must be heard from after the finish. */
+    NAMED,
+    CONFIRMED,
+    ABANDONED;
+
+    boolean awaited() {
+      return this == REGISTERED || this == NAMED;
+    }
+  }
+
+  final long id;
+  final String name;
+  long detections;
+  final Map<String, WatchRecord> watches = new LinkedHashMap<>();
+  private final long startedMicros;
+  private @Nullable Long finishedMicros;
+  private @Nullable List<String> roster;
+  private final Map<String, HostState> hosts = new TreeMap<>();
+  private final Map<Long, Listed> listed = new TreeMap<>();
+  private final List<Loss> losses = new ArrayList<>();
+  private long factsVersion = 1;
+  private long lastWatchId;
+  private transient @Nullable RunFacts facts;
+
+  @JsonCreator
+  RunRecord(
+      @JsonProperty("id") long id,
+      @JsonProperty("name") String name,
+      @JsonProperty("startedMicros") long startedMicros) {
+    this.id = id;
+    this.name = name;
+    this.startedMicros = startedMicros;
+  }
+
+  void describe(@Nullable List<String> givenRoster, List<String> namedHosts) {
+    namedHosts.forEach(host -> Refusals.checkName("host", host));
+    if (givenRoster != null) {
+      List<String> processes = givenRoster.stream().distinct().toList();
+      Refusals.checkCount("processes", processes.size(), Refusals.MAX_ROSTER);
+      if (roster == null) {
+        watches.values().forEach(watch -> checkWatch(watch.spec, processes));
+        roster = processes;
+        factsChanged();
+      } else if (!Set.copyOf(roster).equals(Set.copyOf(processes))) {
+        throw new BadInputException("run \"" + name + "\" already has a different roster");
+      }
+    }
+    for (String host : namedHosts) {
+      HostState state = hosts.get(host);
+      if (state == null || state == HostState.REGISTERED) {
+        setHost(host, HostState.NAMED);
+      }
+    }
+  }
+
+  void finish(long nowMicros) {
+    if (finishedMicros == null) {
+      finishedMicros = nowMicros;
+      factsChanged();
+    }
+  }
+
+  void addWatches(List<WatchSpec> specs) {
+    Set<String> names = new HashSet<>();
+    List<WatchSpec> fresh = new ArrayList<>();
+    for (WatchSpec spec : specs) {
+      Refusals.checkName("watch", spec.name());
+      if (!names.add(spec.name())) {
+        throw new BadInputException("watch \"" + spec.name() + "\" is given twice");
+      }
+      WatchRecord existing = watches.get(spec.name());
+      if (existing == null) {
+        checkWatch(spec, roster);
+        fresh.add(spec);
+      } else if (!existing.spec.equals(spec)) {
+        throw new BadInputException(
+            "run \"" + name + "\" already has a different watch \"" + spec.name() + '"');
+      }
+    }
+    Refusals.checkCount("watches", watches.size() + fresh.size(), Refusals.MAX_WATCHES);
+    for (WatchSpec spec : fresh) {
+      var watch = new WatchRecord(spec);
+      watch.arm(++lastWatchId, spec);
+      watches.put(spec.name(), watch);
+    }
+  }
+
+  private static void checkWatch(WatchSpec spec, @Nullable Collection<String> roster) {
+    try {
+      Condition condition = ConditionParser.parse(spec.condition());
+      if (roster != null) {
+        RosterCheck.check(condition, roster);
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException("watch \"" + spec.name() + "\": " + e.getMessage());
+    }
+  }
+
+  void removeWatches(List<String> names) {
+    names.forEach(this::watch);
+    names.forEach(watches::remove);
+  }
+
+  void rearm(String watchName, long sinceMicros) {
+    WatchRecord watch = watch(watchName);
+    var spec = new WatchSpec(watchName, watch.spec.condition(), sinceMicros);
+    if (!spec.equals(watch.spec)) {
+      watch.arm(++lastWatchId, spec);
+    }
+  }
+
+  WatchRecord watch(String watchName) {
+    WatchRecord watch = watches.get(watchName);
+    if (watch == null) {
+      throw Refusals.noSuchWatch(name, watchName);
+    }
+    return watch;
+  }
+
+  @Nullable WatchRecord findWatch(long watchId) {
+    return watches.values().stream().filter(w -> w.id() == watchId).findFirst().orElse(null);
+  }
+
+  /** A copy that is behind may not have seen the watch yet; that is not the same as gone. */
+  boolean isGone(long watchId) {
+    return watchId <= lastWatchId && findWatch(watchId) == null;
+  }
+
+  void conclude(Command.Conclude command) {
+    if (command.share() < 0 || command.share() >= command.shares()) {
+      throw new BadInputException("there is no share " + command.share() + " of " + command.shares());
+    }
+    WatchRecord watch = findWatch(command.watchId());
+    if (watch == null
+        || finishedMicros == null
+        || command.conclusion().factsVersion() != factsVersion) {
+      return;
+    }
+    // "Never held" is the one answer that must not rest on a checker's word alone.
+    boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
+    if (whole || !command.conclusion().gaps().isEmpty()) {
+      watch.conclude(command.share(), command.shares(), command.conclusion());
+    } else {
+      throw new BadInputException("a conclusion lacks the gaps of run \"" + name + '"');
+    }
+  }
+
+  void hostRegistered(String host) {
+    if (finishedMicros == null && !hosts.containsKey(host)) {
+      setHost(host, HostState.REGISTERED);
+    }
+  }
+
+  void hostRetired(String host) {
+    if (finishedMicros != null) {
+      confirm(host);
+    } else {
+      hosts.remove(host, HostState.REGISTERED);
+    }
+  }
+
+  void list(String host, List<Listed> histories, boolean complete) {
+    if (complete && finishedMicros == null) {
+      throw new BadInputException("run \"" + name + "\" is not finished");
+    }
+    for (Listed history : histories) {
+      Listed known = listed.get(history.history());
+      if (known == null
+          || history.length() > known.length()
+          || (history.length() == known.length() && history.aliveMicros() > known.aliveMicros())) {
+        listed.put(history.history(), history);
+        factsChanged();
+      }
+    }
+    if (complete) {
+      confirm(host);
+    }
+  }
+
+  private void confirm(String host) {
+    HostState state = hosts.get(host);
+    if (state != null && state.awaited()) {
+      setHost(host, HostState.CONFIRMED);
+    }
+  }
+
+  void lose(Loss loss) {
+    boolean known =
+        losses.stream()
+            .anyMatch(
+                other ->
+                    Objects.equals(other.history(), loss.history())
+                        && (loss.history() != null || other.process().equals(loss.process())));
+    if (!known) {
+      losses.add(loss);
+      factsChanged();
+    }
+  }
+
+  void abandonHost(String host) {
+    HostState state = hosts.get(host);
+    if (state == null) {
+      throw new BadInputException("run \"" + name + "\" has no host \"" + host + '"');
+    }
+    if (state == HostState.CONFIRMED) {
+      throw new BadInputException(
+          "host \"" + host + "\" has listed its histories; abandon those that will never arrive");
+    }
+    if (state != HostState.ABANDONED) {
+      hosts.put(host, HostState.ABANDONED);
+      losses.add(new Loss(null, Gap.WHOLE_RUN, "host \"" + host + "\" was abandoned"));
+      factsChanged();
+    }
+  }
+
+  private void setHost(String host, HostState state) {
+    hosts.put(host, state);
+    // Hosts come and go during a run, but are part of its facts only from the finish on.
+    if (finishedMicros != null) {
+      factsChanged();
+    }
+  }
+
+  private void factsChanged() {
+    factsVersion++;
+    facts = null;
+    watches.values().forEach(WatchRecord::reopen);
+  }
+
+  private RunFacts facts() {
+    if (facts == null) {
+      boolean finished = finishedMicros != null;
+      List<String> unconfirmed =
+          hosts.entrySet().stream()
+              .filter(host -> finished && host.getValue().awaited())
+              .map(Map.Entry::getKey)
+              .toList();
+      facts =
+          new RunFacts(
+              factsVersion,
+              roster,
+              finished,
+              unconfirmed,
+              List.copyOf(listed.values()),
+              List.copyOf(losses));
+    }
+    return facts;
+  }
+
+  Run toRun() {
+    List<Watch> current = watches.values().stream().map(WatchRecord::toWatch).toList();
+    return new Run(name, startedMicros, finishedMicros, facts(), current, detections);
+  }
+}

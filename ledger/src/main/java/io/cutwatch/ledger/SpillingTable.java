@@ -1,0 +1,45 @@
+package io.cutwatch.ledger;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A table that starts in the heap, so that a short check never pays for opening one on disk. */
+final class SpillingTable implements Table {
+  private static final long HEAP_BYTES = 16 << 20;
+
+  private final Path directory;
+  private volatile Table current = new MemoryTable();
+  private long bytes;
+
+  SpillingTable(Path directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return current.get(key);
+  }
+
+  @Override
+  public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
+    if (bytes > HEAP_BYTES && current instanceof MemoryTable heap) {
+      Table disk = new DiskTable(directory);
+      disk.putAll(heap.entries());
+      current = disk;
+    }
+    entries.forEach(entry -> bytes += entry.getKey().length + entry.getValue().length);
+    current.putAll(entries);
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    current.deleteRange(from, to);
+  }
+
+  @Override
+  public void close() {
+    current.close();
+  }
+}
