@@ -19,6 +19,7 @@
     <module>checker</module>
     <module>ledger</module>
     <module>api</module>
+    <module>oracle</module>
   </modules>
 
   <properties>

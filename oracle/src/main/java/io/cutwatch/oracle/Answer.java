@@ -1,0 +1,106 @@
+package io.cutwatch.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The right answer to one watch, and the judge of what a debugger reports for it. */
+public final class Answer {
+  private final Execution execution;
+  private final Watch watch;
+  private final List<Match> matches;
+  private final boolean whole;
+  private final Map<Map<String, String>, Match> byBinding = new HashMap<>();
+
+  Answer(Execution execution, Watch watch, List<Match> matches, boolean whole) {
+    this.execution = execution;
+    this.watch = watch;
+    this.matches = matches;
+    this.whole = whole;
+    matches.forEach(match -> match.bindings().forEach(binding -> byBinding.put(binding, match)));
+  }
+
+  public Execution execution() {
+    return execution;
+  }
+
+  public Watch watch() {
+    return watch;
+  }
+
+  public List<Match> matches() {
+    return matches;
+  }
+
+  /** The verdict once all of the scenario has been checked. */
+  public Verdict verdict() {
+    if (!matches.isEmpty()) {
+      return Verdict.DETECTED;
+    }
+    return whole ? Verdict.NEVER_HELD : Verdict.INCOMPLETE;
+  }
+
+  /**
+   * The match of the instance that the bindings give.
+   *
+   * @throws AssertionError if it has none
+   */
+  public Match matchOf(Map<String, String> bindings) {
+    Match match = byBinding.get(bindings);
+    if (match == null) {
+      throw new AssertionError("false alarm: " + watch.name() + " " + bindings + " has no match");
+    }
+    return match;
+  }
+
+  /**
+   * Judges a detection, made at any moment of the run, and returns the match that it reports.
+   *
+   * @throws AssertionError unless it is the earliest match, with true clocks that prove it
+   */
+  public Match confirm(Map<String, String> bindings, List<Claim> cut) {
+    Match match = matchOf(bindings);
+    Set<String> processes = cut.stream().map(Claim::process).collect(Collectors.toSet());
+    Optional<String> fault =
+        processes.size() == cut.size() && processes.equals(match.cut().keySet())
+            ? cut.stream().flatMap(claim -> faultIn(claim, cut, match).stream()).findFirst()
+            : Optional.of("wrong processes");
+    if (fault.isPresent()) {
+      throw new AssertionError(
+          fault.get() + ": " + watch.name() + " reported " + cut + ", expected " + match);
+    }
+    return match;
+  }
+
+  private Optional<String> faultIn(Claim claim, List<Claim> cut, Match match) {
+    Interval truth = requireNonNull(match.cut().get(claim.process()));
+    if (claim.interval() != truth.number()) {
+      return Optional.of("not the earliest match");
+    }
+    if (claim.open()
+        ? claim.until() <= truth.from() || claim.until() > truth.until()
+        : truth.isOpen() || claim.until() != truth.until()) {
+      return Optional.of("wrong until for " + claim.process());
+    }
+    if (!match.cut().keySet().containsAll(claim.clock().keySet())) {
+      return Optional.of("a clock names a process outside the cut");
+    }
+    for (Claim other : cut) {
+      long claimed = claim.clock().getOrDefault(other.process(), 0L);
+      int exact = execution.clock(truth, other.process());
+      if (claim.clockIsBound() ? claimed < exact : claimed != exact) {
+        return Optional.of(
+            "clock of " + claim.process() + " should have " + other.process() + "=" + exact);
+      }
+      if (claimed >= other.until()) {
+        return Optional.of("the clocks do not prove the match");
+      }
+    }
+    return Optional.empty();
+  }
+}

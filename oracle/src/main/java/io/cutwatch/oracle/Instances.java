@@ -1,0 +1,90 @@
+package io.cutwatch.oracle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Lists a watch's instances by trying every binding. It skips those that need an unraised flag. */
+final class Instances {
+  private final Execution execution;
+  private final Watch watch;
+  private final List<String> variables;
+  private final Set<String> processVariables = new HashSet<>();
+  private final Set<String> keys = new TreeSet<>();
+  private final Map<Watch.Term, List<String>> namedProcesses = new HashMap<>();
+  private final Map<String, String> binding = new HashMap<>();
+  private final Map<Set<Fact>, List<Map<String, String>>> found = new LinkedHashMap<>();
+
+  /** Each instance's facts, with every binding that gives them. Variables lose their {@code $}. */
+  static Map<Set<Fact>, List<Map<String, String>>> of(Execution execution, Watch watch) {
+    Instances instances = new Instances(execution, watch);
+    instances.bindFrom(0);
+    return instances.found;
+  }
+
+  private Instances(Execution execution, Watch watch) {
+    this.execution = execution;
+    this.watch = watch;
+    variables = watch.terms().stream().flatMap(t -> t.variables().stream()).distinct().toList();
+    for (Watch.Term term : watch.terms()) {
+      if (Watch.isVariable(term.process())) {
+        processVariables.add(term.process());
+      } else {
+        namedProcesses.put(term, term.processesIn(execution.roster()));
+      }
+    }
+    for (String process : execution.roster()) {
+      execution.everRaised(process).stream()
+          .map(FlagId::key)
+          .filter(Objects::nonNull)
+          .forEach(keys::add);
+    }
+  }
+
+  private void bindFrom(int next) {
+    Set<Fact> facts = factsSoFar();
+    if (facts.stream()
+        .anyMatch(f -> f.value() && !execution.everRaised(f.process()).contains(f.flag()))) {
+      return;
+    }
+    if (next == variables.size()) {
+      Map<String, String> named = new TreeMap<>();
+      binding.forEach((variable, value) -> named.put(variable.substring(1), value));
+      found.computeIfAbsent(facts, same -> new ArrayList<>()).add(named);
+      return;
+    }
+    String variable = variables.get(next);
+    boolean isProcess = processVariables.contains(variable);
+    for (String value : isProcess ? execution.roster() : keys) {
+      if (!isProcess || processVariables.stream().noneMatch(v -> value.equals(binding.get(v)))) {
+        binding.put(variable, value);
+        bindFrom(next + 1);
+        binding.remove(variable);
+      }
+    }
+  }
+
+  private Set<Fact> factsSoFar() {
+    Set<Fact> facts = new HashSet<>();
+    for (Watch.Term term : watch.terms()) {
+      if (binding.keySet().containsAll(term.variables())) {
+        FlagId flag = new FlagId(term.flag(), term.key() == null ? null : valueOf(term.key()));
+        for (String process : namedProcesses.getOrDefault(term, List.of(valueOf(term.process())))) {
+          facts.add(new Fact(process, flag, !term.negated()));
+        }
+      }
+    }
+    return facts;
+  }
+
+  private String valueOf(String operand) {
+    return binding.getOrDefault(operand, operand);
+  }
+}

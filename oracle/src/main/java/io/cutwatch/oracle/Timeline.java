@@ -1,0 +1,103 @@
+package io.cutwatch.oracle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One process's events, and the intervals that they make. It knows nothing of messages. */
+final class Timeline {
+  private record Event(int step, @Nullable Long wallMicros, Step.Op op) {}
+
+  private final String process;
+  private final List<Event> events = new ArrayList<>();
+  private final Map<FlagId, List<Integer>> positionsByFlag = new HashMap<>();
+  private final List<Integer> restartPositions = new ArrayList<>();
+  private final Set<FlagId> raised = new HashSet<>();
+  private final Map<Set<Fact>, List<Interval>> intervalsByPart = new HashMap<>();
+  private @Nullable Long latestMicros;
+
+  Timeline(String process) {
+    this.process = process;
+  }
+
+  void add(int index, Step step) {
+    Long wall = step.wallMicros();
+    if (wall != null && (latestMicros == null || wall > latestMicros)) {
+      latestMicros = wall;
+    }
+    if (step.op() instanceof Step.SetFlag set) {
+      if (set.value() ? raised.add(set.flag()) : raised.remove(set.flag())) {
+        events.add(new Event(index, latestMicros, set));
+        positionsByFlag.computeIfAbsent(set.flag(), flag -> new ArrayList<>()).add(position());
+      }
+    } else if (step.op() instanceof Step.Restart) {
+      raised.clear();
+      events.add(new Event(index, latestMicros, step.op()));
+      restartPositions.add(position());
+    }
+  }
+
+  int position() {
+    return events.size();
+  }
+
+  Set<FlagId> everRaised() {
+    return positionsByFlag.keySet();
+  }
+
+  List<Interval> intervals(Set<Fact> part) {
+    return intervalsByPart.computeIfAbsent(part, this::findIntervals);
+  }
+
+  private List<Interval> findIntervals(Set<Fact> part) {
+    Set<Integer> positions = new TreeSet<>(restartPositions);
+    part.forEach(fact -> positions.addAll(positionsByFlag.getOrDefault(fact.flag(), List.of())));
+    List<Interval> intervals = new ArrayList<>();
+    Set<FlagId> up = new HashSet<>();
+    int from = holds(part, up) ? 0 : -1;
+    for (int position : positions) {
+      Step.Op op = events.get(position - 1).op();
+      if (!(op instanceof Step.SetFlag set)) {
+        up.clear();
+      } else if (set.value()) {
+        up.add(set.flag());
+      } else {
+        up.remove(set.flag());
+      }
+      if (from >= 0 && (op instanceof Step.Restart || !holds(part, up))) {
+        intervals.add(interval(intervals.size() + 1, from, position));
+        from = -1;
+      }
+      if (from < 0 && holds(part, up)) {
+        from = position;
+      }
+    }
+    if (from >= 0) {
+      intervals.add(interval(intervals.size() + 1, from, position() + 1));
+    }
+    return intervals;
+  }
+
+  private static boolean holds(Set<Fact> part, Set<FlagId> up) {
+    return part.stream().allMatch(fact -> up.contains(fact.flag()) == fact.value());
+  }
+
+  private Interval interval(int number, int from, int until) {
+    Event start = from == 0 ? null : events.get(from - 1);
+    Event end = until > position() ? null : events.get(until - 1);
+    return new Interval(
+        process,
+        number,
+        from,
+        until,
+        start == null ? -1 : start.step(),
+        end == null ? Integer.MAX_VALUE : end.step(),
+        start == null ? null : start.wallMicros(),
+        end == null ? latestMicros : end.wallMicros());
+  }
+}

@@ -1,0 +1,8 @@
+package io.cutwatch.oracle;
+
+/** The three answers to a watch. */
+public enum Verdict {
+  DETECTED,
+  NEVER_HELD,
+  INCOMPLETE
+}

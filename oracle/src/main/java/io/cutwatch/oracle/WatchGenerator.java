@@ -1,0 +1,98 @@
+package io.cutwatch.oracle;
+
+import static io.cutwatch.oracle.Vocabulary.pick;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Makes up valid watches: the usual forms often, and any other mixture of terms too. */
+final class WatchGenerator {
+  /** Keeps the oracle, which tries every binding, quick. */
+  private static final int MAX_BINDINGS = 20_000;
+
+  private static final List<String> GLOBS = List.of("*", "w-*", "*1", "*-*", "a*", "b");
+  private static final List<String> PROCESS_VARIABLES = List.of("$p", "$q", "$p", "$q", "$r");
+  private static final List<String> KEY_VARIABLES = List.of("$k", "$k", "$k", "$j", "$p");
+  private static final List<Long> WITHIN_MICROS = List.of(0L, 10L, 30L, 100L, 2_000L);
+
+  private final Random random;
+  private final Vocabulary vocabulary;
+  private final List<Step> steps;
+
+  WatchGenerator(Random random, Vocabulary vocabulary, List<Step> steps) {
+    this.random = random;
+    this.vocabulary = vocabulary;
+    this.steps = steps;
+  }
+
+  Watch generate(String name) {
+    while (true) {
+      Long someTime = pick(random, steps).wallMicros();
+      Watch watch =
+          new Watch(
+              name,
+              terms(),
+              someTime != null && random.nextInt(4) == 0 ? pick(random, WITHIN_MICROS) : null,
+              random.nextInt(5) == 0 ? someTime : null);
+      if (watch.isValidFor(vocabulary.processes()) && bindings(watch) <= MAX_BINDINGS) {
+        return watch;
+      }
+    }
+  }
+
+  private List<Watch.Term> terms() {
+    boolean variables = random.nextInt(3) > 0;
+    List<Watch.Term> terms = new ArrayList<>();
+    int others = random.nextInt(1, 5);
+    if (random.nextBoolean()) {
+      terms.addAll(rivals(variables));
+      others = Math.max(0, others - 2);
+    }
+    for (int i = 0; i < others; i++) {
+      terms.add(term(variables));
+    }
+    Collections.shuffle(terms, random);
+    return terms;
+  }
+
+  /** One flag on two or three processes at once. */
+  private List<Watch.Term> rivals(boolean variables) {
+    FlagId flag = vocabulary.flag(random, random.nextBoolean());
+    String key = flag.key() != null && variables && random.nextInt(5) > 0 ? "$k" : flag.key();
+    List<String> named = new ArrayList<>(vocabulary.processes());
+    Collections.shuffle(named, random);
+    List<Watch.Term> terms = new ArrayList<>();
+    for (String variable :
+        random.nextInt(5) > 0 ? List.of("$p", "$q") : List.of("$p", "$q", "$r")) {
+      String process =
+          variables && random.nextInt(5) > 0 ? variable : named.get(terms.size() % named.size());
+      terms.add(new Watch.Term(false, false, flag.name(), key, process));
+    }
+    return terms;
+  }
+
+  private Watch.Term term(boolean variables) {
+    FlagId flag = vocabulary.flag(random, random.nextBoolean());
+    String key =
+        flag.key() != null && variables && random.nextInt(4) > 0
+            ? pick(random, KEY_VARIABLES)
+            : flag.key();
+    boolean all = random.nextInt(5) == 0;
+    List<String> processes =
+        variables && random.nextInt(3) > 0 ? PROCESS_VARIABLES : vocabulary.processes();
+    return new Watch.Term(
+        all, random.nextInt(3) == 0, flag.name(), key, pick(random, all ? GLOBS : processes));
+  }
+
+  private long bindings(Watch watch) {
+    return watch.terms().stream()
+        .flatMap(term -> term.variables().stream())
+        .distinct()
+        .mapToLong(
+            v ->
+                (PROCESS_VARIABLES.contains(v) ? vocabulary.processes() : vocabulary.keys()).size())
+        .reduce(1, (a, b) -> a * b);
+  }
+}
