@@ -43,7 +43,7 @@ class OracleTest {
   @Test
   void generatedWatchesReachEveryVerdictAndMatchesLieDeep() {
     List<Answer> answers =
-        LongStream.range(0, 60)
+        LongStream.range(0, 100)
             .mapToObj(seed -> Oracle.answers(Scenarios.generate(seed, Shape.MEDIUM)))
             .flatMap(byName -> byName.values().stream())
             .toList();
