@@ -1,0 +1,92 @@
+package io.cutwatch.probe;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's connection to Cutwatch: it keeps the process's flags and stamps its messages.
+ *
+ * <pre>{@code
+ * Probe probe = Probe.open("replica-a");
+ * Flag leader = probe.flag("leader");
+ *
+ * leader.set(true);
+ * send(probe.stamp(), payload);   // every outgoing message
+ * probe.accept(message.stamp());  // every incoming one, before acting on it
+ * }</pre>
+ *
+ * <p>Every method is thread-safe. None waits for the debugger, opens a socket or throws. When no
+ * run is configured the probe does nothing and its stamps are empty.
+ *
+ * <p>A stamp from this interface stands alone: it may be accepted late, twice, by many processes or
+ * never. So it can also be stored beside a value in a database, and accepted by whoever reads it.
+ */
+public interface Probe extends AutoCloseable {
+  /** The name under which adapters put a stamp in a header. */
+  String STAMP_HEADER = "cutwatch-stamp";
+
+  /**
+   * Opens a probe that is configured by the environment; see {@link ProbeBuilder}.
+   *
+   * @throws IllegalArgumentException if a name or a setting is invalid
+   * @throws java.io.UncheckedIOException if the spool cannot be created
+   */
+  static Probe open(String process) {
+    return builder(process).open();
+  }
+
+  /** Starts from the environment's settings and lets the caller override them. */
+  static ProbeBuilder builder(String process) {
+    return new ProbeBuilder(process, System.getenv());
+  }
+
+  /** Whether a run is configured. If not, callers may leave stamps off their messages. */
+  boolean isEnabled();
+
+  /** Declares a flag, false until set. Declaring a name again gives the same flag. */
+  Flag flag(String name);
+
+  /** Declares a family of flags, one for each key. */
+  KeyedFlag keyedFlag(String name);
+
+  /** Returns the stamp for an outgoing message. */
+  byte[] stamp();
+
+  /**
+   * Appends the stamp to a buffer. If it does not fit (see {@link #maxStampBytes}), a single byte is
+   * written instead, which the receiver records as a gap.
+   */
+  void stamp(ByteBuffer into);
+
+  /** Returns the stamp as URL-safe text, for a header or a text column. */
+  String stampText();
+
+  /**
+   * Room enough for the next stamp. It is constant for direct stamps. For vector stamps it grows
+   * with the processes heard of, so ask before each message.
+   */
+  int maxStampBytes();
+
+  /**
+   * Takes in an incoming message's stamp. Null or empty counts as an unstamped message. A stamp
+   * that is damaged, or of another run or kind, is recorded as a gap.
+   */
+  void accept(byte @Nullable [] stamp);
+
+  /** As {@link #accept(byte[])}, consuming all the remaining bytes of the buffer. */
+  void accept(@Nullable ByteBuffer from);
+
+  /** As {@link #accept(byte[])}, for the text form. */
+  void acceptText(@Nullable String stamp);
+
+  /** Returns a new channel, for this end of one ordered, reliable connection. */
+  Channel channel();
+
+  /**
+   * Ends the history. Close after the last receive: a later one cannot be recorded, so the stamps
+   * that follow it become gaps at their receivers. A process that exits without closing loses
+   * nothing.
+   */
+  @Override
+  void close();
+}

@@ -1,0 +1,86 @@
+package io.cutwatch.probe.internal;
+
+import io.cutwatch.probe.Channel;
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.Probe;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A probe that records nothing. It is its own flags and channels. */
+public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag {
+  /** No run is configured. Stamps are empty. */
+  NO_RUN,
+
+  /** The run has finished. Stamps are unreadable, since they would hide what this process heard. */
+  TOO_LATE;
+
+  private static final byte[] EMPTY = {};
+
+  @Override
+  public boolean isEnabled() {
+    return this != NO_RUN;
+  }
+
+  @Override
+  public Flag flag(String name) {
+    return this;
+  }
+
+  @Override
+  public KeyedFlag keyedFlag(String name) {
+    return this;
+  }
+
+  @Override
+  public Channel channel() {
+    return this;
+  }
+
+  @Override
+  public byte[] stamp() {
+    return isEnabled() ? Stamps.unreadable() : EMPTY;
+  }
+
+  @Override
+  public void stamp(ByteBuffer into) {
+    if (isEnabled()) {
+      Stamps.putUnreadable(into);
+    }
+  }
+
+  @Override
+  public String stampText() {
+    return isEnabled() ? Stamps.toText(stamp()) : "";
+  }
+
+  @Override
+  public int maxStampBytes() {
+    return stamp().length;
+  }
+
+  @Override
+  public void accept(byte @Nullable [] stamp) {}
+
+  @Override
+  public void accept(@Nullable ByteBuffer from) {
+    if (from != null) {
+      from.position(from.limit());
+    }
+  }
+
+  @Override
+  public void acceptText(@Nullable String stamp) {}
+
+  @Override
+  public void set(boolean value, @Nullable String note) {}
+
+  @Override
+  public void set(String key, boolean value, @Nullable String note) {}
+
+  @Override
+  public void set(long key, boolean value, @Nullable String note) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,50 @@
+package io.cutwatch.probe.internal;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** Keeps a whole history on the heap. It never runs out of room, and has no successor to serve. */
+final class MemorySink implements HistorySink {
+  private byte[] bytes = new byte[64];
+  private int length;
+
+  int length() {
+    return length;
+  }
+
+  void read(long offset, byte[] into, int at, int count) {
+    Objects.checkFromIndexSize(offset, count, length);
+    System.arraycopy(bytes, (int) offset, into, at, count);
+  }
+
+  @Override
+  public boolean hasRoom(int count) {
+    return true;
+  }
+
+  @Override
+  public void write(byte[] record, int count) {
+    int newLength = Math.addExact(length, count);
+    if (newLength > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(newLength, 2 * bytes.length));
+    }
+    System.arraycopy(record, 0, bytes, length, count);
+    length = newLength;
+  }
+
+  @Override
+  public void overdraw(boolean allowed) {}
+
+  @Override
+  public void commit(WriterState state) {}
+
+  @Override
+  public void saveEntry(int index, long history, long time) {}
+
+  @Override
+  public void whenRoomReturns(BooleanSupplier resume) {}
+
+  @Override
+  public void close() {}
+}

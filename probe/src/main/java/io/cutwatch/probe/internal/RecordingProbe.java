@@ -1,0 +1,369 @@
+package io.cutwatch.probe.internal;
+
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_DIRECT;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
+
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A probe's flags and life cycle; a subclass adds one kind of stamp. One lock puts all threads'
+ * calls in one order, and each record is committed before a stamp can show its effect.
+ */
+public abstract class RecordingProbe implements Probe {
+  /** Room for the records that start a history again: a SKIP, a TAINT and a RESTART. */
+  private static final int RESTART_BYTES = 40;
+
+  final long id;
+  final HistorySink sink;
+  final WriterState state;
+  final HistoryWriter writer;
+  final BriefLock lock = new BriefLock();
+
+  /** A message arrived after the close, so no stamp can tell what this process has heard. */
+  boolean clockLost;
+
+  private final List<DeclaredFlag> flags = new ArrayList<>();
+  private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
+  private TrueKeys trueKeys = new TrueKeys();
+  private boolean closed;
+
+  RecordingProbe(long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
+    this.id = id;
+    this.sink = sink;
+    this.state = state;
+    this.writer = new HistoryWriter(sink, state, wallMicros, this::resume);
+  }
+
+  /** Makes a probe that goes on from {@code state}. Next, open, restart or end its history. */
+  public static RecordingProbe create(
+      String run,
+      StampKind kind,
+      long id,
+      HistorySink sink,
+      WriterState state,
+      LongSupplier wallMicros) {
+    return kind == StampKind.DIRECT
+        ? new DirectProbe(run, id, sink, state, wallMicros)
+        : new VectorProbe(run, id, sink, state, wallMicros);
+  }
+
+  /** Takes over an entry that {@link HistorySink#saveEntry} kept. Direct stamps keep none. */
+  public void inheritEntry(long history, long time) {}
+
+  /** Writes what has been heard and not yet recorded, as an event is about to follow. */
+  void beforeEvent() {}
+
+  /** Lets the stamps show the clock as it is now. */
+  abstract void publishClock();
+
+  /** Starts a new history. */
+  public final void open(String process, String host, int openBits) {
+    int kindBit = this instanceof DirectProbe ? OPEN_DIRECT : 0;
+    locked(() -> writer.open(openBits | kindBit, id, process, Texts.storable(host)));
+  }
+
+  /** Goes on as a restarted process. Returns false if the disk has no room for that. */
+  public final boolean restart() {
+    lock.lock();
+    try {
+      sink.overdraw(true);
+      if (!sink.hasRoom(RESTART_BYTES)) {
+        return false;
+      }
+      closed = false;
+      clockLost = false;
+      trueKeys = new TrueKeys();
+      flags.forEach(flag -> flag.value = false);
+      if (state.dropping) {
+        writer.skip();
+      }
+      if (!state.ended) {
+        beforeEvent();
+      }
+      writer.event(RESTART);
+      publishClock();
+      flags.forEach(this::declare);
+      return true;
+    } finally {
+      sink.overdraw(false);
+      lock.unlock();
+    }
+  }
+
+  /** Ends the history with a mark of this kind. A full disk can leave it for a later sealer. */
+  public final void end(int markKind) {
+    locked(
+        () -> {
+          if (!closed) {
+            closed = true;
+            sink.overdraw(true);
+            leaveGap();
+            beforeEvent(); // A successor's RESTART is an event, and nothing may come before it.
+            writer.mark(markKind);
+            sink.close();
+          }
+        });
+  }
+
+  @Override
+  public final void close() {
+    end(MARK_CLOSED);
+  }
+
+  @Override
+  public final boolean isEnabled() {
+    return true;
+  }
+
+  @Override
+  public final Flag flag(String name) {
+    return declared(name);
+  }
+
+  @Override
+  public final KeyedFlag keyedFlag(String name) {
+    return declared(name);
+  }
+
+  @Override
+  public final String stampText() {
+    return Stamps.toText(stamp());
+  }
+
+  @Override
+  public final void acceptText(@Nullable String stamp) {
+    accept(Stamps.fromText(stamp));
+  }
+
+  /** Whether an incoming stamp can still be recorded. The caller holds the lock. */
+  final boolean canHear() {
+    if (closed) {
+      clockLost = true;
+      publishClock();
+    }
+    return !closed;
+  }
+
+  final void acceptUnstamped() {
+    lock.lock();
+    try {
+      if (!closed) {
+        writer.unstamped(1);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  final void acceptUnreadable() {
+    lock.lock();
+    try {
+      if (canHear()) {
+        event(DAMAGE);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Records an event that has no argument. The caller holds the lock. */
+  final void event(int type) {
+    beforeEvent();
+    writer.event(type);
+    publishClock();
+  }
+
+  final void markAlive() {
+    locked(
+        () -> {
+          if (!closed) {
+            writer.mark(MARK_ALIVE);
+          }
+        });
+  }
+
+  final void beginGap() {
+    locked(
+        () -> {
+          if (!closed && !state.dropping) {
+            beforeEvent();
+            writer.gap();
+            publishClock();
+          }
+        });
+  }
+
+  /** Tries to record again after a gap, and returns whether that is no longer needed. */
+  final boolean resume() {
+    lock.lock();
+    try {
+      if (!closed) {
+        leaveGap();
+      }
+      return closed || !state.dropping;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void leaveGap() {
+    if (!state.dropping) {
+      return;
+    }
+    writer.skip();
+    if (state.dropping) {
+      return;
+    }
+    flags.forEach(this::declare);
+    if (!closed) {
+      raiseTrueFlags();
+    }
+  }
+
+  private void raiseTrueFlags() {
+    for (DeclaredFlag flag : flags) {
+      if (flag.value) {
+        change(flag, true, null);
+      }
+    }
+    trueKeys.forEach((flag, number, text) -> changeKey(flags.get(flag), number, text, true, null));
+    if (trueKeys.isComplete()) {
+      event(RESUME);
+    }
+  }
+
+  private DeclaredFlag declared(String name) {
+    String storable = Texts.storable(name);
+    lock.lock();
+    try {
+      DeclaredFlag flag = flagsByName.get(storable);
+      if (flag == null) {
+        flag = new DeclaredFlag(storable, flags.size());
+        flags.add(flag);
+        flagsByName.put(storable, flag);
+        if (!closed) {
+          declare(flag);
+        }
+      }
+      return flag;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void declare(DeclaredFlag flag) {
+    if (flag.number == UNNUMBERED) {
+      flag.number = writer.flag(flag.name);
+    }
+  }
+
+  private void change(DeclaredFlag flag, boolean value, @Nullable String note) {
+    beforeEvent();
+    writer.beginEvent(value ? RAISE : LOWER, flag.number, note);
+    writer.endEvent();
+    publishClock();
+  }
+
+  private void changeKey(
+      DeclaredFlag flag, long number, @Nullable String text, boolean value, @Nullable String note) {
+    beforeEvent();
+    Encoder record = writer.beginEvent(value ? RAISE_KEY : LOWER_KEY, flag.number, note);
+    if (text == null) {
+      record.key(number);
+    } else {
+      record.key(text);
+    }
+    writer.endEvent();
+    publishClock();
+  }
+
+  private void locked(Runnable rareWork) {
+    lock.lock();
+    try {
+      rareWork.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static @Nullable String storableNote(@Nullable String note) {
+    return note == null ? null : Texts.storable(note);
+  }
+
+  /** A flag's name, which serves both with and without a key. */
+  private final class DeclaredFlag implements Flag, KeyedFlag {
+    private final String name;
+    private final int index;
+    private int number = UNNUMBERED;
+    private boolean value;
+
+    DeclaredFlag(String name, int index) {
+      this.name = name;
+      this.index = index;
+    }
+
+    @Override
+    public void set(boolean newValue, @Nullable String note) {
+      String storableNote = storableNote(note);
+      lock.lock();
+      try {
+        if (value != newValue && !closed) {
+          value = newValue;
+          change(this, newValue, storableNote);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    @Override
+    public void set(String key, boolean newValue, @Nullable String note) {
+      String text = Texts.storable(key);
+      long decimal = Texts.decimal(text);
+      if (decimal == Texts.NOT_DECIMAL) {
+        setKey(text.hashCode(), text, newValue, note);
+      } else {
+        setKey(decimal, null, newValue, note);
+      }
+    }
+
+    @Override
+    public void set(long key, boolean newValue, @Nullable String note) {
+      if (key == Texts.NOT_DECIMAL) {
+        set(Long.toString(key), newValue, note);
+      } else {
+        setKey(key, null, newValue, note);
+      }
+    }
+
+    private void setKey(long key, @Nullable String text, boolean newValue, @Nullable String note) {
+      String storableNote = storableNote(note);
+      lock.lock();
+      try {
+        if (!closed && trueKeys.set(index, key, text, newValue)) {
+          changeKey(this, key, text, newValue, storableNote);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+}

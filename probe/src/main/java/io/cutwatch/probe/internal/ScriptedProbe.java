@@ -1,0 +1,107 @@
+package io.cutwatch.probe.internal;
+
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+
+/**
+ * The real probe under a script's control, for traces and simulations: the script sets the wall
+ * clock and the faults, and the history goes to memory. It has no thread or file. To leave a history
+ * unfinished, don't close it. Not thread-safe.
+ */
+public final class ScriptedProbe {
+  private final MemorySink sink = new MemorySink();
+  private final RecordingProbe probe;
+  private long wallMicros;
+
+  private ScriptedProbe(String run, long id, StampKind kind, long wallMicros) {
+    if (id >>> (8 * HistoryFormat.ID_BYTES) != 0) {
+      throw new IllegalArgumentException("a history id has 48 bits, unlike " + id);
+    }
+    this.wallMicros = wallMicros;
+    this.probe =
+        RecordingProbe.create(
+            Texts.checkedName("run", run), kind, id, sink, new WriterState(), this::wallMicros);
+  }
+
+  /** Opens a trace's history, whose wall clock is {@link HistoryFormat#NO_WALL} until it is set. */
+  public static ScriptedProbe open(String run, String process, long id, StampKind kind) {
+    return open(run, process, id, kind, HistoryFormat.NO_WALL);
+  }
+
+  /** Opens a trace's history at this wall time. */
+  public static ScriptedProbe open(
+      String run, String process, long id, StampKind kind, long wallMicros) {
+    return new ScriptedProbe(run, id, kind, wallMicros)
+        .begin(process, "", HistoryFormat.OPEN_SCRIPTED);
+  }
+
+  /** Opens a history that reads as a live process's, so that a shipper's sightings apply to it. */
+  public static ScriptedProbe openLive(
+      String run, String process, String host, long id, StampKind kind, long wallMicros) {
+    return new ScriptedProbe(run, id, kind, wallMicros).begin(process, host, 0);
+  }
+
+  /** The probe. It and its flags stay usable through {@link #restart}. */
+  public Probe probe() {
+    return probe;
+  }
+
+  public long id() {
+    return probe.id;
+  }
+
+  /** Sets the wall clock. A step back counts as the latest time so far. */
+  public void setWall(long micros) {
+    wallMicros = Math.max(wallMicros, micros);
+  }
+
+  /** Records that the process is alive at the present wall time. */
+  public void markAlive() {
+    probe.markAlive();
+  }
+
+  /** Restarts the process, whether running, closed or sealed, with its clock and no true flag. */
+  public void restart() {
+    probe.restart();
+  }
+
+  /** Ends the history as a shipper does after its process has died. */
+  public void seal() {
+    probe.end(HistoryFormat.MARK_SEALED);
+  }
+
+  /** Acts as if spool space ran out now: records are dropped from here. */
+  public void beginGap() {
+    probe.beginGap();
+  }
+
+  /** Acts as if spool space came back. A close, seal or restart also ends the gap. */
+  public void endGap() {
+    probe.resume();
+  }
+
+  /** The length of the history so far, which is always whole records. */
+  public long length() {
+    return sink.length();
+  }
+
+  public void read(long offset, byte[] into, int at, int count) {
+    sink.read(offset, into, at, count);
+  }
+
+  /** A copy of the history so far. */
+  public byte[] bytes() {
+    byte[] copy = new byte[sink.length()];
+    sink.read(0, copy, 0, copy.length);
+    return copy;
+  }
+
+  private ScriptedProbe begin(String process, String host, int openBits) {
+    probe.open(Texts.checkedName("process", process), host, openBits);
+    return this;
+  }
+
+  private long wallMicros() {
+    return wallMicros;
+  }
+}

@@ -1,0 +1,187 @@
+package io.cutwatch.probe.internal;
+
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+
+import io.cutwatch.probe.Channel;
+import io.cutwatch.probe.internal.VectorCodec.Link;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Vector stamps: a message carries the whole clock, or on a channel its difference. A receive
+ * writes nothing; what it brought is recorded just before the next event.
+ */
+final class VectorProbe extends RecordingProbe {
+  /** Another thread may add entries between {@link #maxStampBytes} and the stamp. */
+  private static final int SPARE_ENTRIES = 64;
+
+  private final VectorClock clock;
+  private final VectorCodec codec;
+  private byte[] incoming = {};
+
+  VectorProbe(String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
+    super(id, sink, state, wallMicros);
+    clock = new VectorClock(id, sink);
+    codec = new VectorCodec(run, clock);
+  }
+
+  @Override
+  public void inheritEntry(long history, long time) {
+    if (history == id) {
+      clock.setOwnTime(time);
+    } else {
+      clock.merge(clock.indexFor(history), time);
+    }
+  }
+
+  @Override
+  public int maxStampBytes() {
+    return VectorCodec.maxBytes(Math.min(2 * clock.size() + SPARE_ENTRIES, PeerTable.CAPACITY));
+  }
+
+  @Override
+  public Channel channel() {
+    return new LinkedChannel();
+  }
+
+  @Override
+  public byte[] stamp() {
+    return stampOn(null);
+  }
+
+  @Override
+  public void stamp(ByteBuffer into) {
+    stampOn(null, into);
+  }
+
+  @Override
+  public void accept(byte @Nullable [] stamp) {
+    acceptOn(null, stamp);
+  }
+
+  @Override
+  public void accept(@Nullable ByteBuffer from) {
+    acceptOn(null, from);
+  }
+
+  @Override
+  void beforeEvent() {
+    clock.record(writer);
+  }
+
+  @Override
+  void publishClock() {
+    if (!clockLost) {
+      clock.setOwnTime(state.time);
+    }
+  }
+
+  private byte[] stampOn(@Nullable Link link) {
+    lock.lock();
+    try {
+      if (clockLost) {
+        return Stamps.unreadable();
+      }
+      Encoder stamp = codec.encode(link, state.tainted);
+      byte[] copy = Arrays.copyOf(stamp.bytes(), stamp.length());
+      codec.sent(link);
+      return copy;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void stampOn(@Nullable Link link, ByteBuffer into) {
+    lock.lock();
+    try {
+      if (clockLost) {
+        Stamps.putUnreadable(into);
+        return;
+      }
+      Encoder stamp = codec.encode(link, state.tainted);
+      if (Stamps.fits(into, stamp.length())) {
+        into.put(stamp.bytes(), 0, stamp.length());
+        codec.sent(link);
+        return;
+      }
+    } finally {
+      lock.unlock();
+    }
+    Stamps.putNoRoom(into);
+  }
+
+  private void acceptOn(@Nullable Link link, byte @Nullable [] stamp) {
+    if (stamp == null || stamp.length == 0) {
+      acceptUnstamped();
+      return;
+    }
+    lock.lock();
+    try {
+      hear(link, stamp, stamp.length);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void acceptOn(@Nullable Link link, @Nullable ByteBuffer from) {
+    if (from == null || !from.hasRemaining()) {
+      acceptUnstamped();
+      return;
+    }
+    int length = from.remaining();
+    if (length > VectorCodec.MAX_STAMP_BYTES) {
+      from.position(from.limit());
+      acceptUnreadable();
+      return;
+    }
+    lock.lock();
+    try {
+      if (incoming.length < length) {
+        incoming = new byte[2 * length];
+      }
+      from.get(incoming, 0, length);
+      hear(link, incoming, length);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void hear(@Nullable Link link, byte[] stamp, int length) {
+    if (!canHear()) {
+      return;
+    }
+    boolean verified = codec.verify(stamp, length, link);
+    if (verified && VectorCodec.isTainted(stamp) && !state.tainted) {
+      writer.taint();
+    }
+    if (!verified || !codec.merge(link)) {
+      event(DAMAGE);
+    }
+  }
+
+  private final class LinkedChannel implements Channel {
+    private final Link link = new Link();
+
+    @Override
+    public byte[] stamp() {
+      return stampOn(link);
+    }
+
+    @Override
+    public void stamp(ByteBuffer into) {
+      stampOn(link, into);
+    }
+
+    @Override
+    public void accept(byte @Nullable [] stamp) {
+      acceptOn(link, stamp);
+    }
+
+    @Override
+    public void accept(@Nullable ByteBuffer from) {
+      acceptOn(link, from);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.cutwatch.probe.spool;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** Facts about this machine, found without a socket or a name lookup. */
+final class Host {
+  private static final Path LINUX_BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path LINUX_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
+  private Host() {}
+
+  /** Text that differs from boot to boot. Off Linux, it is when the first process started. */
+  static String boot() throws IOException {
+    if (Files.exists(LINUX_BOOT_ID)) {
+      return Files.readString(LINUX_BOOT_ID).strip();
+    }
+    return ProcessHandle.of(1)
+        .flatMap(first -> first.info().startInstant())
+        .map(Instant::toString)
+        .orElseThrow(() -> new IOException("this system does not tell one boot from the next"));
+  }
+
+  /** The host's name, for display only. */
+  static String name() throws IOException {
+    return Files.exists(LINUX_HOST_NAME)
+        ? Files.readString(LINUX_HOST_NAME).strip()
+        : System.getenv().getOrDefault("HOSTNAME", "");
+  }
+}

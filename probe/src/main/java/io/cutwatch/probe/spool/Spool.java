@@ -1,0 +1,76 @@
+package io.cutwatch.probe.spool;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.probe.ProbeBuilder;
+import io.cutwatch.probe.internal.Hash;
+import io.cutwatch.probe.internal.Texts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A spool root: the directory in which a host's probes leave their histories for its shipper. It
+ * holds one directory for each run. Names appear in paths only as hashes.
+ */
+public final class Spool {
+  private static final String RUN_SUFFIX = ".run";
+  private static final String NAME_FILE = "name";
+
+  private final Path root;
+
+  public Spool(Path root) {
+    this.root = root;
+  }
+
+  /** The root that probes and the shipper share unless told otherwise. */
+  public static Path defaultRoot() {
+    return defaultRoot(System.getenv());
+  }
+
+  /** The default root under these environment variables. */
+  public static Path defaultRoot(Map<String, String> environment) {
+    String configured = environment.getOrDefault(ProbeBuilder.SPOOL_VARIABLE, "");
+    return configured.isEmpty()
+        ? Path.of(System.getProperty("user.home"), ".cutwatch", "spool")
+        : Path.of(configured);
+  }
+
+  /** The runs that have a directory here. */
+  public List<SpoolRun> runs() throws IOException {
+    List<SpoolRun> runs = new ArrayList<>();
+    for (Path directory : PrivateFiles.list(root, "", RUN_SUFFIX)) {
+      try {
+        byte[] name = Files.readAllBytes(directory.resolve(NAME_FILE));
+        runs.add(new SpoolRun(new String(name, UTF_8), directory.toRealPath()));
+      } catch (NoSuchFileException beingCreatedOrDeleted) {
+        // It has no histories yet, or none any more.
+      }
+    }
+    return runs;
+  }
+
+  /** The run of this name, whose directory is created if need be. */
+  public SpoolRun run(String name) throws IOException {
+    String normal = Texts.checkedName("run", name);
+    Path directory = root.resolve(hashed(normal) + RUN_SUFFIX);
+    Path nameFile = directory.resolve(NAME_FILE);
+    if (!Files.exists(nameFile)) {
+      PrivateFiles.createDirectories(directory);
+      PrivateFiles.sync(root);
+      PrivateFiles.writeDurably(nameFile, normal.getBytes(UTF_8));
+    } else if (!Files.readString(nameFile).equals(normal)) {
+      throw new IOException(directory + " belongs to another run");
+    }
+    return new SpoolRun(normal, directory.toRealPath());
+  }
+
+  static String hashed(String name) {
+    return HexFormat.of().toHexDigits(Hash.of(0, name));
+  }
+}

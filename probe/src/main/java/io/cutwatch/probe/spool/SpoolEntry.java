@@ -1,0 +1,70 @@
+package io.cutwatch.probe.spool;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * The files of one history in a run's directory.
+ *
+ * @param file the main file, named {@code <hash of the process's name>-<id>.spool}
+ */
+public record SpoolEntry(String run, long id, Path file) {
+  static final String SUFFIX = ".spool";
+
+  private static final int ID_START = 17;
+  private static final int ID_DIGITS = 12;
+
+  static SpoolEntry of(SpoolRun run, String process, long id) {
+    String name = prefix(process) + HexFormat.of().toHexDigits(id, ID_DIGITS) + SUFFIX;
+    return new SpoolEntry(run.name(), id, run.directory().resolve(name));
+  }
+
+  static String prefix(String process) {
+    return Spool.hashed(process) + '-';
+  }
+
+  static Optional<SpoolEntry> parse(String run, Path file) {
+    String name = file.getFileName().toString();
+    if (name.length() != ID_START + ID_DIGITS + SUFFIX.length()) {
+      return Optional.empty();
+    }
+    try {
+      long id = HexFormat.fromHexDigitsToLong(name, ID_START, ID_START + ID_DIGITS);
+      return Optional.of(new SpoolEntry(run, id, file));
+    } catch (IllegalArgumentException someoneElsesFile) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Opens the history for shipping.
+   *
+   * @throws IOException if the file is damaged or of an unknown version, among other causes
+   */
+  public SpoolReader open() throws IOException {
+    return new SpoolReader(this);
+  }
+
+  /** Removes the history's files. A process that restarts afterwards cannot inherit its clock. */
+  public void delete() throws IOException {
+    Files.deleteIfExists(file);
+    for (Path rest : PrivateFiles.list(directory(), file.getFileName() + ".", "")) {
+      Files.deleteIfExists(rest);
+    }
+  }
+
+  Path lockFile() {
+    return file.resolveSibling(file.getFileName() + ".lock");
+  }
+
+  Path overflowFile(long number) {
+    return file.resolveSibling(file.getFileName() + "." + number);
+  }
+
+  private Path directory() {
+    return file.resolveSibling(".");
+  }
+}

@@ -1,0 +1,249 @@
+package io.cutwatch.probe.spool;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.probe.internal.PeerTable;
+import io.cutwatch.probe.internal.RecordingProbe;
+import io.cutwatch.probe.internal.WriterState;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * A history's main file, mapped into its probe and its shipper. It never grows, so writing to it
+ * needs no new disk space. The newest bytes of the history lie in its slots, a block in each.
+ *
+ * <pre>
+ *    0  magic "cutspool"        8  version (4), kind (4)      16  id       24  opened, in ms
+ *   64  commit: length * 2 + which state is current           72  spilled
+ *  128  state 0: time, position, wall, counts                160  state 1
+ *  192  released (the one field that the shipper writes)
+ *  256  slot of block b, at byte b mod 32
+ *  512  boot, 1024 process: each a length (4) and UTF-8
+ * 4096  32 slots of 8 KiB
+ * then  for vector stamps, 16,384 entries: id + 2^48, time
+ * </pre>
+ *
+ * Fields are eight bytes, little-endian, unless a size is given.
+ */
+final class SpoolFile {
+  static final int BLOCK_BYTES = 8192;
+  static final int SLOTS = 32;
+
+  private static final long MAGIC = 0x6c6f6f7073747563L;
+  private static final int VERSION = 1;
+
+  private static final int VERSION_AT = 8;
+  private static final int KIND_AT = 12;
+  private static final int ID_AT = 16;
+  private static final int OPENED_AT = 24;
+  private static final int COMMIT_AT = 64;
+  private static final int SPILLED_AT = 72;
+  private static final int STATES_AT = 128;
+  private static final int STATE_BYTES = 32;
+  private static final int RELEASED_AT = 192;
+  private static final int SLOT_TABLE_AT = 256;
+  private static final int BOOT_AT = 512;
+  private static final int PROCESS_AT = 1024;
+  private static final int SLOTS_AT = 4096;
+  private static final int ENTRIES_AT = SLOTS_AT + SLOTS * BLOCK_BYTES;
+  private static final int ENTRY_BYTES = 16;
+  private static final long ENTRY_PRESENT = 1L << 48;
+
+  // A state's counts: peers in the high half, then flags, then these three bits.
+  private static final int DROPPING = 1;
+  private static final int TAINTED = 2;
+  private static final int ENDED = 4;
+  private static final int FLAGS_SHIFT = 3;
+
+  private final ByteBuffer map;
+
+  private SpoolFile(ByteBuffer map) {
+    this.map = map.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Creates the file in full and syncs it, so that a power loss cannot hide that it existed. */
+  static SpoolFile create(SpoolEntry entry, String process, StampKind kind) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(size(kind)).order(ByteOrder.LITTLE_ENDIAN);
+    content.putLong(0, MAGIC).putInt(VERSION_AT, VERSION);
+    content.putInt(KIND_AT, kind == StampKind.DIRECT ? 1 : 0);
+    content.putLong(ID_AT, entry.id()).putLong(OPENED_AT, System.currentTimeMillis());
+    putText(content, BOOT_AT, Host.boot());
+    putText(content, PROCESS_AT, process);
+    PrivateFiles.writeDurably(entry.file(), content.array());
+    return open(entry);
+  }
+
+  static SpoolFile open(SpoolEntry entry) throws IOException {
+    Path path = entry.file();
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      long size = Math.min(channel.size(), size(StampKind.VECTOR));
+      SpoolFile file = new SpoolFile(channel.map(FileChannel.MapMode.READ_WRITE, 0, size));
+      if (size < SLOTS_AT || file.map.getLong(0) != MAGIC) {
+        throw new IOException(path + " is not a spool file");
+      }
+      if (file.map.getInt(VERSION_AT) != VERSION) {
+        throw new IOException(
+            path + " has spool version " + file.map.getInt(VERSION_AT) + ", not " + VERSION);
+      }
+      if (size != size(file.kind())
+          || file.map.getLong(ID_AT) != entry.id()
+          || !file.hasText(BOOT_AT)
+          || !file.hasText(PROCESS_AT)) {
+        throw new IOException(path + " is damaged");
+      }
+      return file;
+    }
+  }
+
+  StampKind kind() {
+    return map.getInt(KIND_AT) == 1 ? StampKind.DIRECT : StampKind.VECTOR;
+  }
+
+  long openedMillis() {
+    return map.getLong(OPENED_AT);
+  }
+
+  String process() {
+    return text(PROCESS_AT);
+  }
+
+  boolean isFromThisBoot() throws IOException {
+    return text(BOOT_AT).equals(Host.boot());
+  }
+
+  /** The bytes of history that have been published. */
+  long length() {
+    return commitWord() >>> 1;
+  }
+
+  long commitWord() {
+    return acquire(COMMIT_AT);
+  }
+
+  /** Bytes below this have left the slots; those not yet released are in overflow files. */
+  long spilled() {
+    return acquire(SPILLED_AT);
+  }
+
+  void setSpilled(long offset) {
+    release(SPILLED_AT, offset);
+  }
+
+  /** Bytes below this are confirmed by the cluster and need not be kept. */
+  long released() {
+    return acquire(RELEASED_AT);
+  }
+
+  void setReleased(long offset) {
+    release(RELEASED_AT, offset);
+  }
+
+  /**
+   * Writes the state into the copy that is not current, and then makes it current and publishes the
+   * length with one store. So a kill at any instruction leaves a length and a state that agree.
+   */
+  void commit(long commitWord, WriterState state) {
+    int at = STATES_AT + STATE_BYTES * (int) (commitWord & 1);
+    int bits =
+        (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
+    map.putLong(at, state.time);
+    map.putLong(at + 8, state.position);
+    map.putLong(at + 16, state.wall);
+    map.putLong(at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
+    release(COMMIT_AT, commitWord);
+  }
+
+  /** The last committed state. It may be torn while a writer is at work. */
+  WriterState state() {
+    int at = STATES_AT + STATE_BYTES * (int) (commitWord() & 1);
+    WriterState state = new WriterState();
+    state.time = map.getLong(at);
+    state.position = map.getLong(at + 8);
+    state.wall = map.getLong(at + 16);
+    long counts = map.getLong(at + 24);
+    state.peers = (int) (counts >>> 32);
+    state.flags = (int) counts >>> FLAGS_SHIFT;
+    state.dropping = (counts & DROPPING) != 0;
+    state.tainted = (counts & TAINTED) != 0;
+    state.ended = (counts & ENDED) != 0;
+    return state;
+  }
+
+  void saveEntry(int index, long history, long time) {
+    int at = ENTRIES_AT + index * ENTRY_BYTES;
+    map.putLong(at + 8, time);
+    release(at, history | ENTRY_PRESENT);
+  }
+
+  /** Hands the saved vector clock to a successor, in the order of its indexes. */
+  void bequeathEntries(RecordingProbe successor) {
+    for (int at = ENTRIES_AT; at < map.capacity() && map.getLong(at) != 0; at += ENTRY_BYTES) {
+      successor.inheritEntry(map.getLong(at) & ~ENTRY_PRESENT, map.getLong(at + 8));
+    }
+  }
+
+  int slotOf(long block) {
+    return map.get(SLOT_TABLE_AT + (int) (block % SLOTS)) & (SLOTS - 1);
+  }
+
+  void setSlot(long block, int slot) {
+    map.put(SLOT_TABLE_AT + (int) (block % SLOTS), (byte) slot);
+  }
+
+  /** Where in the file a history offset lies, while its block is in a slot. */
+  int addressOf(long offset) {
+    return SLOTS_AT + slotOf(offset / BLOCK_BYTES) * BLOCK_BYTES + (int) (offset % BLOCK_BYTES);
+  }
+
+  void put(int address, byte[] bytes, int from, int count) {
+    map.put(address, bytes, from, count);
+  }
+
+  void putWord(int address, long word) {
+    map.putLong(address, word);
+  }
+
+  void get(int address, byte[] into, int at, int count) {
+    map.get(address, into, at, count);
+  }
+
+  private long acquire(int at) {
+    long value = map.getLong(at);
+    VarHandle.acquireFence();
+    return value;
+  }
+
+  /** Stores after all earlier stores, and before all later ones. */
+  private void release(int at, long value) {
+    VarHandle.releaseFence();
+    map.putLong(at, value);
+    VarHandle.storeStoreFence();
+  }
+
+  private boolean hasText(int at) {
+    return map.getInt(at) >= 0 && map.getInt(at) <= HistoryFormat.MAX_TEXT_BYTES;
+  }
+
+  private String text(int at) {
+    byte[] bytes = new byte[map.getInt(at)];
+    map.get(at + Integer.BYTES, bytes);
+    return new String(bytes, UTF_8);
+  }
+
+  private static void putText(ByteBuffer content, int at, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    content.putInt(at, bytes.length).put(at + Integer.BYTES, bytes);
+  }
+
+  private static int size(StampKind kind) {
+    return ENTRIES_AT + (kind == StampKind.VECTOR ? PeerTable.CAPACITY * ENTRY_BYTES : 0);
+  }
+}

@@ -1,0 +1,178 @@
+package io.cutwatch.probe.spool;
+
+import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
+
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.invoke.VarHandle;
+
+/**
+ * The shipper's view of one history. While the shipper keeps up, {@link #length}, {@link #read} and
+ * {@link #release} touch only mapped memory. Not thread-safe, and a history must have one reader.
+ */
+public final class SpoolReader implements AutoCloseable {
+  /** Who, if anyone, may still add to a history. */
+  public enum State {
+    /** Its process is running or paused. */
+    ALIVE,
+
+    /** A process is just opening or closing it. Ask again shortly. */
+    CHANGING,
+
+    /** Its process died without closing it. It should be sealed. */
+    DEAD,
+
+    /** It is closed or sealed. A restart may continue it until the run is marked finished. */
+    ENDED,
+
+    /** Its process died, or came too late, before writing anything. It is no history: skip it. */
+    EMPTY,
+
+    /** The host has rebooted since, so its bytes and its length cannot be trusted. */
+    EARLIER_BOOT
+  }
+
+  /**
+   * The file is read with system calls past this address, so that the slots which only
+   * a backlog uses never count toward the shipper's resident memory.
+   */
+  private static final int MAPPED_BYTES = 4096 + 7 * BLOCK_BYTES;
+
+  private final SpoolEntry entry;
+  private final SpoolFile file;
+  private final Overflow overflow;
+  private final WriterLock lock;
+  private final boolean fromThisBoot;
+
+  SpoolReader(SpoolEntry entry) throws IOException {
+    this.entry = entry;
+    this.file = SpoolFile.open(entry);
+    this.fromThisBoot = file.isFromThisBoot();
+    this.overflow = new Overflow(entry, file);
+    this.lock = new WriterLock(entry);
+  }
+
+  public long id() {
+    return entry.id();
+  }
+
+  public String process() {
+    return file.process();
+  }
+
+  public StampKind kind() {
+    return file.kind();
+  }
+
+  /** How many bytes have been published. They are whole records, and never change. */
+  public long length() {
+    return file.length();
+  }
+
+  /** The offset that was last released, by this reader or an earlier one. */
+  public long released() {
+    return file.released();
+  }
+
+  /** Copies bytes that lie between {@link #released} and {@link #length}. */
+  public void read(long offset, byte[] into, int at, int count) throws IOException {
+    if (offset < released() || count < 0 || offset + count > length()) {
+      throw new IndexOutOfBoundsException(
+          count + " bytes at " + offset + " are outside " + released() + " to " + length());
+    }
+    for (int done = 0; done < count; ) {
+      done += readSome(offset + done, into, at + done, count - done);
+    }
+  }
+
+  /** Gives up the bytes below this offset, so that their space is reused. */
+  public void release(long offset) throws IOException {
+    if (offset > length()) {
+      throw new IndexOutOfBoundsException(offset + " is past the history's end, " + length());
+    }
+    long before = released();
+    if (offset > before) {
+      file.setReleased(offset);
+      overflow.deleteBetween(before, offset);
+    }
+  }
+
+  /**
+   * Finds the state, with one system call if the process lives. Read the wall clock before this
+   * call and the length after it: if the state is ALIVE, the process was alive at that time with a
+   * history no longer than that.
+   */
+  public State state() throws IOException {
+    if (!fromThisBoot) {
+      return State.EARLIER_BOOT;
+    }
+    long commit = file.commitWord();
+    boolean empty = length() == 0;
+    boolean ended = file.state().ended;
+    if (lock.isProbeAlive()) {
+      return empty || ended ? State.CHANGING : State.ALIVE;
+    }
+    if (commit != file.commitWord()) {
+      return State.CHANGING;
+    }
+    if (empty) {
+      return State.EMPTY;
+    }
+    return ended ? State.ENDED : State.DEAD;
+  }
+
+  /** Whether the history was closed or sealed and all of it released, so that no reboot hurts. */
+  public boolean isEndedAndReleased() {
+    return file.state().ended && released() == length();
+  }
+
+  /**
+   * Ends the history of a dead process, which makes it whole. Returns whether it is now ended; it
+   * is not if a successor has taken it, or if the disk is full and nothing has been released.
+   *
+   * @param aliveMicros when the process was last seen alive, or 0 if it never was
+   */
+  public boolean seal(long aliveMicros) throws IOException {
+    try (WriterLock turn = new WriterLock(entry)) {
+      if (!fromThisBoot || !turn.tryTakeTurn() || length() == 0) {
+        return false;
+      }
+      if (!file.state().ended) {
+        new SpoolSink(entry, file, turn, Long.MAX_VALUE)
+            .recover(() -> aliveMicros)
+            .end(HistoryFormat.MARK_SEALED);
+      }
+      return file.state().ended;
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.close();
+  }
+
+  private int readSome(long offset, byte[] into, int at, int most) throws IOException {
+    if (offset >= file.spilled()) {
+      int count = (int) Math.min(most, BLOCK_BYTES - offset % BLOCK_BYTES);
+      readSlot(file.addressOf(offset), into, at, count);
+      VarHandle.acquireFence();
+      if (offset >= file.spilled()) { // Otherwise the slot may have been reused during the copy.
+        return count;
+      }
+    }
+    return overflow.read(offset, into, at, (int) Math.min(most, file.spilled() - offset));
+  }
+
+  private void readSlot(int address, byte[] into, int at, int count) throws IOException {
+    if (address < MAPPED_BYTES) {
+      file.get(address, into, at, count);
+      return;
+    }
+    try (RandomAccessFile in = new RandomAccessFile(entry.file().toFile(), "r")) {
+      in.seek(address);
+      in.readFully(into, at, count);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.cutwatch.probe.spool;
+
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run's directory in a spool. */
+public final class SpoolRun {
+  private static final String FINISHED_FILE = "finished";
+
+  private final String name;
+  private final Path directory;
+
+  SpoolRun(String name, Path directory) {
+    this.name = name;
+    this.directory = directory;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Path directory() {
+    return directory;
+  }
+
+  /** The histories that are here now. This lists the directory and opens nothing. */
+  public List<SpoolEntry> histories() throws IOException {
+    return entries("");
+  }
+
+  /**
+   * From now on a probe that opens here records nothing. So the histories listed after this call
+   * are all that the run has here, and one then seen to be {@link SpoolReader.State#ENDED} is final.
+   */
+  public void markFinished() throws IOException {
+    PrivateFiles.create(directory.resolve(FINISHED_FILE));
+    PrivateFiles.sync(directory);
+  }
+
+  public boolean isFinished() {
+    return Files.exists(directory.resolve(FINISHED_FILE));
+  }
+
+  /** Removes the run's directory with all that is in it, the finish mark included. */
+  public void delete() throws IOException {
+    for (Path file : PrivateFiles.list(directory, "", "")) {
+      Files.deleteIfExists(file);
+    }
+    Files.deleteIfExists(directory);
+  }
+
+  /** Opens a probe that writes here. Applications use {@link Probe#builder}. */
+  public Probe openProbe(String process, StampKind kind, long limitBytes) throws IOException {
+    return new ProbeOpener(this, process, kind, limitBytes).open();
+  }
+
+  List<SpoolEntry> entries(String prefix) throws IOException {
+    List<SpoolEntry> entries = new ArrayList<>();
+    for (Path file : PrivateFiles.list(directory, prefix, SpoolEntry.SUFFIX)) {
+      SpoolEntry.parse(name, file).ifPresent(entries::add);
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,220 @@
+package io.cutwatch.probe.spool;
+
+import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
+import static io.cutwatch.probe.spool.SpoolFile.SLOTS;
+
+import io.cutwatch.probe.internal.Hash;
+import io.cutwatch.probe.internal.HistorySink;
+import io.cutwatch.probe.internal.RecordingProbe;
+import io.cutwatch.probe.internal.Warnings;
+import io.cutwatch.probe.internal.WriterState;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a history into its spool file.
+ *
+ * <p>Each new block takes the lowest free slot, so a probe whose shipper keeps up goes round the
+ * same few pages. When half the slots are taken, the {@link Housekeeper} spills them to overflow
+ * files. If it has not done so by the time that all are taken, the caller does, since a write to the
+ * page cache is better than a gap.
+ */
+final class SpoolSink implements HistorySink {
+  private static final int GAP_BYTES = 16;
+
+  /** Ordinary records leave room for a GAP and for the few that end or restart a history. */
+  private static final int RESERVED_BYTES = 256;
+
+  private final SpoolEntry entry;
+  private final SpoolFile file;
+  private final Overflow overflow;
+  private final WriterLock turn;
+  private final long limitBytes;
+
+  private long length;
+  private long commits;
+  private boolean overdrawing;
+
+  /** Up to here there is known to be room. */
+  private long roomEnd;
+
+  /** Where the next byte goes, and how many more its block holds. */
+  private int address;
+
+  private int leftInBlock;
+
+  private volatile boolean spillWanted;
+  private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
+  private boolean warned;
+
+  // Guarded by this.
+  private final byte[] spillBlock = new byte[BLOCK_BYTES];
+  private boolean closed;
+
+  SpoolSink(SpoolEntry entry, SpoolFile file, WriterLock turn, long limitBytes) {
+    this.entry = entry;
+    this.file = file;
+    this.overflow = new Overflow(entry, file);
+    this.turn = turn;
+    this.limitBytes = limitBytes;
+    commits = file.commitWord();
+    length = file.length();
+    if (length % BLOCK_BYTES != 0) {
+      address = file.addressOf(length);
+      leftInBlock = BLOCK_BYTES - (int) (length % BLOCK_BYTES);
+    }
+  }
+
+  /** Makes a probe that has the state and the clock which the last writer left. */
+  RecordingProbe recover(LongSupplier wallMicros) {
+    RecordingProbe probe =
+        RecordingProbe.create(entry.run(), file.kind(), entry.id(), this, file.state(), wallMicros);
+    file.bequeathEntries(probe);
+    return probe;
+  }
+
+  @Override
+  public boolean hasRoom(int bytes) {
+    return length + bytes <= roomEnd || findRoom(length + bytes);
+  }
+
+  @Override
+  public void overdraw(boolean allowed) {
+    overdrawing = allowed;
+    roomEnd = 0;
+  }
+
+  @Override
+  public void write(byte[] bytes, int count) {
+    if (count <= Long.BYTES && leftInBlock >= Long.BYTES) {
+      // Most records fit in one store. What it writes past the record is never published.
+      file.putWord(address, Hash.word(bytes, 0));
+      advance(count);
+    } else {
+      writeInPieces(bytes, count);
+    }
+  }
+
+  @Override
+  public void commit(WriterState state) {
+    file.commit(2 * length + (++commits & 1), state);
+  }
+
+  @Override
+  public void saveEntry(int index, long history, long time) {
+    file.saveEntry(index, history, time);
+  }
+
+  @Override
+  public void whenRoomReturns(BooleanSupplier resumer) {
+    resume.set(resumer);
+    Housekeeper.wake();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    Housekeeper.dismiss(this);
+    turn.close();
+  }
+
+  /** The housekeeper's work here. Returns whether it should come back without being woken. */
+  boolean tend() {
+    if (spillWanted) {
+      spillWanted = false;
+      spill();
+    }
+    BooleanSupplier resumer = resume.get();
+    if (resumer == null) {
+      return false;
+    }
+    if (!warned) {
+      warned = true;
+      Warnings.warn("the spool of " + file.process() + " is full, so its history has a gap");
+    }
+    // Waiting for half the space keeps a struggling shipper from causing a stream of short gaps.
+    if (file.length() - file.released() <= limitBytes / 2 && (hasHalfTheSlots() || spill())) {
+      resume.set(null);
+      if (!resumer.getAsBoolean()) {
+        resume.set(resumer);
+      }
+    }
+    return resume.get() != null;
+  }
+
+  private boolean hasHalfTheSlots() {
+    return file.length() / BLOCK_BYTES - firstKeptBlock() < SLOTS / 2;
+  }
+
+  private boolean findRoom(long end) {
+    int reserved = overdrawing ? GAP_BYTES : RESERVED_BYTES;
+    long released = file.released();
+    if (!overdrawing && end - released > limitBytes) {
+      return false;
+    }
+    if (end > slotsEnd() - reserved) {
+      spill();
+    }
+    roomEnd = slotsEnd() - reserved;
+    if (!overdrawing && roomEnd - released > limitBytes) {
+      roomEnd = released + limitBytes;
+    }
+    return end <= roomEnd;
+  }
+
+  private long slotsEnd() {
+    return (firstKeptBlock() + SLOTS) * BLOCK_BYTES;
+  }
+
+  private long firstKeptBlock() {
+    return Math.max(file.released(), file.spilled()) / BLOCK_BYTES;
+  }
+
+  private void writeInPieces(byte[] bytes, int count) {
+    for (int done = 0; done < count; ) {
+      if (leftInBlock == 0) {
+        startBlock();
+      }
+      int piece = Math.min(count - done, leftInBlock);
+      file.put(address, bytes, done, piece);
+      advance(piece);
+      done += piece;
+    }
+  }
+
+  private void advance(int count) {
+    length += count;
+    address += count;
+    leftInBlock -= count;
+  }
+
+  private void startBlock() {
+    long block = length / BLOCK_BYTES;
+    int taken = 0;
+    for (long kept = firstKeptBlock(); kept < block; kept++) {
+      taken |= 1 << file.slotOf(kept);
+    }
+    file.setSlot(block, Integer.numberOfTrailingZeros(~taken));
+    address = file.addressOf(length);
+    leftInBlock = BLOCK_BYTES;
+    if (Integer.bitCount(taken) >= SLOTS / 2 && !spillWanted) {
+      spillWanted = true;
+      Housekeeper.wake();
+    }
+  }
+
+  /** Returns false if the disk refused. The slots then fill up, and the history gets a gap. */
+  private synchronized boolean spill() {
+    try {
+      if (!closed) {
+        overflow.spill(spillBlock);
+      }
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+}

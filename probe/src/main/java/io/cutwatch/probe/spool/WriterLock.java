@@ -1,0 +1,122 @@
+package io.cutwatch.probe.spool;
+
+import io.cutwatch.probe.internal.Warnings;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handle on a history's lock file. The system drops its locks when a process dies, and keeps them
+ * while it is paused.
+ *
+ * <p>Byte 0 is the turn to write, held by a probe or a sealer. Byte 1 is held by a probe alone and
+ * shows that it lives. They are apart so that a successor cannot mistake the shipper for a living
+ * predecessor.
+ *
+ * <p>POSIX locks belong to the process, and closing any descriptor of the file drops them all. So
+ * the handles of a JVM share one channel, which closes with the last of them.
+ */
+final class WriterLock implements AutoCloseable {
+  private static final int TURN_BYTE = 0;
+  private static final int ALIVE_BYTE = 1;
+
+  private static final class SharedChannel {
+    final FileChannel channel;
+    int handles;
+
+    SharedChannel(FileChannel channel) {
+      this.channel = channel;
+    }
+  }
+
+  /** Guards every handle too. No call under it waits. */
+  private static final Map<Path, SharedChannel> OPEN = new HashMap<>();
+
+  private final Path path;
+  private final SharedChannel shared;
+  private @Nullable FileLock turn;
+  private @Nullable FileLock alive;
+  private boolean closed;
+
+  WriterLock(SpoolEntry entry) throws IOException {
+    path = entry.lockFile();
+    synchronized (OPEN) {
+      SharedChannel existing = OPEN.get(path);
+      if (existing == null) {
+        PrivateFiles.create(path);
+        existing =
+            new SharedChannel(
+                FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        OPEN.put(path, existing);
+      }
+      shared = existing;
+      shared.handles++;
+    }
+  }
+
+  boolean tryTakeTurn() throws IOException {
+    synchronized (OPEN) {
+      if (turn == null) {
+        turn = tryLock(TURN_BYTE, false);
+      }
+      return turn != null;
+    }
+  }
+
+  /** Fails only for the instant in which another process asks {@link #isProbeAlive}. */
+  boolean tryShowAlive() throws IOException {
+    synchronized (OPEN) {
+      alive = tryLock(ALIVE_BYTE, false);
+      return alive != null;
+    }
+  }
+
+  boolean isProbeAlive() throws IOException {
+    synchronized (OPEN) {
+      try (FileLock test = tryLock(ALIVE_BYTE, true)) {
+        return test == null;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (OPEN) {
+      if (closed) {
+        return;
+      }
+      closed = true;
+      try {
+        if (--shared.handles == 0) {
+          OPEN.remove(path);
+          shared.channel.close();
+        } else {
+          release(alive);
+          release(turn);
+        }
+      } catch (IOException e) {
+        Warnings.warn("cannot unlock " + path + ": " + e);
+      }
+    }
+  }
+
+  private @Nullable FileLock tryLock(int position, boolean isShared) throws IOException {
+    try {
+      return shared.channel.tryLock(position, 1, isShared);
+    } catch (OverlappingFileLockException heldInThisJvm) {
+      return null;
+    }
+  }
+
+  private static void release(@Nullable FileLock lock) throws IOException {
+    if (lock != null) {
+      lock.release();
+    }
+  }
+}
