@@ -1,0 +1,19 @@
+package io.cutwatch.checker;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+
+/** Where a checker's results go. Those of one watch must be committed in the order given. */
+public interface Findings {
+  /** While this is false, matches wait on disk. */
+  boolean hasRoom();
+
+  /** As {@link #hasRoom()}, for a receiver that keeps one watch from crowding out the others. */
+  default boolean hasRoom(String watch) {
+    return hasRoom();
+  }
+
+  void detected(Detection detection);
+
+  void concluded(Conclusion conclusion);
+}

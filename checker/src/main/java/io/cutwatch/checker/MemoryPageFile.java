@@ -1,0 +1,28 @@
+package io.cutwatch.checker;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** A scratch disk in the heap, for small runs. It reads back just the pieces that were written. */
+public final class MemoryPageFile implements PageFile {
+  private final Map<Long, byte[]> pages = new HashMap<>();
+
+  @Override
+  public void read(long offset, ByteBuffer into) {
+    into.put(Objects.requireNonNull(pages.get(offset), "page was never written"));
+  }
+
+  @Override
+  public void write(long offset, ByteBuffer from) {
+    byte[] page = new byte[from.remaining()];
+    from.get(page);
+    pages.put(offset, page);
+  }
+
+  @Override
+  public void sync() {
+    // Nothing here outlives the process.
+  }
+}

@@ -1,0 +1,283 @@
+package io.cutwatch.history;
+
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.ID_BYTES;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MAX_TEXT_BYTES;
+import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_DIRECT;
+import static io.cutwatch.probe.internal.HistoryFormat.PEER;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.probe.internal.HistoryFormat.VERSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * Reads the records of one history, in the format that {@code HistoryFormat} describes.
+ *
+ * <p>Feed it bytes, and call {@link #next} until it says {@link #INCOMPLETE}. Then feed it again,
+ * starting with the bytes from {@link #offset}. The getters describe the record last read.
+ */
+public final class HistoryDecoder {
+  public static final int HEARD = 16;
+  public static final int INCOMPLETE = -1;
+
+  /** A buffer of this size always holds a whole record. */
+  public static final int MAX_RECORD_BYTES = 2 * MAX_TEXT_BYTES + 64;
+
+  /** What {@link #keyNumber} gives for a key that is not a canonical decimal. */
+  public static final long TEXT_KEY = -1;
+
+  private static final long MAX_TIME = 1L << 56;
+
+  private byte[] bytes = {};
+  private int at;
+  private int limit;
+
+  private boolean opened;
+  private boolean direct;
+  private long time;
+  private long position;
+  private long wall;
+
+  private long argument;
+  private long sentAt;
+  private long heardAt;
+  private long id;
+  private long keyNumber;
+  private String text = "";
+  private String host = "";
+
+  /** Goes on from a record boundary at which a decoder had this state. */
+  public void resume(boolean direct, long time, long position, long wall) {
+    this.opened = true;
+    this.direct = direct;
+    this.time = time;
+    this.position = position;
+    this.wall = wall;
+  }
+
+  public void feed(byte[] bytes, int from, int to) {
+    this.bytes = bytes;
+    this.at = from;
+    this.limit = to;
+  }
+
+  /**
+   * Reads one record, and returns its type, {@link #HEARD} or {@link #INCOMPLETE}.
+   *
+   * @throws CorruptHistoryException if no history has these bytes
+   */
+  public int next() {
+    int start = at;
+    long head = varint();
+    int type = (head & 1) == 0 ? heard(head >>> 1) : other((int) (head >> 1) & 15, head >>> 5);
+    if (type == INCOMPLETE) {
+      at = start;
+    }
+    return type;
+  }
+
+  private int heard(long peer) {
+    long delta = signed();
+    if (cutShort()) {
+      return INCOMPLETE;
+    }
+    argument = peer;
+    sentAt = time + delta;
+    if (sentAt < 0 || sentAt > MAX_TIME || !opened) {
+      throw new CorruptHistoryException("a receive record is out of range");
+    }
+    heardAt = Math.max(time, sentAt) + 1;
+    time = direct ? heardAt : heardAt - 1;
+    return HEARD;
+  }
+
+  private int other(int type, long headArgument) {
+    if (cutShort()) {
+      return INCOMPLETE;
+    }
+    if (opened == (type == OPEN)) {
+      throw new CorruptHistoryException("a history opens exactly once, with its first record");
+    }
+    argument = headArgument;
+    switch (type) {
+      case OPEN -> open();
+      case PEER -> id = id48();
+      case FLAG, NOTE -> text = utf8(varint());
+      case RAISE, LOWER, DAMAGE, GAP, RESUME, RESTART -> advance(varint(), 1);
+      case RAISE_KEY, LOWER_KEY -> {
+        long elapsed = varint();
+        key();
+        advance(elapsed, 1);
+      }
+      case MARK -> advance(varint(), 0);
+      case SKIP -> skip(varint(), varint());
+      default -> {
+        // TAINT and UNSTAMPED have no fields.
+      }
+    }
+    return cutShort() ? INCOMPLETE : type;
+  }
+
+  private void open() {
+    long version = varint();
+    if (!cutShort() && version != VERSION) {
+      throw new CorruptHistoryException("history format " + version + " is not supported");
+    }
+    id = id48();
+    text = utf8(varint());
+    host = utf8(varint());
+    long openedAt = signed();
+    if (!cutShort()) {
+      resume((argument & OPEN_DIRECT) != 0, 0, 0, openedAt);
+    }
+  }
+
+  private void key() {
+    long code = varint();
+    if ((code & 1) == 0) {
+      keyNumber = code >>> 1;
+    } else {
+      keyNumber = TEXT_KEY;
+      text = utf8(code >>> 1);
+    }
+  }
+
+  private void advance(long elapsedMicros, int events) {
+    if (cutShort()) {
+      return;
+    }
+    if (elapsedMicros < 0 || wall + elapsedMicros < wall) {
+      throw new CorruptHistoryException("a wall time is out of range");
+    }
+    wall += elapsedMicros;
+    time += events;
+    position += events;
+  }
+
+  private void skip(long toTime, long toPosition) {
+    if (cutShort()) {
+      return;
+    }
+    if (toTime < time || toTime > MAX_TIME || toPosition < position || toPosition > toTime) {
+      throw new CorruptHistoryException("a gap ends before it starts");
+    }
+    time = toTime;
+    position = toPosition;
+  }
+
+  /** Reading past the limit yields zeros and leaves {@code at} beyond it. */
+  private boolean cutShort() {
+    return at > limit;
+  }
+
+  private int nextByte() {
+    return at++ < limit ? bytes[at - 1] : 0;
+  }
+
+  private long varint() {
+    int first = nextByte();
+    if (first >= 0) {
+      return first;
+    }
+    long value = first & 0x7f;
+    for (int shift = 7; shift < Long.SIZE; shift += 7) {
+      int next = nextByte();
+      value |= (long) (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new CorruptHistoryException("a number is too long");
+  }
+
+  private long signed() {
+    long zigzag = varint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  private long id48() {
+    long value = 0;
+    for (int i = 0; i < ID_BYTES; i++) {
+      value |= (nextByte() & 0xffL) << (Byte.SIZE * i);
+    }
+    return value;
+  }
+
+  private String utf8(long length) {
+    if (length < 0 || length > MAX_TEXT_BYTES) {
+      throw new CorruptHistoryException("a text is over " + MAX_TEXT_BYTES + " bytes");
+    }
+    at += (int) length;
+    return cutShort() ? "" : new String(bytes, at - (int) length, (int) length, UTF_8);
+  }
+
+  /** The index in the fed bytes of the first record not yet read. */
+  public int offset() {
+    return at;
+  }
+
+  public boolean direct() {
+    return direct;
+  }
+
+  public long time() {
+    return time;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long wall() {
+    return wall;
+  }
+
+  /** The peer of HEARD, or the argument in any other record's head. */
+  public long argument() {
+    return argument;
+  }
+
+  /** HEARD: the peer's time. */
+  public long sentAt() {
+    return sentAt;
+  }
+
+  /** HEARD: the least own time that has this record in its past. */
+  public long heardAt() {
+    return heardAt;
+  }
+
+  /** OPEN and PEER: the history id. */
+  public long id() {
+    return id;
+  }
+
+  /** OPEN: the process. FLAG: the name. NOTE: the note. A keyed change: its key, if text. */
+  public String text() {
+    return text;
+  }
+
+  /** OPEN: the host. */
+  public String host() {
+    return host;
+  }
+
+  public long keyNumber() {
+    return keyNumber;
+  }
+
+  /** RAISE_KEY and LOWER_KEY: the key. */
+  public String key() {
+    return keyNumber == TEXT_KEY ? text : Long.toString(keyNumber);
+  }
+}
