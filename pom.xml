@@ -20,6 +20,7 @@
     <module>ledger</module>
     <module>api</module>
     <module>oracle</module>
+    <module>properties</module>
   </modules>
 
   <properties>

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Drops any first interval that precedes another, by full vector clocks, until none does. */
-record ClockSearch(Execution execution) implements Search {
+public record ClockSearch(Execution execution) implements Search {
   @Override
   public Optional<List<Interval>> earliest(List<List<Interval>> candidates, Watch watch) {
     int[] next = new int[candidates.size()];

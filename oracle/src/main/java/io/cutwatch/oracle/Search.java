@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A way to find an instance's earliest match. */
-interface Search {
+public interface Search {
   /**
    * @param candidates for each process of the instance, the intervals that count, in order
    * @return one of each list, or nothing if there is no match

@@ -1,0 +1,26 @@
+package io.cutwatch.properties;
+
+import io.cutwatch.oracle.Step;
+import java.util.Set;
+
+/** What goes wrong while a scenario is recorded. The true execution stays the same. */
+public interface Faults {
+  Faults NONE = step -> Set.of();
+
+  /** Each happens just before its step. */
+  enum Fault {
+    /** The step, if it is a receive, gets a stamp with one wrong bit. */
+    BAD_STAMP,
+    SPOOL_FULL,
+    SPOOL_FREED,
+    /** Nothing of the history from here on reaches the store. */
+    CUT_OFF
+  }
+
+  Set<Fault> before(Step step);
+
+  /** The name under which the process opens its probe, which another may share. */
+  default String nameOf(String process) {
+    return process;
+  }
+}

@@ -1,0 +1,88 @@
+package io.cutwatch.properties;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.Claim;
+import io.cutwatch.oracle.Interval;
+import io.cutwatch.oracle.Match;
+import io.cutwatch.oracle.Oracle;
+import io.cutwatch.oracle.Scenario;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Holds findings to the oracle as they appear, for a run in which history may be late but none is
+ * lost. Every method throws {@link AssertionError} at a wrong one.
+ */
+public final class Judge {
+  private final Map<String, Answer> answers;
+  private final Map<List<Object>, String> instanceIds = new HashMap<>();
+  private final Map<List<String>, Match> matchesById = new HashMap<>();
+
+  public Judge(Scenario scenario) {
+    answers = Oracle.answers(scenario);
+  }
+
+  public static List<WatchSpec> watches(Scenario scenario) {
+    return scenario.watches().stream()
+        .map(w -> new WatchSpec(w.name(), w.condition(), w.sinceMicros()))
+        .toList();
+  }
+
+  public Answer answer(String watch) {
+    return requireNonNull(answers.get(watch), watch);
+  }
+
+  /** Returns false for a repeat, which racing and restarted checkers may make. */
+  public boolean detected(Detection detection) {
+    Match match =
+        answer(detection.watch())
+            .confirm(detection.bindings(), detection.cut().stream().map(Judge::claim).toList());
+    require(detection.afterGaps().isEmpty(), "names a gap though nothing is lost", detection);
+    for (CutEntry entry : detection.cut()) {
+      Interval truth = requireNonNull(match.cut().get(entry.process()));
+      require(entry.from() == truth.from(), "wrong from", detection);
+      require(
+          Objects.equals(entry.startMicros(), truth.startMicros()), "wrong start time", detection);
+      require(
+          entry.open() || Objects.equals(entry.endMicros(), truth.endMicros()),
+          "wrong end time",
+          detection);
+    }
+    String id =
+        instanceIds.putIfAbsent(List.of(detection.watch(), match.instance()), detection.instance());
+    Match owner = matchesById.putIfAbsent(List.of(detection.watch(), detection.instance()), match);
+    require(id == null || id.equals(detection.instance()), "one instance has two ids", detection);
+    require(owner == null || owner.equals(match), "two instances have one id", detection);
+    return id == null;
+  }
+
+  /** The matches of the watch that have not been reported. */
+  public List<Match> missed(String watch) {
+    return answer(watch).matches().stream()
+        .filter(match -> !instanceIds.containsKey(List.of(watch, match.instance())))
+        .toList();
+  }
+
+  private static Claim claim(CutEntry entry) {
+    return new Claim(
+        entry.process(),
+        entry.interval(),
+        entry.until(),
+        entry.open(),
+        entry.clock(),
+        entry.clockIsBound());
+  }
+
+  private static void require(boolean right, String fault, Detection detection) {
+    if (!right) {
+      throw new AssertionError(fault + ": " + detection);
+    }
+  }
+}

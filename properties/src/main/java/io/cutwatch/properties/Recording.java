@@ -1,0 +1,159 @@
+package io.cutwatch.properties;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.properties.Faults.Fault;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The histories that real probes write for a scenario. */
+public final class Recording {
+  /**
+   * One history, as far as it reaches the store.
+   *
+   * @param process the scenario's name for it
+   * @param name the name in the history
+   * @param cutOff there was more, which never arrives
+   * @param whole all of it is there, its process ended, and it has no damage of its own
+   */
+  public record History(
+      long id, String process, String name, byte[] bytes, boolean cutOff, boolean whole) {}
+
+  private static final class Recorder {
+    final ScriptedProbe scripted;
+    long cutOffAt = Long.MAX_VALUE;
+    boolean ended;
+    boolean damaged;
+    boolean followsFault;
+
+    Recorder(ScriptedProbe scripted) {
+      this.scripted = scripted;
+    }
+  }
+
+  private record Message(byte[] stamp, boolean followsFault) {}
+
+  private final Map<String, Recorder> recorders = new LinkedHashMap<>();
+  private final Map<String, Message> messages = new HashMap<>();
+  private final BitSet followsFault = new BitSet();
+  private final List<History> histories = new ArrayList<>();
+
+  public static Recording of(Scenario scenario, StampKind kind) {
+    return new Recording(scenario, kind, Faults.NONE);
+  }
+
+  public Recording(Scenario scenario, StampKind kind, Faults faults) {
+    Set<String> flagNames = flagNames(scenario);
+    for (String process : scenario.roster()) {
+      long id = new Random(process.hashCode()).nextLong() >>> 16;
+      ScriptedProbe scripted =
+          ScriptedProbe.open("scenario", faults.nameOf(process), id, kind, HistoryFormat.NO_WALL);
+      flagNames.forEach(scripted.probe()::flag);
+      recorders.put(process, new Recorder(scripted));
+    }
+    for (int i = 0; i < scenario.steps().size(); i++) {
+      Step step = scenario.steps().get(i);
+      Recorder recorder = requireNonNull(recorders.get(step.process()));
+      play(step, recorder, faults.before(step));
+      followsFault.set(i, recorder.followsFault);
+    }
+    recorders.forEach((process, recorder) -> keep(process, faults.nameOf(process), recorder));
+  }
+
+  /** In the order of the scenario's roster. */
+  public List<History> histories() {
+    return histories;
+  }
+
+  public History history(long id) {
+    return histories.stream().filter(history -> history.id() == id).findAny().orElseThrow();
+  }
+
+  /** Whether a fault happened before the step with this index, causally. */
+  public boolean followsFault(int step) {
+    return step >= 0 && followsFault.get(step);
+  }
+
+  /** In a live run, a watch on a flag that nobody declared would end incomplete. */
+  private static Set<String> flagNames(Scenario scenario) {
+    Set<String> names = new TreeSet<>();
+    scenario.watches().forEach(watch -> watch.terms().forEach(term -> names.add(term.flag())));
+    return names;
+  }
+
+  private void play(Step step, Recorder recorder, Set<Fault> faults) {
+    ScriptedProbe scripted = recorder.scripted;
+    Probe probe = scripted.probe();
+    if (step.wallMicros() != null) {
+      scripted.setWall(step.wallMicros());
+    }
+    inflict(faults, recorder);
+    if (step.op() instanceof Step.SetFlag set) {
+      if (set.flag().key() == null) {
+        probe.flag(set.flag().name()).set(set.value());
+      } else {
+        probe.keyedFlag(set.flag().name()).set(set.flag().key(), set.value());
+      }
+    } else if (step.op() instanceof Step.Send send) {
+      messages.put(send.message(), new Message(probe.stamp(), recorder.followsFault));
+    } else if (step.op() instanceof Step.Receive receive) {
+      Message message = requireNonNull(messages.get(receive.message()));
+      byte[] stamp = message.stamp().clone();
+      if (faults.contains(Fault.BAD_STAMP)) {
+        stamp[Math.floorMod(receive.message().hashCode(), stamp.length)] ^= 4;
+        recorder.damaged = true;
+      }
+      recorder.followsFault |= message.followsFault() || recorder.damaged;
+      probe.accept(stamp);
+    } else if (step.op() instanceof Step.Restart) {
+      scripted.restart();
+    } else {
+      probe.close();
+      recorder.ended = true;
+    }
+  }
+
+  private static void inflict(Set<Fault> faults, Recorder recorder) {
+    if (faults.contains(Fault.CUT_OFF)) {
+      recorder.cutOffAt = Math.min(recorder.cutOffAt, recorder.scripted.length());
+      recorder.followsFault = true;
+    }
+    if (faults.contains(Fault.SPOOL_FREED)) {
+      recorder.scripted.endGap();
+    }
+    if (faults.contains(Fault.SPOOL_FULL)) {
+      recorder.scripted.beginGap();
+      recorder.damaged = true;
+      recorder.followsFault = true;
+    }
+  }
+
+  private void keep(String process, String name, Recorder recorder) {
+    recorder.scripted.markAlive();
+    byte[] all = recorder.scripted.bytes();
+    boolean cutOff = recorder.cutOffAt < all.length;
+    byte[] stored = cutOff ? Arrays.copyOf(all, (int) recorder.cutOffAt) : all;
+    histories.add(
+        new History(
+            recorder.scripted.id(),
+            process,
+            name,
+            stored,
+            cutOff,
+            recorder.ended && !cutOff && !recorder.damaged));
+  }
+}
