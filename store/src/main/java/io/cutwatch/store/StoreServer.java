@@ -1,44 +1,117 @@
 package io.cutwatch.store;
 
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.HostControl;
+import io.cutwatch.wire.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A store on a real disk and network. Thread-safe. */
 public final class StoreServer implements AutoCloseable {
-  private StoreServer() {}
+  private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
+  private static final long STATUS_TIMEOUT_SECONDS = 10;
+
+  private final LocalDisk disk;
+  private final Transport transport;
+  private final List<ThreadWorker> workers = new ArrayList<>();
+  private final Store store;
+  private final Address address;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The ticks end with the transport.
+  private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
+      throws IOException {
+    disk = new LocalDisk(config.directory());
+    transport = new Transport("store", config.credential());
+    try {
+      var world = new Store.Environment(Clock.SYSTEM, disk, transport, this::newWorker, transport);
+      store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
+      address = transport.listen(config.listen(), store::accept);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+    transport.every(Store.TICK_MILLIS, this::tick);
+  }
 
   /** Recovers the directory and listens. Nothing is stored before the first view arrives. */
   public static StoreServer start(StoreConfig config, GrowthListener growth, HostControl control) {
-    throw new UnsupportedOperationException();
+    Credential.requireBeyondLoopback(config.listen(), config.credential());
+    try {
+      return new StoreServer(config, growth, control);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the store in " + config.directory(), e);
+    }
+  }
+
+  private Worker newWorker(String name) {
+    ThreadWorker worker = new ThreadWorker("store-" + name, transport);
+    workers.add(worker);
+    return worker;
+  }
+
+  private void tick() {
+    try {
+      store.tick();
+    } catch (RuntimeException | Error e) {
+      LOG.error("The store has stopped", e);
+      throw e;
+    }
   }
 
   /** Where it listens. */
   public Address address() {
-    throw new UnsupportedOperationException();
+    return address;
   }
 
   /** Call whenever members, runs or awaited hosts change. Does not block. */
-  public void viewChanged(ClusterView view) {}
+  public void viewChanged(ClusterView view) {
+    transport.execute(() -> store.viewChanged(view));
+  }
 
   /** Whether to keep every history of a run here, and not only those that belong here. */
-  public void mirror(String run, boolean wanted) {}
+  public void mirror(String run, boolean wanted) {
+    transport.execute(() -> store.mirror(run, wanted));
+  }
 
   /** Tells a listener, on this thread, how much of each of a run's histories can be read now. */
-  public void histories(String run, GrowthListener into) {}
+  public void histories(String run, GrowthListener into) {
+    store.histories(run, into);
+  }
 
   /**
    * Reads confirmed bytes.
    *
-   * @throws java.io.UncheckedIOException if they are not here or are damaged. The store then
-   *     fetches them from its peers, and reports the history's growth again
+   * @throws UncheckedIOException if they are not here or are damaged. The store then fetches them
+   *     from its peers, and reports the history's growth again
    */
-  public void read(String run, long history, long offset, byte[] into, int length) {}
+  public void read(String run, long history, long offset, byte[] into, int length) {
+    store.read(run, history, offset, into, length);
+  }
 
+  /** Waits for the store's thread, so a {@link GrowthListener} must not call it. */
   public StoreStatus status() {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.supplyAsync(store::status, transport)
+        .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    transport.close();
+    workers.forEach(ThreadWorker::close);
+    try {
+      disk.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 }

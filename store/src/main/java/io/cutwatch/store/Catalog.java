@@ -1,0 +1,112 @@
+package io.cutwatch.store;
+
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Placement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** All the copies of a store, and the rule by which their bytes become confirmed. */
+final class Catalog {
+  private final String member;
+  private final Disk disk;
+  private final int blockBytes;
+  private final GrowthListener listener;
+  private final Map<String, StoredRun> runs = new ConcurrentHashMap<>();
+  private final List<Copy> copies = new ArrayList<>();
+  private final Set<String> deletedRuns = new HashSet<>();
+  private Placement placement = new Placement(List.of());
+
+  Catalog(String member, Disk disk, int blockBytes, GrowthListener listener) {
+    this.member = member;
+    this.disk = disk;
+    this.blockBytes = blockBytes;
+    this.listener = listener;
+  }
+
+  /** Any thread may call this. */
+  @Nullable StoredRun run(String name) {
+    return runs.get(name);
+  }
+
+  List<Copy> copies() {
+    return copies;
+  }
+
+  Placement placement() {
+    return placement;
+  }
+
+  /** Finds or makes a copy. That of a deleted run is a dummy, which takes no bytes. */
+  Copy copy(String runName, long history) {
+    boolean deleted = deletedRuns.contains(runName);
+    StoredRun run =
+        deleted ? new StoredRun(runName) : runs.computeIfAbsent(runName, StoredRun::new);
+    run.deleted = deleted;
+    Copy copy = run.copies.get(history);
+    if (copy == null) {
+      String path = run.directory + "/" + HistoryIds.format(history);
+      copy = new Copy(run, history, new HistoryFile(disk, path, history, blockBytes));
+      copy.belongsHere = placement.belongsOn(member, history);
+      run.copies.put(history, copy);
+      if (!deleted) {
+        copies.add(copy);
+      }
+    }
+    return copy;
+  }
+
+  void setMembers(List<ClusterView.Member> members) {
+    placement = new Placement(members);
+    for (Copy copy : copies) {
+      copy.belongsHere = placement.belongsOn(member, copy.history);
+      update(copy);
+    }
+  }
+
+  /** Forgets a run, and returns false if it had already. */
+  boolean delete(String runName) {
+    if (!deletedRuns.add(runName)) {
+      return false;
+    }
+    StoredRun run = runs.remove(runName);
+    if (run != null) {
+      run.deleted = true;
+      copies.removeIf(copy -> copy.run.deleted);
+      run.copies.values().forEach(copy -> copy.contents.discard());
+    }
+    return true;
+  }
+
+  /** Call after any change to what is here or is claimed by a peer. */
+  void update(Copy copy) {
+    if (copy.run.deleted) {
+      return;
+    }
+    boolean alone = copy.belongsHere && placement.quorum() == 1;
+    copy.confirmed = Math.max(copy.confirmed, alone ? copy.held() : copy.heldTwice());
+    copy.publish(listener);
+  }
+
+  /** Call after a change to {@link Copy#held}, which others wait to hear of. */
+  void updateHeld(Copy copy) {
+    update(copy);
+    for (int i = 0; i < copy.subscriptions.size(); i++) {
+      copy.subscriptions.get(i).markChanged();
+    }
+  }
+
+  /** The bytes that are in memory, not yet in their files. */
+  long unfiledBytes() {
+    long bytes = 0;
+    for (Copy copy : copies) {
+      bytes += copy.contents.length() - copy.contents.filed().length();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,33 @@
+package io.cutwatch.store;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A store's files, named by relative paths. Calls block, and come from several threads. A power
+ * loss may keep any part of what was written to a file since its {@link #sync}, and undo changes to
+ * a directory since its {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** The names in a directory, sorted. The root is {@code ""}. */
+  List<String> list(String directory) throws IOException;
+
+  /** 0 for a missing file. */
+  long size(String file) throws IOException;
+
+  /** Fills the array, or throws. */
+  void read(String file, long position, byte[] into) throws IOException;
+
+  /** Creates the file and its directory if need be. */
+  void write(String file, long position, byte[] bytes) throws IOException;
+
+  void sync(String file) throws IOException;
+
+  void syncDirectory(String directory) throws IOException;
+
+  /** Replaces a file with another of the same directory, atomically. */
+  void rename(String from, String to) throws IOException;
+
+  /** Removes a file, or a directory with its files, if it is there. */
+  void delete(String path) throws IOException;
+}

@@ -1,0 +1,150 @@
+package io.cutwatch.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.cutwatch.model.BadInputException;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * An owner-only directory that one store holds locked. Each call opens and closes its file, so the
+ * number of histories is not bounded by file handles.
+ */
+final class LocalDisk implements Disk, Closeable {
+  private static final FileAttribute<?> PRIVATE_DIRECTORY = mode("rwx------");
+  private static final FileAttribute<?> PRIVATE_FILE = mode("rw-------");
+
+  /** The JDK keeps a native buffer as large as a thread's largest transfer. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private final Path root;
+  private final FileChannel lock;
+
+  LocalDisk(Path directory) throws IOException {
+    root = directory.toAbsolutePath();
+    Files.createDirectories(root, PRIVATE_DIRECTORY);
+    syncDirectory("..");
+    lock = openForWriting("lock");
+    if (!tryLock()) {
+      lock.close();
+      throw new BadInputException(directory + " is in use by another node");
+    }
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    try (Stream<Path> entries = Files.list(root.resolve(directory))) {
+      return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public long size(String file) throws IOException {
+    try {
+      return Files.size(root.resolve(file));
+    } catch (NoSuchFileException e) {
+      return 0;
+    }
+  }
+
+  @Override
+  public void read(String file, long position, byte[] into) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(file), READ)) {
+      for (int done = 0; done < into.length; ) {
+        int count = channel.read(rest(into, done), position + done);
+        if (count < 0) {
+          throw new EOFException(file + " ends at " + (position + done));
+        }
+        done += count;
+      }
+    }
+  }
+
+  @Override
+  public void write(String file, long position, byte[] bytes) throws IOException {
+    try (FileChannel channel = openForWriting(file)) {
+      for (int done = 0; done < bytes.length; ) {
+        done += channel.write(rest(bytes, done), position + done);
+      }
+    }
+  }
+
+  @Override
+  public void sync(String file) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(file), WRITE)) {
+      channel.force(false);
+    }
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(directory), READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    if (Files.isDirectory(root.resolve(path))) {
+      for (String name : list(path)) {
+        Files.delete(root.resolve(path).resolve(name));
+      }
+    }
+    Files.deleteIfExists(root.resolve(path));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private FileChannel openForWriting(String file) throws IOException {
+    Path path = root.resolve(file);
+    try {
+      return FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE_FILE);
+    } catch (NoSuchFileException e) {
+      // Not the root too: a directory removed under a running store must not pass for its disk.
+      if (root.equals(path.getParent())) {
+        throw e;
+      }
+      Files.createDirectory(path.getParent(), PRIVATE_DIRECTORY);
+      return FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE_FILE);
+    }
+  }
+
+  private static ByteBuffer rest(byte[] bytes, int done) {
+    return ByteBuffer.wrap(bytes, done, Math.min(bytes.length - done, MAX_TRANSFER_BYTES));
+  }
+
+  private static FileAttribute<?> mode(String permissions) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
+  }
+}

@@ -1,0 +1,155 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.MalformedException;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One link on which this store follows another. The peer's claims last only as long as the link,
+ * since it may come back with another disk.
+ */
+final class Peer implements Link.Handler {
+  /** How much of a history a peer says that it holds. */
+  static final class Claim {
+    final Peer peer;
+    final Copy copy;
+    final int slot;
+    long held;
+
+    Claim(Peer peer, Copy copy, int slot) {
+      this.peer = peer;
+      this.copy = copy;
+      this.slot = slot;
+    }
+  }
+
+  private static final long FETCH_TIMEOUT_MILLIS = 10_000;
+  private static final long REDIAL_MILLIS = 200;
+  private static final int MAX_RANGES = 10_000;
+
+  private final Store store;
+  private final Address address;
+  private final Link link;
+  private final Slots<Claim> claims = new Slots<>();
+  private List<Message.Range> wanted = new ArrayList<>();
+  private List<Message.Range> asked = List.of();
+  private int wantedBytes;
+  private long askedAtMillis;
+  private long redialAtMillis = Long.MAX_VALUE;
+  private @Nullable String member;
+
+  Peer(Store store, Link.Dialer dialer, Address address) {
+    this.store = store;
+    this.address = address;
+    this.link = dialer.dial(address, this);
+  }
+
+  void follow(Message.Follow follow) {
+    link.send(follow);
+  }
+
+  @Override
+  public void received(Message message) {
+    if (member == null) {
+      welcome(message);
+    } else if (message instanceof Message.Holdings holdings) {
+      holdings.holdings().forEach(this::note);
+      store.repairer.fetch();
+    } else if (message instanceof Message.Declare declare) {
+      declare.histories().forEach(id -> declare(store.catalog.copy(declare.run(), id)));
+    } else if (message instanceof Message.Fetched fetched && !asked.isEmpty()) {
+      asked = List.of();
+      for (Message.Piece piece : fetched.pieces()) {
+        store.repairer.accept(claims.get(piece.slot()).copy, piece);
+      }
+      store.afterAppend();
+      store.repairer.fetch();
+    } else {
+      throw new MalformedException("a peer may not send " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void welcome(Message message) {
+    if (!(message instanceof Message.Welcome welcome)) {
+      throw new MalformedException("a peer must first say who it is");
+    }
+    member = welcome.member();
+    if (!store.isInCluster(welcome.cluster()) || member.equals(store.member)) {
+      close();
+    }
+    closeIfNoMember();
+  }
+
+  private void declare(Copy copy) {
+    if (copy.claims.stream().anyMatch(claim -> claim.peer == this)) {
+      throw new MalformedException("a history was declared twice");
+    }
+    Claim claim = new Claim(this, copy, claims.next());
+    claims.add(claim);
+    copy.claims.add(claim);
+  }
+
+  private void note(Message.Holding holding) {
+    Claim claim = claims.get(holding.slot());
+    Copy copy = claim.copy;
+    claim.held = holding.held();
+    copy.confirmed = Math.max(copy.confirmed, holding.confirmed());
+    copy.sightings.add(holding.confirmed(), holding.aliveMicros());
+    store.catalog.update(copy);
+    store.repairer.claimChanged(copy);
+  }
+
+  /** How many more bytes the next fetch can ask for. */
+  int fetchRoom() {
+    return asked.isEmpty() && wanted.size() < MAX_RANGES ? Message.MAX_FETCH_BYTES - wantedBytes : 0;
+  }
+
+  void want(Message.Range range) {
+    wanted.add(range);
+    wantedBytes += range.length();
+  }
+
+  void sendFetch() {
+    if (!wanted.isEmpty()) {
+      asked = wanted;
+      askedAtMillis = store.clock.millis();
+      wanted = new ArrayList<>();
+      wantedBytes = 0;
+      link.send(new Message.Fetch(asked));
+    }
+  }
+
+  void closeIfStuck() {
+    if (!asked.isEmpty() && store.clock.millis() - askedAtMillis > FETCH_TIMEOUT_MILLIS) {
+      close();
+    }
+  }
+
+  void closeIfNoMember() {
+    if (member != null && !store.catalog.placement().isAt(member, address)) {
+      close();
+    }
+  }
+
+  boolean isDueForRedial() {
+    return store.clock.millis() >= redialAtMillis;
+  }
+
+  void close() {
+    link.close();
+    closed();
+  }
+
+  @Override
+  public void closed() {
+    if (redialAtMillis == Long.MAX_VALUE) {
+      redialAtMillis = store.clock.millis() + REDIAL_MILLIS;
+      claims.all().forEach(claim -> claim.copy.claims.remove(claim));
+    }
+  }
+}

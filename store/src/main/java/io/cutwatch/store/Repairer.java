@@ -1,0 +1,165 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the other stores, and fetches what they hold and this one should: copies that are behind
+ * or damaged, and the histories of mirrored runs. It fetches unconfirmed bytes too, which is how a
+ * byte that reached one store gets confirmed with no shipper.
+ */
+final class Repairer {
+  /** For this long after a shipper last added to a copy, the rest is taken to be on its way. */
+  private static final long SHIPPER_GRACE_MILLIS = 200;
+
+  /** After this long without an answer, another peer may be asked for the same bytes. */
+  private static final long HEDGE_MILLIS = 300;
+
+  private static final long MISSING_AFTER_MILLIS = 1_000;
+  private static final int MAX_RANGE_BYTES = 256 << 10;
+
+  private final Store store;
+  private final Link.Dialer dialer;
+  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+  private final Set<String> mirroredRuns = new TreeSet<>();
+  private final Set<Copy> behind = new LinkedHashSet<>();
+
+  Repairer(Store store, Link.Dialer dialer) {
+    this.store = store;
+    this.dialer = dialer;
+  }
+
+  void mirror(String run, boolean wanted) {
+    if (wanted ? mirroredRuns.add(run) : mirroredRuns.remove(run)) {
+      peers.values().forEach(peer -> peer.follow(follow()));
+    }
+  }
+
+  private Message.Follow follow() {
+    return new Message.Follow(store.member, List.copyOf(mirroredRuns));
+  }
+
+  /** Keeps a link to each other member, and to nobody else. */
+  void connect() {
+    List<Address> stores = store.catalog.placement().stores();
+    for (Address address : List.copyOf(peers.keySet())) {
+      if (!stores.contains(address)) {
+        Objects.requireNonNull(peers.remove(address)).close();
+      }
+    }
+    for (Address address : stores) {
+      Peer peer = peers.get(address);
+      if (peer != null && !peer.isDueForRedial()) {
+        peer.closeIfNoMember();
+        peer.closeIfStuck();
+      } else if (!store.catalog.placement().isAt(store.member, address)) {
+        peer = new Peer(store, dialer, address);
+        peer.follow(follow());
+        peers.put(address, peer);
+      }
+    }
+  }
+
+  /** No shipper feeds a mirror, so it fetches at once. */
+  void claimChanged(Copy copy) {
+    if (!copy.belongsHere && isWanted(copy)) {
+      behind.add(copy);
+    }
+  }
+
+  /** Finds the copies that still lack what a peer had at the last sweep. */
+  void sweep() {
+    long now = store.clock.millis();
+    for (Copy copy : store.catalog.copies()) {
+      if (isWanted(copy)
+          && copy.firstMissing() < copy.expectedLength
+          && (copy.damagedAt != Copy.UNDAMAGED
+              || copy.shippedAtMillis < now - SHIPPER_GRACE_MILLIS)) {
+        behind.add(copy);
+      }
+      boolean lacking = copy.held() < Math.min(copy.expectedLength, copy.confirmed);
+      lacking |= copy.damagedAt != Copy.UNDAMAGED;
+      lacking |= copy.held() < copy.confirmed && copy.longestClaim() < copy.confirmed;
+      copy.behindSinceMillis = lacking ? Math.min(copy.behindSinceMillis, now) : Long.MAX_VALUE;
+      copy.expectedLength = copy.longestClaim();
+    }
+  }
+
+  boolean isMissing(Copy copy) {
+    return copy.belongsHere && store.clock.millis() - copy.behindSinceMillis > MISSING_AFTER_MILLIS;
+  }
+
+  private boolean isWanted(Copy copy) {
+    return !copy.run.deleted && (copy.belongsHere || mirroredRuns.contains(copy.run.name));
+  }
+
+  /** Asks idle peers for what is missing, taking the copies in turn. */
+  void fetch() {
+    if (behind.isEmpty() || !store.hasRoom()) {
+      return;
+    }
+    long now = store.clock.millis();
+    List<Copy> served = new ArrayList<>();
+    for (Iterator<Copy> copies = behind.iterator(); copies.hasNext(); ) {
+      Copy copy = copies.next();
+      if (!isWanted(copy) || copy.firstMissing() >= copy.longestClaim()) {
+        copies.remove();
+      } else if (now >= copy.fetchAgainAtMillis && ask(copy)) {
+        copy.fetchAgainAtMillis = now + HEDGE_MILLIS;
+        copies.remove();
+        served.add(copy);
+      }
+    }
+    behind.addAll(served);
+    peers.values().forEach(Peer::sendFetch);
+  }
+
+  private boolean ask(Copy copy) {
+    Peer.Claim source = bestSource(copy);
+    if (source == null || (copy.damagedAt != Copy.UNDAMAGED && store.files.hasPatches())) {
+      return false;
+    }
+    long from = copy.firstMissing();
+    int length = (int) Math.min(MAX_RANGE_BYTES, source.held - from);
+    source.peer.want(new Message.Range(source.slot, from, length));
+    return true;
+  }
+
+  private static Peer.@Nullable Claim bestSource(Copy copy) {
+    Peer.Claim best = null;
+    for (Peer.Claim claim : copy.claims) {
+      long length = Math.min(MAX_RANGE_BYTES, claim.held - copy.firstMissing());
+      if (length > 0
+          && claim.peer.fetchRoom() >= length
+          && (best == null || claim.held > best.held)) {
+        best = claim;
+      }
+    }
+    return best;
+  }
+
+  void accept(Copy copy, Message.Piece piece) {
+    if (piece.offset() == copy.damagedAt) {
+      store.files.patch(copy, piece.offset(), piece.bytes());
+      return;
+    }
+    copy.fetchAgainAtMillis = 0;
+    store.log.append(copy, piece.offset(), piece.bytes());
+    store.catalog.update(copy);
+    // Once its shipper feeds it again, fetching as well would send every byte twice.
+    if (copy.belongsHere && copy.shippedAtMillis >= store.clock.millis() - SHIPPER_GRACE_MILLIS) {
+      behind.remove(copy);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.MalformedException;
+import io.cutwatch.wire.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A store's end of a shipper's link. */
+final class ShipperSession implements Link.Handler {
+  private static final int MAX_OPEN_REQUESTS = 16;
+
+  private final Store store;
+  private final Link link;
+  private final String host;
+  private final Announcer announcer;
+  private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0);
+  private @Nullable ClusterView shown;
+  private int openRequests;
+
+  ShipperSession(Store store, Link link, String host) {
+    this.store = store;
+    this.link = link;
+    this.host = host;
+    this.announcer = new Announcer(link);
+  }
+
+  @Override
+  public void received(Message message) {
+    if (message instanceof Message.Append append) {
+      append(append.pieces());
+    } else if (message instanceof Message.Declare declare) {
+      declare.histories().forEach(id -> announcer.add(store.catalog.copy(declare.run(), id)));
+      announcer.flush();
+    } else if (message instanceof Message.Request request) {
+      forward(request);
+    } else if (message instanceof Message.SpoolUse latest) {
+      use = latest;
+    } else {
+      throw new MalformedException("a shipper may not send " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void append(List<Message.Piece> pieces) {
+    long now = store.clock.millis();
+    for (Message.Piece piece : pieces) {
+      Copy copy = announcer.copyAt(piece.slot());
+      if (piece.offset() > copy.contents.length() && !copy.run.deleted) {
+        throw new MalformedException("a piece would leave a hole in its history");
+      }
+      if (store.log.append(copy, piece.offset(), piece.bytes())) {
+        copy.shippedAtMillis = now;
+      }
+      copy.sightings.add(piece.end(), piece.aliveMicros());
+      store.catalog.update(copy);
+    }
+    store.afterAppend();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  private void forward(Message.Request request) {
+    if (++openRequests > MAX_OPEN_REQUESTS) {
+      throw new MalformedException("over " + MAX_OPEN_REQUESTS + " requests are open");
+    }
+    store
+        .control
+        .submit(request.request())
+        .whenCompleteAsync(
+            (result, failure) -> {
+              openRequests--;
+              link.send(new Message.Reply(request.id(), failure == null));
+            },
+            store.thread);
+  }
+
+  /** Sends the view if it has changed for this host, and returns false if that must wait. */
+  boolean show(ClusterView view) {
+    List<ClusterView.Run> runs = view.runs().stream().map(this::forThisHost).toList();
+    if (shown != null && shown.members().equals(view.members()) && shown.runs().equals(runs)) {
+      return true;
+    }
+    if (!link.isWritable()) {
+      return false;
+    }
+    shown = new ClusterView(view.cluster(), view.version(), view.members(), runs);
+    link.send(new Message.View(shown));
+    return true;
+  }
+
+  private ClusterView.Run forThisHost(ClusterView.Run run) {
+    if (run.awaitedHosts().isEmpty()) {
+      return run;
+    }
+    List<String> awaited = run.awaitedHosts().contains(host) ? List.of(host) : List.of();
+    return new ClusterView.Run(run.name(), run.state(), awaited);
+  }
+
+  void acknowledge() {
+    announcer.flush();
+  }
+
+  void setReading(boolean reading) {
+    link.setReading(reading);
+  }
+
+  StoreStatus.Host status() {
+    return new StoreStatus.Host(host, use.spools(), use.spoolBytes(), use.unconfirmedBytes());
+  }
+
+  @Override
+  public void closed() {
+    announcer.close();
+    store.shippers.remove(this);
+  }
+}

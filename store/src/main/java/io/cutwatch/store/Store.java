@@ -1,0 +1,279 @@
+package io.cutwatch.store;
+
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostControl;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.MalformedException;
+import io.cutwatch.wire.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps copies of histories, and learns from its peers which bytes are confirmed. It does no I/O of
+ * its own and starts no thread. All calls come from one thread, except where noted.
+ */
+public final class Store {
+  /** How often to call {@link #tick}. */
+  public static final long TICK_MILLIS = 5;
+
+  /**
+   * The world, as a store sees it.
+   *
+   * @param workers makes a worker, given a name for it
+   * @param thread runs a task on the store's thread, later
+   */
+  public record Environment(
+      Clock clock,
+      Disk disk,
+      Link.Dialer dialer,
+      Function<String, Worker> workers,
+      Executor thread) {}
+
+  private static final long SWEEP_MILLIS = 100;
+  private static final long MIN_ACK_SPACING_MILLIS = 20;
+  private static final long MAX_ACK_SPACING_MILLIS = 200;
+
+  final String member;
+  final Clock clock;
+  final Executor thread;
+  final HostControl control;
+  final Catalog catalog;
+  final WriteAheadLog log;
+  final FileKeeper files;
+  final Worker reader;
+  final Repairer repairer;
+  final List<ShipperSession> shippers = new ArrayList<>();
+  final List<FollowerSession> followers = new ArrayList<>();
+
+  private final StoreLimits limits;
+  private @Nullable ClusterView view;
+  private boolean viewShown;
+  private boolean reading = true;
+  private long sweepAtMillis;
+  private long ackAtMillis;
+
+  /** Recovers what the disk holds. */
+  public Store(
+      String member,
+      Environment world,
+      StoreLimits limits,
+      GrowthListener growth,
+      HostControl control)
+      throws IOException {
+    this.member = member;
+    this.limits = limits;
+    this.control = control;
+    clock = world.clock();
+    thread = world.thread();
+    Disk disk = world.disk();
+    catalog = new Catalog(member, disk, limits.blockBytes(), growth);
+    log = new WriteAheadLog(disk, world.workers().apply("log"), clock, catalog, this::afterSync);
+    files = new FileKeeper(disk, world.workers().apply("files"), clock, catalog, log, limits);
+    reader = world.workers().apply("reads");
+    repairer = new Repairer(this, world.dialer());
+    recover(disk);
+  }
+
+  private void recover(Disk disk) throws IOException {
+    disk.syncDirectory("");
+    List<String> names = disk.list("");
+    for (String name : names) {
+      if (name.startsWith(StoredRun.DIRECTORY_PREFIX)) {
+        Manifest.load(disk, name, catalog);
+      }
+    }
+    for (String name : names) {
+      if (name.matches(WriteAheadLog.FILE_PREFIX + "[0-9]{12}")) {
+        log.recover(name);
+      }
+    }
+    for (Copy copy : catalog.copies()) {
+      HistoryFile file = copy.contents.file;
+      HistoryFile.Extent filed = copy.contents.filed();
+      copy.synced = copy.contents.length();
+      copy.damagedAt = file.findTruncation(filed);
+      // Bytes that could still help to confirm something are checked now; the scrubber does the rest.
+      if (copy.confirmed < filed.length()) {
+        copy.damagedAt =
+            Math.min(copy.damagedAt, file.findDamage(filed, copy.confirmed, filed.length()));
+      }
+    }
+  }
+
+  /** Takes a link that a shipper or another store has dialled. */
+  public Link.Handler accept(Link link) {
+    return new Link.Handler() {
+      private Link.@Nullable Handler session;
+
+      @Override
+      public void received(Message message) {
+        if (session != null) {
+          session.received(message);
+        } else if (view == null) {
+          link.close();
+        } else {
+          link.send(new Message.Welcome(view.cluster(), member));
+          session = open(link, message, view);
+        }
+      }
+
+      @Override
+      public void closed() {
+        if (session != null) {
+          session.closed();
+        }
+      }
+    };
+  }
+
+  private Link.Handler open(Link link, Message first, ClusterView current) {
+    if (first instanceof Message.Ship ship) {
+      ShipperSession session = new ShipperSession(this, link, ship.host());
+      shippers.add(session);
+      viewShown &= session.show(current);
+      session.setReading(reading);
+      return session;
+    }
+    if (first instanceof Message.Follow) {
+      FollowerSession session = new FollowerSession(this, link);
+      followers.add(session);
+      session.received(first);
+      return session;
+    }
+    throw new MalformedException("a link cannot start with " + first.getClass().getSimpleName());
+  }
+
+  /** Takes the ledger's view, unless it is older than the last. */
+  public void viewChanged(ClusterView next) {
+    ClusterView last = view;
+    if (last != null && last.cluster().equals(next.cluster()) && last.version() > next.version()) {
+      return;
+    }
+    view = next;
+    viewShown = false;
+    for (ClusterView.Run run : next.runs()) {
+      if (run.state() == ClusterView.RunState.DELETED && catalog.delete(run.name())) {
+        files.deleteRun(run.name());
+        repairer.mirror(run.name(), false);
+        log.recountUnfiled();
+        followers.forEach(FollowerSession::reconsider);
+      }
+    }
+    if (last == null || !last.members().equals(next.members())) {
+      catalog.setMembers(next.members());
+      repairer.connect();
+      followers.forEach(FollowerSession::reconsider);
+    }
+  }
+
+  /** Whether to keep every history of a run here, and not only those that belong here. */
+  public void mirror(String run, boolean wanted) {
+    repairer.mirror(run, wanted);
+  }
+
+  public void tick() {
+    long now = clock.millis();
+    if (!viewShown && view != null) {
+      viewShown = true;
+      for (ShipperSession shipper : shippers) {
+        viewShown &= shipper.show(view);
+      }
+    }
+    if (now >= sweepAtMillis) {
+      sweepAtMillis = now + SWEEP_MILLIS;
+      repairer.connect();
+      repairer.sweep();
+      followers.forEach(FollowerSession::markStale);
+    }
+    // Shippers need to hear only in order to free their spools, so many of them hear less often.
+    if (now >= ackAtMillis) {
+      ackAtMillis =
+          now + Math.min(MAX_ACK_SPACING_MILLIS, MIN_ACK_SPACING_MILLIS + shippers.size());
+      shippers.forEach(ShipperSession::acknowledge);
+    }
+    afterSync();
+  }
+
+  private void afterSync() {
+    followers.forEach(FollowerSession::announce);
+    files.step();
+    repairer.fetch();
+    afterAppend();
+  }
+
+  void afterAppend() {
+    log.flush();
+    if (reading != hasRoom()) {
+      reading = !reading;
+      // A link that starts to read may deliver at once, so go by the latest state.
+      List.copyOf(shippers).forEach(shipper -> shipper.setReading(reading));
+    }
+  }
+
+  boolean hasRoom() {
+    return log.hasRoom(limits);
+  }
+
+  boolean isInCluster(String cluster) {
+    return view != null && view.cluster().equals(cluster);
+  }
+
+  /** Any thread may call this. */
+  void suspect(Copy copy, long offset) {
+    thread.execute(() -> files.suspect(copy, offset));
+  }
+
+  /** Tells a listener how much of each of a run's histories can be read. Any thread may call this. */
+  public void histories(String run, GrowthListener into) {
+    StoredRun stored = catalog.run(run);
+    if (stored != null) {
+      stored.copies.values().forEach(copy -> copy.report(into));
+    }
+  }
+
+  /**
+   * Reads confirmed bytes. Any thread may call this.
+   *
+   * @throws UncheckedIOException if they are not here or are damaged
+   */
+  public void read(String run, long history, long offset, byte[] into, int length) {
+    StoredRun stored = catalog.run(run);
+    Copy copy = stored == null ? null : stored.copies.get(history);
+    if (copy == null || offset < 0 || offset + length > copy.readable()) {
+      throw new UncheckedIOException(
+          new IOException(
+              "history " + HistoryIds.format(history) + " is not here to byte " + (offset + length)));
+    }
+    try {
+      copy.contents.read(offset, into, length);
+    } catch (IOException e) {
+      suspect(copy, offset);
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public StoreStatus status() {
+    long diskBytes = log.diskBytes();
+    int histories = 0;
+    int missingCopies = 0;
+    long missingBytes = 0;
+    for (Copy copy : catalog.copies()) {
+      diskBytes += copy.contents.file.position(copy.contents.filed().length());
+      histories += copy.synced > 0 ? 1 : 0;
+      if (repairer.isMissing(copy)) {
+        missingCopies++;
+        missingBytes += Math.max(0, copy.confirmed - copy.held());
+      }
+    }
+    String problem = log.problem() != null ? log.problem() : files.problem();
+    List<StoreStatus.Host> hosts = shippers.stream().map(ShipperSession::status).toList();
+    return new StoreStatus(diskBytes, histories, missingCopies, missingBytes, problem, hosts);
+  }
+}

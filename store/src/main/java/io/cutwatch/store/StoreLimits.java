@@ -1,0 +1,24 @@
+package io.cutwatch.store;
+
+/**
+ * The sizes that bound a store's memory and log. A simulation shrinks them, so that short histories
+ * reach every path.
+ *
+ * @param blockBytes history bytes under one checksum; part of the stored format
+ * @param minLogBytes the log is emptied into the history files no sooner than at this size
+ * @param maxLogBytes and no later than at this
+ * @param maxUnsyncedBytes over this, it takes no more until the disk has caught up
+ */
+public record StoreLimits(int blockBytes, int minLogBytes, int maxLogBytes, int maxUnsyncedBytes) {
+  public static final StoreLimits DEFAULT = new StoreLimits(4092, 16 << 20, 48 << 20, 8 << 20);
+
+  /** Emptying the log costs a sync for each history in it, so more histories earn a longer log. */
+  long logBytesFor(int histories) {
+    return Math.max(minLogBytes, Math.min(maxLogBytes, 16L * blockBytes * histories));
+  }
+
+  /** Room for one log that is being emptied, and one that is filling. */
+  long maxUnfiledBytes() {
+    return 2L * maxLogBytes;
+  }
+}

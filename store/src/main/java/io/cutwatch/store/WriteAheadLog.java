@@ -1,0 +1,207 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Encoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes new bytes of all histories safe with one sync. The log is a series of segment files, and a
+ * record holds pieces: a flag that a run's name follows, a history, an offset and bytes.
+ */
+final class WriteAheadLog {
+  /** A file of the log. */
+  record Segment(String file, long bytes) {}
+
+  private record Pending(Copy copy, long length) {}
+
+  static final String FILE_PREFIX = "log-";
+
+  /** With many shippers, syncing as fast as the disk allows would cost CPU and gain little. */
+  private static final long SYNC_SPACING_MILLIS = 4;
+
+  private final Disk disk;
+  private final Worker worker;
+  private final Clock clock;
+  private final Catalog catalog;
+  private final Runnable onSynced;
+  private final DiskHealth health;
+  private final List<Segment> sealed = new ArrayList<>();
+  private List<Copy> waiting = new ArrayList<>();
+  private long segment;
+  private long segmentBytes;
+  private long unsyncedBytes;
+  private long unfiledBytes;
+  private long nextSyncAtMillis;
+  private boolean writing;
+  private boolean sealWanted;
+
+  WriteAheadLog(Disk disk, Worker worker, Clock clock, Catalog catalog, Runnable onSynced) {
+    this.disk = disk;
+    this.worker = worker;
+    this.clock = clock;
+    this.catalog = catalog;
+    this.onSynced = onSynced;
+    this.health = new DiskHealth("write its log", clock);
+  }
+
+  /** Replays a segment from before a restart. Call it in the order of their names. */
+  void recover(String file) throws IOException {
+    // After a crash of the process alone, what is visible may not be on the disk yet.
+    disk.sync(file);
+    Records.readAll(disk, file, this::replay);
+    sealed.add(new Segment(file, disk.size(file)));
+    segment = Long.parseLong(file.substring(FILE_PREFIX.length())) + 1;
+  }
+
+  private void replay(Decoder record) {
+    String run = "";
+    while (record.hasMore()) {
+      if (record.flag()) {
+        run = record.text();
+      }
+      // A piece that follows a lost one does not fit, and is left for repair to bring again.
+      unfiledBytes +=
+          catalog.copy(run, record.number()).contents.append(record.length(), record.bytes());
+    }
+  }
+
+  /** Takes what is new in some bytes, and returns whether anything was. */
+  boolean append(Copy copy, long offset, byte[] bytes) {
+    int added = copy.run.deleted ? 0 : copy.contents.append(offset, bytes);
+    if (added > 0) {
+      unsyncedBytes += added;
+      unfiledBytes += added;
+      enqueue(copy);
+    }
+    return added > 0;
+  }
+
+  private void enqueue(Copy copy) {
+    if (!copy.awaitingLog) {
+      copy.awaitingLog = true;
+      waiting.add(copy);
+    }
+  }
+
+  /** Starts a write and a sync, if one is needed and due. */
+  void flush() {
+    if (writing || waiting.isEmpty() || clock.millis() < nextSyncAtMillis || health.isResting()) {
+      return;
+    }
+    List<Pending> batch = new ArrayList<>(waiting.size());
+    byte[] record = encodeWaiting(batch);
+    long batchBytes = unsyncedBytes;
+    String file = fileName();
+    long position = segmentBytes;
+    writing = true;
+    nextSyncAtMillis = clock.millis() + SYNC_SPACING_MILLIS;
+    worker.submit(
+        () -> write(file, position, record),
+        end -> written(batch, batchBytes, end),
+        failure -> failed(batch, failure));
+  }
+
+  private byte[] encodeWaiting(List<Pending> batch) {
+    Encoder body = Records.newBody();
+    String run = null;
+    for (Copy copy : waiting) {
+      copy.awaitingLog = false;
+      if (copy.run.deleted) {
+        continue;
+      }
+      boolean newRun = !copy.run.name.equals(run);
+      body.flag(newRun);
+      if (newRun) {
+        run = copy.run.name;
+        body.text(run);
+      }
+      Contents.Snapshot now = copy.contents.snapshot();
+      int inTail = (int) (copy.synced - now.filed().length());
+      body.number(copy.history).number(copy.synced);
+      body.bytes(now.tail(), inTail, (int) (now.length() - copy.synced));
+      batch.add(new Pending(copy, now.length()));
+    }
+    waiting = new ArrayList<>(waiting.size());
+    return Records.frame(body);
+  }
+
+  private long write(String file, long position, byte[] record) throws IOException {
+    if (position == 0) {
+      disk.delete(file);
+    }
+    disk.write(file, position, record);
+    disk.sync(file);
+    if (position == 0) {
+      disk.syncDirectory("");
+    }
+    return position + record.length;
+  }
+
+  private void written(List<Pending> batch, long batchBytes, long end) {
+    health.succeeded();
+    writing = false;
+    segmentBytes = end;
+    unsyncedBytes -= batchBytes;
+    for (Pending pending : batch) {
+      pending.copy().synced = pending.length();
+      catalog.updateHeld(pending.copy());
+    }
+    if (sealWanted) {
+      seal();
+    }
+    onSynced.run();
+  }
+
+  /** After a failed sync a file's contents are anyone's guess, so the retry goes to a new one. */
+  private void failed(List<Pending> batch, IOException failure) {
+    health.failed(failure);
+    writing = false;
+    batch.forEach(pending -> enqueue(pending.copy()));
+    seal();
+  }
+
+  /** Ends the current segment, at once or as soon as the write in hand is done. */
+  void seal() {
+    sealWanted = writing;
+    if (!writing && segmentBytes > 0) {
+      sealed.add(new Segment(fileName(), segmentBytes));
+      segment++;
+      segmentBytes = 0;
+    }
+  }
+
+  /** The segments that hold nothing beyond each copy's {@link Copy#synced}, oldest first. */
+  List<Segment> sealed() {
+    return sealed;
+  }
+
+  /** Call when bytes have left memory, for their files or with their run. */
+  void recountUnfiled() {
+    unfiledBytes = catalog.unfiledBytes();
+  }
+
+  boolean hasRoom(StoreLimits limits) {
+    return unsyncedBytes < limits.maxUnsyncedBytes() && unfiledBytes < limits.maxUnfiledBytes();
+  }
+
+  long openSegmentBytes() {
+    return segmentBytes;
+  }
+
+  long diskBytes() {
+    return segmentBytes + sealed.stream().mapToLong(Segment::bytes).sum();
+  }
+
+  @Nullable String problem() {
+    return health.problem();
+  }
+
+  private String fileName() {
+    return String.format(Locale.ROOT, "%s%012d", FILE_PREFIX, segment);
+  }
+}

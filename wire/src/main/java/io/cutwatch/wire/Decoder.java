@@ -1,0 +1,91 @@
+package io.cutwatch.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Reads fields from untrusted bytes. Every failure is a {@link MalformedException}. */
+public final class Decoder {
+  public static final int MAX_TEXT_BYTES = 4096;
+
+  /** Far above any real length, and low enough that sums of lengths cannot overflow. */
+  private static final long MAX_LENGTH = 1L << 56;
+
+  private static final int MAX_LIST_ITEMS = 1 << 18;
+
+  private final byte[] buffer;
+  private int position;
+
+  public Decoder(byte[] buffer) {
+    this.buffer = buffer;
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE && position < buffer.length; shift += 7) {
+      byte next = buffer[position++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number is cut short or too long");
+  }
+
+  public long signed() {
+    long zigzag = number();
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+
+  /** An offset or length in a history. */
+  public long length() {
+    return checkLength(number());
+  }
+
+  public int upTo(int max) {
+    return (int) checkRange(number(), max);
+  }
+
+  public boolean flag() {
+    return upTo(1) == 1;
+  }
+
+  public byte[] bytes() {
+    int length = (int) checkRange(number(), buffer.length - position);
+    position += length;
+    return Arrays.copyOfRange(buffer, position - length, position);
+  }
+
+  public String text() {
+    byte[] bytes = bytes();
+    checkRange(bytes.length, MAX_TEXT_BYTES);
+    return new String(bytes, UTF_8);
+  }
+
+  public <T> List<T> list(Supplier<T> item) {
+    int count = upTo(Math.min(MAX_LIST_ITEMS, buffer.length - position));
+    List<T> items = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(item.get());
+    }
+    return items;
+  }
+
+  public boolean hasMore() {
+    return position < buffer.length;
+  }
+
+  static long checkLength(long value) {
+    return checkRange(value, MAX_LENGTH);
+  }
+
+  static long checkRange(long value, long max) {
+    if (value < 0 || value > max) {
+      throw new MalformedException(value + " is not between 0 and " + max);
+    }
+    return value;
+  }
+}

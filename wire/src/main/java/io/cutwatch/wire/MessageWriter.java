@@ -1,0 +1,114 @@
+package io.cutwatch.wire;
+
+import io.cutwatch.wire.Message.Piece;
+import java.util.List;
+
+/**
+ * Encodes a message: its type, then its fields in order. Within a list, slots and wall times are
+ * differences from the item before, which makes most of them one byte.
+ */
+public final class MessageWriter {
+  /** Sent in the first message of a link. */
+  static final int VERSION = 1;
+
+  private final Encoder out;
+  private int lastSlot;
+  private long lastMicros;
+
+  private MessageWriter(Encoder out) {
+    this.out = out;
+  }
+
+  public static void write(Message message, Encoder out) {
+    new MessageWriter(out).message(message);
+  }
+
+  private void message(Message message) {
+    if (message instanceof Message.Append m) {
+      pieces(MessageType.APPEND, m.pieces());
+    } else if (message instanceof Message.Holdings m) {
+      type(MessageType.HOLDINGS).list(m.holdings(), this::holding);
+    } else if (message instanceof Message.Fetch m) {
+      type(MessageType.FETCH)
+          .list(m.ranges(), r -> slot(r.slot()).number(r.offset()).number(r.length()));
+    } else if (message instanceof Message.Fetched m) {
+      pieces(MessageType.FETCHED, m.pieces());
+    } else if (message instanceof Message.Declare m) {
+      type(MessageType.DECLARE).text(m.run()).list(m.histories(), out::number);
+    } else if (message instanceof Message.Ship m) {
+      type(MessageType.SHIP).number(VERSION).text(m.host());
+    } else if (message instanceof Message.Follow m) {
+      type(MessageType.FOLLOW).number(VERSION).text(m.member()).list(m.mirroredRuns(), out::text);
+    } else if (message instanceof Message.Welcome m) {
+      type(MessageType.WELCOME).text(m.cluster()).text(m.member());
+    } else if (message instanceof Message.View m) {
+      view(m.view());
+    } else if (message instanceof Message.Request m) {
+      request(m.id(), m.request());
+    } else if (message instanceof Message.Reply m) {
+      type(MessageType.REPLY).number(m.id()).flag(m.committed());
+    } else {
+      Message.SpoolUse m = (Message.SpoolUse) message;
+      type(MessageType.SPOOL_USE).number(m.spools());
+      out.number(m.spoolBytes()).number(m.unconfirmedBytes());
+    }
+  }
+
+  private void pieces(MessageType type, List<Piece> pieces) {
+    type(type).number(pieces.size());
+    for (Piece piece : pieces) {
+      slot(piece.slot()).number(piece.offset()).bytes(piece.bytes());
+      micros(piece.aliveMicros());
+    }
+  }
+
+  private void holding(Message.Holding holding) {
+    slot(holding.slot()).number(holding.held()).signed(holding.confirmed() - holding.held());
+    micros(holding.aliveMicros());
+  }
+
+  private void view(ClusterView view) {
+    type(MessageType.VIEW).text(view.cluster()).signed(view.version());
+    out.list(view.members(), m -> out.text(m.id()).text(m.store().host()).number(m.store().port()));
+    out.list(
+        view.runs(),
+        r -> out.text(r.name()).number(r.state().ordinal()).list(r.awaitedHosts(), out::text));
+  }
+
+  private void request(long id, HostRequest request) {
+    if (request instanceof HostRequest.Register r) {
+      type(MessageType.REGISTER).number(id).text(r.host());
+    } else if (request instanceof HostRequest.Retire r) {
+      type(MessageType.RETIRE).number(id).text(r.host());
+    } else if (request instanceof HostRequest.ListHistories r) {
+      type(MessageType.LIST_HISTORIES).number(id).text(r.run()).text(r.host());
+      out.list(
+          r.histories(),
+          h -> out.number(h.history()).text(h.process()).number(h.length()).signed(h.aliveMicros()));
+      out.flag(r.complete());
+    } else {
+      HostRequest.ReportLoss r = (HostRequest.ReportLoss) request;
+      Long history = r.loss().history();
+      type(MessageType.REPORT_LOSS).number(id).text(r.run()).flag(history != null);
+      if (history != null) {
+        out.number(history);
+      }
+      out.text(r.loss().process()).text(r.loss().cause());
+    }
+  }
+
+  private Encoder type(MessageType type) {
+    return out.number(type.ordinal());
+  }
+
+  private Encoder slot(int slot) {
+    out.signed((long) slot - lastSlot);
+    lastSlot = slot;
+    return out;
+  }
+
+  private void micros(long micros) {
+    out.signed(micros - lastMicros);
+    lastMicros = micros;
+  }
+}

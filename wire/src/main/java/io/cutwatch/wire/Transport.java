@@ -1,0 +1,155 @@
+package io.cutwatch.wire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cutwatch.model.BadInputException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Links over TCP, with TLS if there is a credential, and the one thread that handles them all. */
+public final class Transport implements Link.Dialer, Executor, AutoCloseable {
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final int PULSE_MILLIS = 1_000;
+  private static final int SILENCE_MILLIS = 5_000;
+  private static final int CONNECT_MILLIS = 2_000;
+  private static final WriteBufferWaterMark QUEUED_BYTES =
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+  private final @Nullable Credential credential;
+  private final EventLoopGroup group;
+  private final EventLoop loop;
+  private final Encoder encoder = new Encoder();
+
+  public Transport(String threadName, @Nullable Credential credential) {
+    this.credential = credential;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+    loop = group.next();
+  }
+
+  /** Returns the address that it listens on. Call it from any thread but the transport's. */
+  public Address listen(Address address, Function<Link, Link.Handler> accept) {
+    Credential.requireBeyondLoopback(address, credential);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    TcpLink link = new TcpLink(encoder);
+                    configure(channel, link, false);
+                    link.attach(channel, accept.apply(link));
+                  }
+                })
+            .bind(address.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new BadInputException("cannot listen on " + address + ": " + bound.cause());
+    }
+    return new Address(
+        address.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  /** Call it on the transport's thread. */
+  @Override
+  public Link dial(Address address, Link.Handler handler) {
+    TcpLink link = new TcpLink(encoder);
+    try {
+      Credential.requireBeyondLoopback(address, credential);
+    } catch (BadInputException e) {
+      LOG.warn("Not connecting: {}", e.getMessage());
+      link.close();
+      execute(handler::closed);
+      return link;
+    }
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(group)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    configure(channel, link, true);
+                  }
+                })
+            .connect(address.host(), address.port());
+    if (connected.channel().isRegistered()) {
+      link.attach(connected.channel(), handler);
+    } else {
+      LOG.debug("Cannot connect to {}", address, connected.cause());
+      link.close();
+      execute(handler::closed);
+    }
+    return link;
+  }
+
+  private void configure(Channel channel, TcpLink link, boolean client) {
+    channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
+    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 1 << 18));
+    channel.pipeline().addLast(new IdleStateHandler(SILENCE_MILLIS, PULSE_MILLIS, 0, MILLISECONDS));
+    if (credential != null) {
+      SSLEngine engine = credential.sslContext().createSSLEngine();
+      engine.setUseClientMode(client);
+      engine.setNeedClientAuth(true);
+      channel.pipeline().addLast(new SslHandler(engine));
+    }
+    int header = Integer.BYTES;
+    channel
+        .pipeline()
+        .addLast(new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, header, 0, header), link);
+  }
+
+  /** Runs a task on the transport's thread, unless it has been closed. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropping a task, since the transport is closed");
+    }
+  }
+
+  /** Runs a task again and again on the transport's thread, until it throws. */
+  public Future<?> every(long millis, Runnable task) {
+    return loop.scheduleWithFixedDelay(task, 0, millis, MILLISECONDS);
+  }
+
+  /** Closes every link, and returns once the thread has ended. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, SILENCE_MILLIS, MILLISECONDS).awaitUninterruptibly();
+  }
+}
