@@ -17,6 +17,9 @@
     <module>shipper</module>
     <module>watch</module>
     <module>checker</module>
+    <module>trace</module>
+    <module>report</module>
+    <module>launch</module>
     <module>ledger</module>
     <module>api</module>
     <module>oracle</module>

@@ -1,14 +1,11 @@
 package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Parses the watch language.
@@ -27,11 +24,6 @@ public final class ConditionParser {
   public static final int MAX_TERMS = 20_000;
   public static final int MAX_VARIABLES = 32;
 
-  /** A thousand years, so that adding it to a wall time cannot overflow. */
-  private static final long MAX_WITHIN_MICROS = 1000L * 365 * 24 * 3600 * 1_000_000;
-
-  private static final Pattern DURATION =
-      Pattern.compile("([0-9]{1,30}(?:\\.[0-9]{1,30})?)(us|ms|s|m)", Pattern.CASE_INSENSITIVE);
   private static final Set<String> KEYWORDS = Set.of("and", "or", "not", "all", "within");
 
   private final Cursor cursor;
@@ -121,7 +113,8 @@ public final class ConditionParser {
     String name = cursor.sees('*') ? "" : name("a process after @");
     if (cursor.sees('*')) {
       cursor.moveTo(start);
-      throw cursor.error("a glob needs ALL before its term; for \"any one of them\" use a $variable");
+      throw cursor.error(
+          "a glob needs ALL before its term; for \"any one of them\" use a $variable");
     }
     return new Name(Names.normalize(name, "a process name"));
   }
@@ -181,30 +174,12 @@ public final class ConditionParser {
 
   private long durationMicros() {
     cursor.skipSpace();
-    int start = cursor.position();
     String text = cursor.word();
     if (!text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1))) {
       cursor.skipSpace();
       text += cursor.word();
     }
-    Matcher duration = DURATION.matcher(text);
-    if (!duration.matches()) {
-      cursor.moveTo(start);
-      throw cursor.error("WITHIN needs a duration such as 50ms, in us, ms, s or m");
-    }
-    long unitMicros =
-        switch (duration.group(2).toLowerCase(Locale.ROOT)) {
-          case "us" -> 1;
-          case "ms" -> 1_000;
-          case "s" -> 1_000_000;
-          default -> 60_000_000;
-        };
-    BigDecimal micros = new BigDecimal(duration.group(1)).multiply(BigDecimal.valueOf(unitMicros));
-    if (micros.compareTo(BigDecimal.valueOf(MAX_WITHIN_MICROS)) > 0) {
-      throw new BadInputException("WITHIN " + text + " is longer than the limit of 1,000 years");
-    }
-    // Wall times are whole microseconds, so dropping a fraction changes no comparison.
-    return micros.longValue();
+    return Durations.parseMicros(text, "WITHIN");
   }
 
   private boolean takeSymbol(char symbol) {

@@ -8,18 +8,15 @@ public final class NearestName {
   private NearestName() {}
 
   /**
-   * Returns the candidate fewest edits away, ignoring case, or null if none is close or {@code
-   * name} is itself a candidate. The answer does not depend on the candidates' order.
+   * Returns the other name that is fewest edits away, ignoring case, or null if none is close. The
+   * answer does not depend on the candidates' order.
    */
   public static @Nullable String of(String name, Iterable<String> candidates) {
     String wanted = name.toLowerCase(Locale.ROOT);
     String nearest = null;
     int least = Math.max(1, (wanted.length() + 1) / 2);
     for (String candidate : candidates) {
-      if (candidate.equals(name)) {
-        return null;
-      }
-      if (Math.abs(candidate.length() - name.length()) > least) {
+      if (candidate.equals(name) || Math.abs(candidate.length() - name.length()) > least) {
         continue;
       }
       int edits = edits(wanted, candidate.toLowerCase(Locale.ROOT));

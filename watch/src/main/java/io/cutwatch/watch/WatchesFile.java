@@ -1,10 +1,10 @@
 package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
-import java.io.IOException;
-import java.io.Reader;
-import java.io.InputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;

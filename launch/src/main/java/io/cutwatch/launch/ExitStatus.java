@@ -1,0 +1,26 @@
+package io.cutwatch.launch;
+
+import io.cutwatch.api.Verdict;
+
+/** What the {@code cutwatch} command exits with. */
+public final class ExitStatus {
+  /** Every watch never held, or a command that gives no verdict did its job. */
+  public static final int OK = 0;
+
+  public static final int DETECTED = 1;
+  public static final int BAD_INPUT = 2;
+  public static final int INCOMPLETE = 3;
+
+  /** The debugger itself failed. */
+  public static final int FAILED = 4;
+
+  private ExitStatus() {}
+
+  public static int of(Verdict verdict) {
+    return switch (verdict) {
+      case NEVER_HELD -> OK;
+      case DETECTED -> DETECTED;
+      case INCOMPLETE -> INCOMPLETE;
+    };
+  }
+}

@@ -1,0 +1,69 @@
+package io.cutwatch.launch;
+
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** One node of a {@link LocalCluster}: its files, and the process that may be running it. */
+record LocalNode(Address address, Path dataDirectory) {
+  private static final int ANSWER_TIMEOUT_MS = 2_000;
+
+  Path log() {
+    return Path.of(dataDirectory + ".log");
+  }
+
+  private Path pidFile() {
+    return Path.of(dataDirectory + ".pid");
+  }
+
+  Process start(ProcessBuilder command) throws IOException {
+    Process process =
+        command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile())).start();
+    process.getOutputStream().close();
+    Files.writeString(pidFile(), process.pid() + "\n");
+    return process;
+  }
+
+  /** The recorded process, unless it has ended or its id has passed to some other program. */
+  Optional<ProcessHandle> process() throws IOException {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+          .filter(
+              process ->
+                  List.of(process.info().arguments().orElse(new String[0]))
+                      .contains(dataDirectory.toString()));
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  boolean isReady() {
+    try {
+      HttpURLConnection request =
+          (HttpURLConnection)
+              URI.create("http://" + address + "/api/ready").toURL().openConnection(Proxy.NO_PROXY);
+      request.setConnectTimeout(ANSWER_TIMEOUT_MS);
+      request.setReadTimeout(ANSWER_TIMEOUT_MS);
+      int status = request.getResponseCode();
+      request.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** The last thing that it wrote, which is the cause if it has just exited. */
+  String lastWords() throws IOException {
+    try (var lines = Files.lines(log())) {
+      return lines.filter(line -> line.startsWith("cutwatch:")).reduce("", (a, b) -> b);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.cutwatch.report;
+
+import static java.util.stream.Collectors.joining;
+
+import io.cutwatch.api.Reported;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.watch.Names;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * What a report says of one detection: its intervals, its proof, and reasons to doubt it matters.
+ */
+final class DetectionLayout {
+  private static final int MAX_NAMES = 5;
+
+  private final Page page;
+  private final int maxRows;
+
+  DetectionLayout(Page page, int maxRows) {
+    this.page = page;
+    this.maxRows = maxRows;
+  }
+
+  void detection(Reported reported, boolean nameTheWatch) {
+    Detection detection = reported.detection();
+    String bindings =
+        detection.bindings().entrySet().stream()
+            .map(binding -> "$" + binding.getKey() + " = " + Names.spell(binding.getValue()))
+            .collect(joining(", "));
+    page.heading(
+        "Detection "
+            + reported.sequence()
+            + (nameTheWatch ? " of " + detection.watch() : "")
+            + (bindings.isEmpty() ? "" : ": " + bindings));
+    intervals(detection);
+    if (detection.cut().size() > 1) {
+      page.sentence(wallClock(detection));
+    }
+    caveats(detection);
+  }
+
+  private void intervals(Detection detection) {
+    List<CutEntry> cut = detection.cut();
+    Table table = new Table("process", "interval", "from", "to", "proof", "note");
+    for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
+      table.add(
+          entry.process(),
+          Long.toString(entry.interval()),
+          start(entry),
+          end(entry),
+          cut.size() > 1 ? proof(detection, entry) : "",
+          entry.note() == null ? "" : entry.note());
+    }
+    page.table(table);
+    Layout.more(page, cut.size() - maxRows);
+  }
+
+  private static String start(CutEntry entry) {
+    if (entry.from() == 0) {
+      return "the start";
+    }
+    return entry.startMicros() == null ? "event " + entry.from() : Units.time(entry.startMicros());
+  }
+
+  private static String end(CutEntry entry) {
+    Long start = entry.startMicros();
+    Long end = entry.endMicros();
+    if (entry.open()) {
+      String state = entry.exited() ? "open at exit" : "still open";
+      return end == null ? state : state + ", last seen " + Units.time(end);
+    }
+    if (end == null) {
+      return "event " + entry.until();
+    }
+    return Units.time(end) + (start == null ? "" : " (" + Units.duration(end - start) + ")");
+  }
+
+  /** How far the others had heard of this process as they started, against where its part ends. */
+  private static String proof(Detection detection, CutEntry entry) {
+    Map<String, Long> join = detection.join();
+    long heard = join == null ? 0 : join.getOrDefault(entry.process(), 0L);
+    for (CutEntry other : detection.cut()) {
+      if (!other.process().equals(entry.process())) {
+        heard = Math.max(heard, other.clock().getOrDefault(entry.process(), 0L));
+      }
+    }
+    return "heard " + heard + " < until " + entry.until();
+  }
+
+  private static String wallClock(Detection detection) {
+    String concurrent = "No interval ended before another started, by cause and effect";
+    Boolean overlapped = detection.overlappedOnWallClock();
+    if (overlapped == null) {
+      return concurrent + ".";
+    }
+    if (overlapped) {
+      return concurrent + ". They also overlapped on the wall clock.";
+    }
+    long lastStart = Long.MIN_VALUE;
+    long firstEnd = Long.MAX_VALUE;
+    for (CutEntry entry : detection.cut()) {
+      lastStart =
+          entry.startMicros() == null ? lastStart : Math.max(lastStart, entry.startMicros());
+      firstEnd = entry.endMicros() == null ? firstEnd : Math.min(firstEnd, entry.endMicros());
+    }
+    return concurrent
+        + ". They did not overlap on the wall clock"
+        + (lastStart > firstEnd ? " (" + Units.duration(lastStart - firstEnd) + " apart)" : "")
+        + ", but could have.";
+  }
+
+  private void caveats(Detection detection) {
+    List<CutEntry> cut = detection.cut();
+    caveat("Exited with the interval open: ", cut, CutEntry::exited, CutEntry::process);
+    caveat(
+        "Messages came with no stamp, so an ordering may be hidden: ",
+        cut,
+        entry -> entry.unstamped() > 0,
+        entry -> Units.number(entry.unstamped()) + " to " + entry.process());
+    caveat(
+        "History is missing, so these clocks are upper bounds, which still prove it: ",
+        cut,
+        CutEntry::clockIsBound,
+        CutEntry::process);
+    caveat(
+        "An earlier match may hide in lost history: ",
+        detection.afterGaps(),
+        gap -> true,
+        (Gap gap) -> gap.process() + " (" + gap.reason() + ")");
+  }
+
+  private <T> void caveat(
+      String text, List<T> all, Predicate<T> applies, Function<T, String> name) {
+    List<T> affected = all.stream().filter(applies).toList();
+    if (!affected.isEmpty()) {
+      int others = affected.size() - MAX_NAMES;
+      page.sentence(
+          text
+              + affected.stream().limit(MAX_NAMES).map(name).collect(joining(", "))
+              + (others > 0 ? " and " + Units.number(others) + " more." : "."));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.cutwatch.report;
+
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import java.io.StringWriter;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+
+/** A report as JUnit XML: a test for each watch, which fails if detected and errs if incomplete. */
+public final class JunitXmlReport {
+  private JunitXmlReport() {}
+
+  public static String of(Report report) {
+    StringWriter text = new StringWriter();
+    try {
+      XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);
+      xml.writeStartDocument("UTF-8", "1.0");
+      xml.writeCharacters("\n");
+      xml.writeStartElement("testsuite");
+      xml.writeAttribute("name", "cutwatch " + SafeText.of(report.run()));
+      xml.writeAttribute("tests", Integer.toString(report.watches().size()));
+      xml.writeAttribute("failures", count(report, Verdict.DETECTED));
+      xml.writeAttribute("errors", count(report, Verdict.INCOMPLETE));
+      xml.writeAttribute("skipped", "0");
+      xml.writeCharacters("\n");
+      for (WatchReport watch : report.watches()) {
+        testCase(watch, xml);
+      }
+      xml.writeEndDocument();
+      xml.close();
+    } catch (XMLStreamException e) {
+      throw new IllegalStateException("writing XML to memory failed", e);
+    }
+    return text + "\n";
+  }
+
+  private static void testCase(WatchReport watch, XMLStreamWriter xml) throws XMLStreamException {
+    xml.writeStartElement("testcase");
+    // CI servers follow a test from build to build by this name, so the run's name stays out.
+    xml.writeAttribute("classname", "cutwatch");
+    xml.writeAttribute("name", SafeText.of(watch.name()));
+    switch (watch.verdict()) {
+      case DETECTED -> problem("failure", Units.count(watch.detectionCount(), "detection"), xml);
+      case INCOMPLETE ->
+          problem("error", "incomplete: " + Units.count(watch.gaps().size(), "gap"), xml);
+      case NEVER_HELD -> xml.writeStartElement("system-out");
+    }
+    xml.writeCharacters(TextReport.of(watch));
+    xml.writeEndElement();
+    xml.writeEndElement();
+    xml.writeCharacters("\n");
+  }
+
+  private static void problem(String element, String message, XMLStreamWriter xml)
+      throws XMLStreamException {
+    xml.writeStartElement(element);
+    xml.writeAttribute("message", message);
+  }
+
+  private static String count(Report report, Verdict verdict) {
+    return Long.toString(report.watches().stream().filter(w -> w.verdict() == verdict).count());
+  }
+}

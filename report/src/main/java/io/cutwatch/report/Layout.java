@@ -1,0 +1,119 @@
+package io.cutwatch.report;
+
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.watch.Names;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What a report says of each watch, in which order, and how much of a long list it shows. */
+final class Layout {
+  private final Page page;
+  private final int maxRows;
+
+  Layout(Page page, int maxRows) {
+    this.page = page;
+    this.maxRows = maxRows;
+  }
+
+  /** Such as "3 watches: 1 detected, 2 never-held." */
+  static String summary(Report report) {
+    List<String> counts = new ArrayList<>();
+    for (Verdict verdict : List.of(Verdict.DETECTED, Verdict.INCOMPLETE, Verdict.NEVER_HELD)) {
+      long count = report.watches().stream().filter(watch -> watch.verdict() == verdict).count();
+      if (count > 0) {
+        counts.add(Units.number(count) + " " + verdict);
+      }
+    }
+    String state =
+        report.settled()
+            ? ""
+            : report.finished() ? " Checking is not complete." : " The run has not finished.";
+    return Units.count(report.watches().size(), "watch")
+        + (counts.isEmpty() ? "" : ": " + String.join(", ", counts))
+        + "."
+        + state;
+  }
+
+  void watch(WatchReport watch) {
+    Long since = watch.sinceMicros();
+    page.watch(
+        watch.name(),
+        watch.verdict(),
+        watch.condition().replaceAll("\\s*\\R\\s*", " ")
+            + (since == null ? "" : "  (since " + Units.time(since) + ")"));
+    detections(watch);
+    gaps(watch.gaps());
+    terms(watch.terms());
+  }
+
+  private void detections(WatchReport watch) {
+    List<Reported> shown = watch.detections();
+    for (Reported detection : shown) {
+      new DetectionLayout(page, maxRows).detection(detection, false);
+    }
+    if (shown.size() < watch.detectionCount()) {
+      page.heading(
+          "Showing "
+              + Units.number(shown.size())
+              + " of "
+              + Units.count(watch.detectionCount(), "detection"));
+      String next =
+          shown.isEmpty()
+              ? ""
+              : "--after " + shown.get(shown.size() - 1).sequence() + " shows the next, ";
+      page.sentence(next + "--limit shows more at once, and --json has them all.");
+    }
+  }
+
+  private void gaps(List<Gap> gaps) {
+    if (gaps.isEmpty()) {
+      return;
+    }
+    page.heading(Units.count(gaps.size(), "gap"));
+    Table table = new Table("process", "what is missing", "state", "from", "to", "history");
+    for (Gap gap : gaps.subList(0, Math.min(gaps.size(), maxRows))) {
+      table.add(
+          gap.process().equals(Gap.WHOLE_RUN) ? "(the run)" : gap.process(),
+          gap.reason(),
+          gap.lost() ? "lost" : "late",
+          gap.fromMicros() == null ? "" : Units.time(gap.fromMicros()),
+          gap.toMicros() == null ? "" : Units.time(gap.toMicros()),
+          gap.history() == null ? "" : gap.history());
+    }
+    page.table(table);
+    more(page, gaps.size() - maxRows);
+  }
+
+  private void terms(List<TermCount> terms) {
+    if (terms.isEmpty()) {
+      return;
+    }
+    page.heading("How often each term held");
+    Table table = new Table("term", "held", "hint");
+    // When some must be left out, those that held least explain the most.
+    List<TermCount> shown =
+        terms.size() <= maxRows
+            ? terms
+            : terms.stream().sorted(Comparator.comparing(TermCount::held)).limit(maxRows).toList();
+    for (TermCount term : shown) {
+      table.add(
+          term.term(),
+          term.held() == 0 ? "never" : Units.count(term.held(), "time"),
+          term.suggestion() == null ? "" : "did you mean " + Names.spell(term.suggestion()) + "?");
+    }
+    page.table(table);
+    more(page, terms.size() - maxRows);
+  }
+
+  static void more(Page page, int leftOut) {
+    if (leftOut > 0) {
+      page.sentence("... and " + Units.number(leftOut) + " more; --json has them all.");
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.cutwatch.report;
+
+import io.cutwatch.api.Verdict;
+
+/** What a report is laid out on, so that text and HTML say the same things. */
+interface Page {
+  /** Starts the section of a watch. */
+  void watch(String name, Verdict verdict, String condition);
+
+  /** Starts a part of the current section. */
+  void heading(String text);
+
+  void sentence(String text);
+
+  void table(Table table);
+}

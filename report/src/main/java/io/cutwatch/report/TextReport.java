@@ -1,0 +1,77 @@
+package io.cutwatch.report;
+
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import java.util.Locale;
+
+/** A report as plain text, safe for a terminal. Each result ends with a line break. */
+public final class TextReport {
+  private static final int MAX_ROWS = 12;
+
+  private TextReport() {}
+
+  /** Every watch, with the detections that the report holds, and then a summary. */
+  public static String of(Report report) {
+    StringBuilder text = new StringBuilder();
+    report.watches().forEach(watch -> text.append(of(watch)).append('\n'));
+    return text + summary(report);
+  }
+
+  public static String of(WatchReport watch) {
+    TextPage page = new TextPage("  ");
+    new Layout(page, MAX_ROWS).watch(watch);
+    return page.text.toString();
+  }
+
+  /** One detection on its own, as it arrives. */
+  public static String of(Reported detection) {
+    TextPage page = new TextPage("");
+    new DetectionLayout(page, MAX_ROWS).detection(detection, true);
+    return page.text.toString();
+  }
+
+  /** One line that counts the verdicts. */
+  public static String summary(Report report) {
+    return Layout.summary(report) + "\n";
+  }
+
+  private static final class TextPage implements Page {
+    private final StringBuilder text = new StringBuilder();
+    private final String indent;
+
+    TextPage(String indent) {
+      this.indent = indent;
+    }
+
+    @Override
+    public void watch(String name, Verdict verdict, String condition) {
+      String word = verdict.toString();
+      line("", name + ": " + (verdict == Verdict.DETECTED ? word.toUpperCase(Locale.ROOT) : word));
+      line(indent, condition);
+    }
+
+    @Override
+    public void heading(String heading) {
+      if (!text.isEmpty()) {
+        text.append('\n');
+      }
+      line(indent, heading);
+    }
+
+    @Override
+    public void sentence(String sentence) {
+      line(indent + "  ", sentence);
+    }
+
+    @Override
+    public void table(Table table) {
+      text.append(table.text(indent + "  "));
+    }
+
+    private void line(String margin, String line) {
+      text.append(margin).append(SafeText.of(line)).append('\n');
+    }
+  }
+}

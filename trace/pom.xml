@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutwatch</groupId>
+    <artifactId>cutwatch-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cutwatch-trace</artifactId>
+  <description>Reads a trace and plays it through the probe.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-probe</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-watch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

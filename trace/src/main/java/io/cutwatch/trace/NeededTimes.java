@@ -1,0 +1,113 @@
+package io.cutwatch.trace;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.FlagName;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.InputFiles;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Names;
+import io.cutwatch.watch.Operand;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import io.cutwatch.watch.Watch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a trace has the times that a watch with WITHIN compares: one on each change of a flag
+ * that it watches, and one by the end of each interval that holds from the start.
+ */
+final class NeededTimes {
+  private final Trace trace;
+  private final Watch watch;
+  private final List<Timeline> timelines = new ArrayList<>();
+
+  private static final class Timeline {
+    final String process;
+    final List<Term> terms;
+    final Set<Integer> raised = new HashSet<>();
+    boolean timed;
+    int lastLine;
+
+    Timeline(String process, List<Term> terms) {
+      this.process = process;
+      this.terms = terms;
+    }
+
+    boolean holdsFromTheStart() {
+      List<Term> certain = terms.stream().filter(t -> !(t.process() instanceof Variable)).toList();
+      return !certain.isEmpty() && certain.stream().allMatch(Term::negated);
+    }
+  }
+
+  NeededTimes(Trace trace, Watch watch) {
+    this.trace = trace;
+    this.watch = watch;
+    List<Term> terms = watch.condition().terms();
+    for (String process : trace.roster()) {
+      timelines.add(
+          new Timeline(process, terms.stream().filter(t -> fits(t.process(), process)).toList()));
+    }
+  }
+
+  void check() {
+    Steps steps = trace.steps();
+    for (int step = 0; step < steps.size(); step++) {
+      Timeline timeline = timelines.get(steps.process(step));
+      boolean hasTime = steps.micros(step) != Steps.NO_TIME;
+      timeline.timed |= hasTime;
+      timeline.lastLine = steps.line(step);
+      Op op = steps.op(step);
+      if (op == Op.RESTART) {
+        requireSomeTime(timeline);
+        timeline.raised.clear();
+      } else if ((op == Op.RAISE || op == Op.LOWER)
+          && changesWatchedFlag(timeline, steps.subject(step), op == Op.RAISE)
+          && !hasTime) {
+        throw refusal(timeline, "this change of " + trace.flags().get(steps.subject(step)));
+      }
+    }
+    timelines.forEach(this::requireSomeTime);
+  }
+
+  private boolean changesWatchedFlag(Timeline timeline, int flag, boolean value) {
+    FlagName name = trace.flags().get(flag);
+    for (Term term : timeline.terms) {
+      if (term.flag().equals(name.name()) && fits(term.key(), name.key())) {
+        return value ? timeline.raised.add(flag) : timeline.raised.remove(flag);
+      }
+    }
+    return false;
+  }
+
+  private void requireSomeTime(Timeline timeline) {
+    if (!timeline.timed && timeline.holdsFromTheStart()) {
+      throw refusal(timeline, "a line of " + Names.spell(timeline.process) + " up to here");
+    }
+  }
+
+  private BadInputException refusal(Timeline timeline, String what) {
+    return InputFiles.refusal(
+        trace.file(),
+        timeline.lastLine,
+        "watch "
+            + Names.excerpt(watch.spec().name())
+            + " ("
+            + watch.origin()
+            + ") uses WITHIN, so "
+            + what
+            + " needs a time \"t\"");
+  }
+
+  private static boolean fits(@Nullable Operand operand, @Nullable String value) {
+    if (operand == null || value == null) {
+      return operand == null && value == null;
+    }
+    return operand instanceof Variable
+        || (operand instanceof Name name && name.text().equals(value))
+        || (operand instanceof Glob glob && glob.matches(value));
+  }
+}

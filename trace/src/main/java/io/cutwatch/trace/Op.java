@@ -1,0 +1,11 @@
+package io.cutwatch.trace;
+
+/** What a line of a trace does. */
+enum Op {
+  RAISE,
+  LOWER,
+  SEND,
+  RECV,
+  END,
+  RESTART
+}

@@ -1,0 +1,80 @@
+package io.cutwatch.trace;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.FlagName;
+import io.cutwatch.watch.InputFiles;
+import io.cutwatch.watch.Watch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
+public final class Trace {
+  private final String file;
+  private final List<String> roster;
+  private final List<FlagName> flags;
+  private final int messageCount;
+  private final Steps steps;
+
+  Trace(String file, List<String> roster, List<FlagName> flags, int messageCount, Steps steps) {
+    this.file = file;
+    this.roster = roster;
+    this.flags = flags;
+    this.messageCount = messageCount;
+    this.steps = steps;
+  }
+
+  /**
+   * @throws BadInputException naming the file, the line and the cause
+   */
+  public static Trace read(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return read(in, file.toString());
+    } catch (IOException e) {
+      throw InputFiles.unreadable(file, e);
+    }
+  }
+
+  /** Reads JSON Lines in one pass. {@code file} names them in errors. */
+  public static Trace read(InputStream in, String file) throws IOException {
+    TraceBuilder builder = new TraceBuilder(file);
+    new LineReader(file, builder::add).readAll(in);
+    return builder.build();
+  }
+
+  /** The processes that have a line, in the order of their first. */
+  public List<String> roster() {
+    return roster;
+  }
+
+  public int messageCount() {
+    return messageCount;
+  }
+
+  /** Refuses a watch that does not fit the roster, or whose WITHIN needs a time that is missing. */
+  public void checkWatches(List<Watch> watches) {
+    Set<String> members = new HashSet<>(roster);
+    for (Watch watch : watches) {
+      watch.checkRoster(members);
+      if (watch.condition().withinMicros() != null) {
+        new NeededTimes(this, watch).check();
+      }
+    }
+  }
+
+  String file() {
+    return file;
+  }
+
+  List<FlagName> flags() {
+    return flags;
+  }
+
+  Steps steps() {
+    return steps;
+  }
+}

@@ -1,0 +1,121 @@
+package io.cutwatch.trace;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.FlagName;
+import io.cutwatch.watch.Names;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the processes, flags and messages of a trace, and refuses what could not happen. */
+final class TraceBuilder {
+  static final int MAX_LINES = 1_000_000_000;
+
+  private final String file;
+  private final Steps steps = new Steps();
+  private final Numbering<String> processes = new Numbering<>();
+  private final Numbering<FlagName> flags = new Numbering<>();
+  private final Map<String, Sent> messages = new HashMap<>();
+  private final Map<Integer, Integer> lineOfEnd = new HashMap<>();
+
+  private record Sent(int number, int line) {}
+
+  TraceBuilder(String file) {
+    this.file = file;
+  }
+
+  void add(Line line) {
+    if (line.number > MAX_LINES) {
+      throw new BadInputException("a trace has at most " + MAX_LINES + " lines");
+    }
+    String name = required(line.process, "p");
+    int process = processes.numberOf(name, text -> Names.normalize(text, "the process name"));
+    Op op = op(line);
+    Integer ended = lineOfEnd.isEmpty() ? null : lineOfEnd.remove(process);
+    if (ended != null && op != Op.RESTART) {
+      throw new BadInputException(
+          "process "
+              + Names.spell(name)
+              + " ended on line "
+              + ended
+              + ", and only a restart may follow its end");
+    }
+    if (op == Op.END) {
+      lineOfEnd.put(process, line.number);
+    }
+    int subject =
+        switch (op) {
+          case RAISE, LOWER -> flags.numberOf(required(line.flag, "flag"), FlagName::parse);
+          case SEND -> send(required(line.message, "msg"), line.number);
+          case RECV -> receive(required(line.message, "msg"));
+          case END, RESTART -> 0;
+        };
+    steps.add(line.number, process, op, subject, line.micros, line.note);
+  }
+
+  Trace build() {
+    return new Trace(file, processes.values(), flags.values(), messages.size(), steps);
+  }
+
+  private static Op op(Line line) {
+    String op = required(line.op, "op");
+    return switch (op) {
+      case "set" -> required(line.value, "value") ? Op.RAISE : Op.LOWER;
+      case "send" -> Op.SEND;
+      case "recv" -> Op.RECV;
+      case "end" -> Op.END;
+      case "restart" -> Op.RESTART;
+      default ->
+          throw new BadInputException(
+              "unknown op " + Names.excerpt(op) + ": it must be set, send, recv, end or restart");
+    };
+  }
+
+  private int send(String id, int line) {
+    Sent sent = new Sent(messages.size(), line);
+    Sent earlier = messages.putIfAbsent(id, sent);
+    if (earlier != null) {
+      throw new BadInputException(
+          "duplicate message " + Names.excerpt(id) + ": already sent on line " + earlier.line());
+    }
+    return sent.number();
+  }
+
+  private int receive(String id) {
+    Sent sent = messages.get(id);
+    if (sent == null) {
+      throw new BadInputException(
+          "message " + Names.excerpt(id) + " is received, but no earlier line sends it");
+    }
+    return sent.number();
+  }
+
+  private static <T> T required(@Nullable T value, String field) {
+    if (value == null) {
+      throw new BadInputException("the field \"" + field + "\" is missing");
+    }
+    return value;
+  }
+
+  /** Gives each value a number, however it is spelled, and parses each spelling once. */
+  private static final class Numbering<T> {
+    private final Map<String, Integer> bySpelling = new HashMap<>();
+    private final Map<T, Integer> byValue = new LinkedHashMap<>();
+
+    int numberOf(String spelling, Function<String, T> parser) {
+      Integer number = bySpelling.get(spelling);
+      if (number == null) {
+        number = byValue.computeIfAbsent(parser.apply(spelling), value -> byValue.size());
+        bySpelling.put(spelling, number);
+      }
+      return number;
+    }
+
+    List<T> values() {
+      return List.copyOf(byValue.keySet());
+    }
+  }
+}
