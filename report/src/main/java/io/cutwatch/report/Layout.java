@@ -113,7 +113,11 @@ final class Layout {
 
   static void more(Page page, int leftOut) {
     if (leftOut > 0) {
-      page.sentence("... and " + Units.number(leftOut) + " more; --json has them all.");
+      page.sentence(andMore(leftOut));
     }
+  }
+
+  static String andMore(int leftOut) {
+    return "... and " + Units.number(leftOut) + " more; --json has them all.";
   }
 }

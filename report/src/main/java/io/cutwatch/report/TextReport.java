@@ -32,6 +32,19 @@ public final class TextReport {
     return page.text.toString();
   }
 
+  /** Only the verdicts, for a reader who has seen the detections arrive. */
+  public static String verdicts(Report report) {
+    Table table = new Table("watch", "verdict", "detections", "gaps");
+    for (WatchReport watch : report.watches()) {
+      table.add(
+          watch.name(),
+          watch.verdict().toString(),
+          Units.number(watch.detectionCount()),
+          watch.gaps().isEmpty() ? "" : Units.number(watch.gaps().size()));
+    }
+    return table.text("") + "\n" + summary(report);
+  }
+
   /** One line that counts the verdicts. */
   public static String summary(Report report) {
     return Layout.summary(report) + "\n";

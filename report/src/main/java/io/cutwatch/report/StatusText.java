@@ -1,0 +1,95 @@
+package io.cutwatch.report;
+
+import io.cutwatch.api.Status;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** A cluster's status as plain text. Of hosts and processes it shows those furthest behind. */
+public final class StatusText {
+  private static final int MAX_ROWS = 8;
+
+  private StatusText() {}
+
+  public static String of(Status status) {
+    StringBuilder text = new StringBuilder(nodes(status.nodes()));
+    text.append('\n').append(hosts(status.hosts()));
+    for (Status.Run run : status.runs()) {
+      text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
+          .append(watches(run.watches()))
+          .append(processes(run.processes()));
+    }
+    return text.toString();
+  }
+
+  private static String nodes(List<Status.Node> nodes) {
+    Table table =
+        new Table("node", "state", "disk used", "disk free", "heap", "missing copies", "problems");
+    for (Status.Node node : nodes) {
+      table.add(
+          node.address(),
+          !node.up() ? "DOWN" : node.leader() ? "up, leader" : "up",
+          Units.bytes(node.diskUsedBytes()),
+          Units.bytes(node.diskFreeBytes()),
+          Units.bytes(node.heapUsedBytes()),
+          Units.number(node.missingCopies()),
+          String.join("; ", node.problems()));
+    }
+    return table.text("");
+  }
+
+  private static String hosts(List<Status.Host> hosts) {
+    if (hosts.isEmpty()) {
+      return "No hosts. Run `cutwatch ship` on each host of the application.\n";
+    }
+    Table table = new Table("host", "shipper", "waiting in spools");
+    hosts.stream()
+        .sorted(
+            Comparator.comparing(Status.Host::connected)
+                .thenComparing(Status.Host::spoolBytes, Comparator.reverseOrder()))
+        .limit(MAX_ROWS)
+        .forEach(
+            host ->
+                table.add(
+                    host.name(),
+                    host.connected() ? "connected" : "DISCONNECTED",
+                    Units.bytes(host.spoolBytes())));
+    return table.text("") + more("", hosts.size());
+  }
+
+  private static String watches(List<Status.Watch> watches) {
+    Table table = new Table("watch", "detections", "behind by", "checked on", "waiting for");
+    for (Status.Watch watch : watches) {
+      table.add(
+          watch.name(),
+          Units.number(watch.detections()),
+          Units.bytes(watch.lagBytes()),
+          String.join(" ", watch.checkers()),
+          watch.waitingFor());
+    }
+    return table.text("  ");
+  }
+
+  private static String processes(List<Status.Process> processes) {
+    Table table = new Table("process", "history", "confirmed", "lag");
+    processes.stream()
+        .sorted(Comparator.comparingLong(StatusText::lagMillis).reversed())
+        .limit(MAX_ROWS)
+        .forEach(
+            process ->
+                table.add(
+                    process.name(),
+                    process.history(),
+                    Units.bytes(process.confirmedBytes()),
+                    process.lagMillis() == null ? "" : Units.duration(lagMillis(process) * 1000)));
+    return processes.isEmpty() ? "" : "\n" + table.text("  ") + more("  ", processes.size());
+  }
+
+  private static long lagMillis(Status.Process process) {
+    return Objects.requireNonNullElse(process.lagMillis(), -1L);
+  }
+
+  private static String more(String indent, int rows) {
+    return rows <= MAX_ROWS ? "" : indent + Layout.andMore(rows - MAX_ROWS) + "\n";
+  }
+}

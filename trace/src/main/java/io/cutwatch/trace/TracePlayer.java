@@ -1,0 +1,151 @@
+package io.cutwatch.trace;
+
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.watch.FlagName;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Watch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays a trace through the real probe. Every stamp is self-contained, since any message may be
+ * received never, late, twice or by anyone.
+ */
+public final class TracePlayer {
+  private final Trace trace;
+  private final Steps steps;
+  private final List<Player> players = new ArrayList<>();
+  private final int[] receivesToCome;
+  private final byte[][] stampsInFlight;
+
+  private TracePlayer(Trace trace, String run, StampKind kind) {
+    this.trace = trace;
+    steps = trace.steps();
+    for (String process : trace.roster()) {
+      // Ids need only differ within the run. Counting makes every check of a trace alike.
+      players.add(new Player(process, ScriptedProbe.open(run, process, players.size() + 1L, kind)));
+    }
+    stampsInFlight = new byte[trace.messageCount()][];
+    receivesToCome = new int[trace.messageCount()];
+    for (int step = 0; step < steps.size(); step++) {
+      if (steps.op(step) == Op.RECV) {
+        receivesToCome[steps.subject(step)]++;
+      }
+    }
+  }
+
+  /**
+   * Returns a history for each process of the roster.
+   *
+   * @param watches their flags are declared, because in a trace a flag that no line sets is false
+   * @param progress is told each percentage as it is reached
+   */
+  public static List<PlayedHistory> play(
+      Trace trace, List<Watch> watches, String run, StampKind kind, IntConsumer progress) {
+    TracePlayer player = new TracePlayer(trace, run, kind);
+    player.declare(watches);
+    int size = player.steps.size();
+    for (int percent = 1, step = 0; percent <= 100; percent++) {
+      for (long end = (long) size * percent / 100; step < end; step++) {
+        player.play(step);
+      }
+      progress.accept(percent);
+    }
+    return player.players.stream().map(Player::history).toList();
+  }
+
+  private void declare(List<Watch> watches) {
+    if (players.isEmpty()) {
+      return;
+    }
+    for (Watch watch : watches) {
+      for (Term term : watch.condition().terms()) {
+        if (term.key() == null) {
+          players.get(0).flag(term.flag());
+        } else {
+          players.get(0).keyedFlag(term.flag());
+        }
+      }
+    }
+  }
+
+  private void play(int step) {
+    Player player = players.get(steps.process(step));
+    ScriptedProbe script = player.script;
+    Op op = steps.op(step);
+    int subject = steps.subject(step);
+    if (op == Op.RESTART) {
+      player.markLastSeen();
+    }
+    if (steps.micros(step) != Steps.NO_TIME) {
+      script.setWall(steps.micros(step));
+      player.timed = true;
+    }
+    switch (op) {
+      case RAISE, LOWER -> player.set(trace.flags().get(subject), op == Op.RAISE, steps.note(step));
+      case SEND -> {
+        byte[] stamp = script.probe().stamp();
+        stampsInFlight[subject] = receivesToCome[subject] > 0 ? stamp : null;
+      }
+      case RECV -> {
+        script.probe().accept(stampsInFlight[subject]);
+        if (--receivesToCome[subject] == 0) {
+          stampsInFlight[subject] = null;
+        }
+      }
+      case END -> script.probe().close();
+      case RESTART -> script.restart();
+    }
+    player.ended = op == Op.END;
+  }
+
+  /** One process of the trace. */
+  private static final class Player {
+    private final String process;
+    private final ScriptedProbe script;
+    private final Map<String, Flag> flags = new HashMap<>();
+    private final Map<String, KeyedFlag> keyedFlags = new HashMap<>();
+    private boolean timed;
+    private boolean ended;
+
+    Player(String process, ScriptedProbe script) {
+      this.process = process;
+      this.script = script;
+    }
+
+    Flag flag(String name) {
+      return flags.computeIfAbsent(name, script.probe()::flag);
+    }
+
+    KeyedFlag keyedFlag(String name) {
+      return keyedFlags.computeIfAbsent(name, script.probe()::keyedFlag);
+    }
+
+    void set(FlagName flag, boolean value, @Nullable String note) {
+      if (flag.key() == null) {
+        flag(flag.name()).set(value, note);
+      } else {
+        keyedFlag(flag.name()).set(flag.key(), value, note);
+      }
+    }
+
+    /** The latest time may be that of a line which records none, such as a send. */
+    void markLastSeen() {
+      if (timed && !ended) {
+        script.markAlive();
+      }
+    }
+
+    PlayedHistory history() {
+      markLastSeen();
+      return new PlayedHistory(script.id(), process, script.bytes());
+    }
+  }
+}
