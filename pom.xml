@@ -22,6 +22,7 @@
     <module>launch</module>
     <module>ledger</module>
     <module>api</module>
+    <module>node</module>
     <module>oracle</module>
     <module>properties</module>
   </modules>

@@ -3,15 +3,13 @@ package io.cutwatch.api;
 import static io.cutwatch.api.HttpNode.target;
 
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -89,6 +87,11 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public void rearmWatch(String run, String watch, long sinceMicros) {
+    change("POST", "/api/rearm", null, "run", run, "watch", watch, "since_micros", sinceMicros);
+  }
+
+  @Override
   public void abandon(String run, Abandon what) {
     change("POST", "/api/abandon", what, "run", run);
   }
@@ -133,7 +136,7 @@ public final class ClusterClient implements Debugger {
   /** Asks any node that answers, since status matters most when there is no majority. */
   @Override
   public Status status() {
-    return failover.anyNode(node -> read(node, Status.class, "/api/status"));
+    return failover.anyNode(node -> node.get(Status.class, "/api/status", SILENCE));
   }
 
   @Override
@@ -143,19 +146,8 @@ public final class ClusterClient implements Debugger {
 
   @Override
   public byte[] readHistory(String run, long history, long offset, int length) {
-    String id = HistoryIds.format(history);
-    String target =
-        target("/api/history", "run", run, "history", id, "offset", offset, "length", length);
     return failover.call(
-        node -> {
-          try (InputStream body = node.request("GET", target, null, SILENCE)) {
-            byte[] bytes = body.readAllBytes();
-            if (bytes.length != length) {
-              throw new IOException("the answer broke off");
-            }
-            return bytes;
-          }
-        });
+        node -> node.readHistory("/api/history", run, history, offset, length, SILENCE));
   }
 
   @Override
@@ -171,22 +163,16 @@ public final class ClusterClient implements Debugger {
 
   private void change(String method, String path, @Nullable Object body, Object... query) {
     String target = target(path, query);
+    UUID key = UUID.randomUUID();
     failover.call(
         node -> {
-          try (InputStream answer = node.request(method, target, body, SILENCE)) {
-            return answer.readAllBytes();
-          }
+          node.change(method, target, key, body, SILENCE);
+          return node;
         });
   }
 
   private <T> T get(Class<T> type, String target) {
-    return failover.call(node -> read(node, type, target));
-  }
-
-  private static <T> T read(HttpNode node, Class<T> type, String target) throws IOException {
-    try (InputStream body = node.request("GET", target, null, SILENCE)) {
-      return Json.MAPPER.readValue(body, type);
-    }
+    return failover.call(node -> node.get(type, target, SILENCE));
   }
 
   private static Thread daemon(Runnable task) {

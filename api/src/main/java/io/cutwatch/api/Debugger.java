@@ -49,6 +49,9 @@ public interface Debugger extends AutoCloseable {
 
   void removeWatch(String run, String watch);
 
+  /** Checks a watch afresh, for intervals that had not ended by then. Its detections stay. */
+  void rearmWatch(String run, String watch, long sinceMicros);
+
   /** Declares, for good, that something which the run waits for will never arrive. */
   void abandon(String run, Abandon what);
 

@@ -58,8 +58,7 @@ final class DetectionStreams {
   private void read(HttpNode node) throws IOException {
     String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
     try (BufferedReader events =
-        new BufferedReader(
-            new InputStreamReader(node.request("GET", target, null, SILENCE), UTF_8))) {
+        new BufferedReader(new InputStreamReader(node.stream(target, SILENCE), UTF_8))) {
       String id = "0";
       for (String line; !delivery.ended().isDone() && (line = events.readLine()) != null; ) {
         if (line.startsWith("id: ")) {

@@ -74,7 +74,7 @@ final class Failover {
     HttpNode ready =
         race(
             node -> {
-              node.request("GET", "/api/ready", null, READY_TIMEOUT).close();
+              node.stream("/api/ready", READY_TIMEOUT).close();
               return node;
             });
     choice = new Choice(ready, System.nanoTime());

@@ -3,6 +3,7 @@ package io.cutwatch.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,24 +14,31 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.StringJoiner;
+import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Makes single HTTP requests to one node. */
-final class HttpNode {
+/**
+ * Makes single HTTP requests to one node. An {@link IOException} means that another node, or
+ * another try, might do better. {@code silence} is how long the node may send nothing.
+ */
+public final class HttpNode {
+  /** A change that is sent again with the same value of this header is made only once. */
+  public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
   private static final int CONNECT_TIMEOUT_MS = 2_000;
 
   private final Address address;
   private final @Nullable SSLSocketFactory tls;
 
-  HttpNode(Address address, @Nullable SSLSocketFactory tls) {
+  public HttpNode(Address address, @Nullable SSLSocketFactory tls) {
     this.address = address;
     this.tls = tls;
   }
 
   /** A path with a query made of names and values in turn. A null value leaves its name out. */
-  static String target(String path, @Nullable Object... query) {
+  public static String target(String path, @Nullable Object... query) {
     StringJoiner target = new StringJoiner("&", path + '?', "").setEmptyValue(path);
     for (int i = 0; i < query.length; i += 2) {
       Object value = query[i + 1];
@@ -41,12 +49,45 @@ final class HttpNode {
     return target.toString();
   }
 
-  /**
-   * Returns the body of a successful answer.
-   *
-   * @throws IOException if another node, or another try, might do better
-   */
-  InputStream request(String method, String target, @Nullable Object body, Duration silence)
+  public <T> T get(Class<T> type, String target, Duration silence) throws IOException {
+    try (InputStream body = stream(target, silence)) {
+      return Json.MAPPER.readValue(body, type);
+    }
+  }
+
+  public byte[] readHistory(
+      String path, String run, long history, long offset, int length, Duration silence)
+      throws IOException {
+    String id = HistoryIds.format(history);
+    String target = target(path, "run", run, "history", id, "offset", offset, "length", length);
+    try (InputStream body = stream(target, silence)) {
+      byte[] bytes = body.readAllBytes();
+      if (bytes.length != length) {
+        throw new IOException("the answer broke off");
+      }
+      return bytes;
+    }
+  }
+
+  InputStream stream(String target, Duration silence) throws IOException {
+    return answer(open("GET", target, silence));
+  }
+
+  void change(String method, String target, UUID key, @Nullable Object body, Duration silence)
+      throws IOException {
+    HttpURLConnection http = open(method, target, silence);
+    http.setRequestProperty(IDEMPOTENCY_KEY, key.toString());
+    if (body != null) {
+      http.setRequestProperty("Content-Type", "application/json");
+      http.setDoOutput(true);
+      try (OutputStream out = http.getOutputStream()) {
+        Json.MAPPER.writeValue(out, body);
+      }
+    }
+    answer(http).close();
+  }
+
+  private HttpURLConnection open(String method, String target, Duration silence)
       throws IOException {
     URI uri = URI.create((tls == null ? "http://" : "https://") + address + target);
     HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
@@ -60,13 +101,10 @@ final class HttpNode {
     http.setReadTimeout(Math.toIntExact(silence.toMillis()));
     http.setRequestMethod(method);
     http.setRequestProperty("Accept", "*/*");
-    if (body != null) {
-      http.setRequestProperty("Content-Type", "application/json");
-      http.setDoOutput(true);
-      try (OutputStream out = http.getOutputStream()) {
-        Json.MAPPER.writeValue(out, body);
-      }
-    }
+    return http;
+  }
+
+  private InputStream answer(HttpURLConnection http) throws IOException {
     int status = http.getResponseCode();
     if (status / 100 == 2) {
       return http.getInputStream();

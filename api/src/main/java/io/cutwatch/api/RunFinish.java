@@ -1,6 +1,7 @@
 package io.cutwatch.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param hosts hosts that took part, besides those whose shippers the cluster knows
  */
 public record RunFinish(@Nullable List<String> roster, List<String> hosts) {
+  public RunFinish {
+    hosts = Objects.requireNonNullElse(hosts, List.of());
+  }
+
   public static RunFinish of(@Nullable List<String> roster) {
     return new RunFinish(roster, List.of());
   }

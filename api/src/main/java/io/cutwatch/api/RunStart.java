@@ -2,6 +2,7 @@ package io.cutwatch.api;
 
 import io.cutwatch.model.WatchSpec;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param hosts hosts that take part, besides those whose shippers the cluster knows
  */
 public record RunStart(@Nullable List<String> roster, List<String> hosts, List<WatchSpec> watches) {
+  public RunStart {
+    hosts = Objects.requireNonNullElse(hosts, List.of());
+    watches = Objects.requireNonNullElse(watches, List.of());
+  }
+
   public static RunStart watching(List<WatchSpec> watches) {
     return new RunStart(null, List.of(), watches);
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's health as one node sees it. It is advice for people, and decides no verdict. */
 public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
   /**
-   * A member of the cluster. The figures of one that is not {@code up} are the last that it gave.
+   * A member of the cluster. One that is not {@code up} has 0 for every figure.
    *
    * @param missingCopies histories of which it should hold more than it does
    * @param problems what is wrong with it, in plain words

@@ -1,0 +1,55 @@
+package io.cutwatch.node;
+
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.store.GrowthListener;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The checkers that are at work on this node, by run. It passes them the store's news. */
+final class Checkers implements GrowthListener {
+  private static final Duration PROGRESS_PATIENCE = Duration.ofMillis(500);
+
+  private final Map<String, RunChecker> byRun = new ConcurrentHashMap<>();
+
+  @Override
+  public void historyGrew(String run, long history, long length, long aliveMicros) {
+    RunChecker checker = byRun.get(run);
+    if (checker != null) {
+      checker.historyGrew(run, history, length, aliveMicros);
+    }
+  }
+
+  void runChanged(String run) {
+    RunChecker checker = byRun.get(run);
+    if (checker != null) {
+      checker.runChanged();
+    }
+  }
+
+  Set<String> runs() {
+    return Set.copyOf(byRun.keySet());
+  }
+
+  void add(String run, RunChecker checker) {
+    byRun.put(run, checker);
+    checker.runChanged();
+  }
+
+  RunChecker remove(String run) {
+    return Objects.requireNonNull(byRun.remove(run));
+  }
+
+  /** Empty if the run is not checked here. */
+  List<WatchProgress> progress(String run) {
+    RunChecker checker = byRun.get(run);
+    return checker == null ? List.of() : checker.progress(PROGRESS_PATIENCE);
+  }
+
+  List<NodeHealth.Checking> health() {
+    return byRun.values().stream().map(RunChecker::health).toList();
+  }
+}

@@ -1,0 +1,181 @@
+package io.cutwatch.node;
+
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.store.StoreConfig;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole debugger inside this process, for one machine: one copy of each history, and a ledger
+ * that ends with the process. It serves no HTTP and needs neither Ratis nor Jetty.
+ *
+ * <p>The caller makes the directory, and deletes it after {@link #close}.
+ */
+public final class EmbeddedNode extends LocalDebugger {
+  private static final String HOST = "embedded";
+
+  /** It has no HTTP address, but status shows one for each node. */
+  private static final Address SELF = new Address(HOST, 0);
+
+  private final Resources resources;
+  private final Ledger ledger;
+  private final Histories histories;
+  private volatile @Nullable Throwable shipperFailure;
+
+  private EmbeddedNode(Resources resources, Ledger ledger, Histories histories, Parts parts) {
+    super(parts, UUID::randomUUID);
+    this.resources = resources;
+    this.ledger = ledger;
+    this.histories = histories;
+  }
+
+  /** A node with a store, and a shipper for one run's spools. It listens on a loopback port. */
+  public static EmbeddedNode shipping(Path directory, Path spoolRoot, String run) {
+    return Resources.build(
+        resources -> {
+          DataDirectory data = resources.add(DataDirectory.open(directory));
+          Ledger ledger = resources.add(LocalLedger.spillingTo(data.ledger()));
+          var checkers = new Checkers();
+          var config = new StoreConfig(HOST, data.store(), new Address(Address.LOOPBACK, 0), null);
+          StoredHistories store =
+              resources.add(
+                  new StoredHistories(
+                      config, checkers, ledger, own -> List.of(new ClusterView.Member(HOST, own))));
+          store.followLedger();
+          EmbeddedNode node = assemble(resources, data, ledger, store, checkers, any -> true);
+          var shipping = new ShipperConfig(HOST, spoolRoot, List.of(store.address()), null, run);
+          node.supervise(resources.add(Shipper.start(shipping)));
+          return node;
+        });
+  }
+
+  /**
+   * A node with no sockets, that is given its histories by {@link #append}. It checks a run only
+   * once that has finished, so the same input always gives the same report.
+   */
+  public static EmbeddedNode scripted(Path directory) {
+    return Resources.build(
+        resources -> {
+          DataDirectory data = resources.add(DataDirectory.open(directory));
+          Ledger ledger = resources.add(LocalLedger.spillingTo(data.ledger()));
+          Histories histories = resources.add(new ScriptedHistories());
+          return assemble(
+              resources,
+              data,
+              ledger,
+              histories,
+              new Checkers(),
+              run -> run.facts().finished() && !run.facts().unconfirmedHosts().contains(HOST));
+        });
+  }
+
+  private static EmbeddedNode assemble(
+      Resources resources,
+      DataDirectory data,
+      Ledger ledger,
+      Histories histories,
+      Checkers checkers,
+      Predicate<Run> ready) {
+    var setting =
+        new RunChecker.Setting(ledger, histories, data.checkers(), new MemoryBudget(), false);
+    resources.add(new CheckerHost(checkers, setting, ready)).start();
+    var changes = new LedgerChanges();
+    ledger.addListener(changes);
+    var local =
+        new LocalPeer(
+            data.root(), histories, checkers, () -> new NodeHealth.Quorum(true, true, ""));
+    Consumer<Address> noMembers =
+        node -> {
+          throw new BadInputException("an embedded node is not part of a cluster");
+        };
+    var parts = new Parts(ledger, changes, new Peers(SELF, local, List::of, null), noMembers);
+    return new EmbeddedNode(resources, ledger, histories, parts);
+  }
+
+  private void supervise(Shipper shipper) {
+    Runnable await =
+        () -> {
+          try {
+            shipper.awaitTermination();
+          } catch (InterruptedException | RuntimeException e) {
+            shipperFailure = e;
+          }
+        };
+    Threads.named("shipper-supervisor").newThread(await).start();
+  }
+
+  /**
+   * Adds bytes to a history of a {@link #scripted} node's unfinished run.
+   *
+   * @param aliveMicros when the process was last seen alive, or 0
+   */
+  public void append(
+      String run,
+      long history,
+      String process,
+      byte[] bytes,
+      int offset,
+      int length,
+      long aliveMicros) {
+    if (!(histories instanceof ScriptedHistories scripts)
+        || ledger.view().run(run).facts().finished()) {
+      throw new IllegalStateException("only an unfinished run of a scripted node takes bytes");
+    }
+    scripts.append(run, history, process, ByteBuffer.wrap(bytes, offset, length), aliveMicros);
+  }
+
+  /** This node's own host is always one of the run's hosts. */
+  @Override
+  public void startRun(String run, RunStart start) {
+    List<String> hosts = Stream.concat(start.hosts().stream(), Stream.of(HOST)).toList();
+    super.startRun(run, new RunStart(start.roster(), hosts, start.watches()));
+  }
+
+  @Override
+  public void finishRun(String run, RunFinish finish) {
+    super.finishRun(run, finish);
+    if (histories instanceof ScriptedHistories scripts) {
+      commit(new Command.ListHistories(run, HOST, scripts.listing(run), true));
+    }
+  }
+
+  @Override
+  public void deleteRun(String run) {
+    super.deleteRun(run);
+    if (histories instanceof ScriptedHistories scripts) {
+      scripts.delete(run);
+    }
+  }
+
+  @Override
+  void failIfHopeless(String run) {
+    Throwable failure = shipperFailure;
+    if (failure != null) {
+      throw new DebuggerException("the shipper failed: " + failure, failure);
+    }
+    super.failIfHopeless(run);
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    resources.close();
+  }
+}

@@ -1,0 +1,72 @@
+package io.cutwatch.node;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.WatchProgress;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** This node's own answers. */
+final class LocalPeer implements Peer {
+  private final Path directory;
+  private final Histories histories;
+  private final Checkers checkers;
+  private final Supplier<NodeHealth.Quorum> quorum;
+
+  LocalPeer(
+      Path directory, Histories histories, Checkers checkers, Supplier<NodeHealth.Quorum> quorum) {
+    this.directory = directory;
+    this.histories = histories;
+    this.checkers = checkers;
+    this.quorum = quorum;
+  }
+
+  @Override
+  public NodeHealth health() {
+    Runtime jvm = Runtime.getRuntime();
+    return new NodeHealth(
+        quorum.get(),
+        directory.toFile().getUsableSpace(),
+        jvm.totalMemory() - jvm.freeMemory(),
+        histories.status(),
+        checkers.health());
+  }
+
+  @Override
+  public List<WatchProgress> progress(String run) {
+    return checkers.progress(run);
+  }
+
+  @Override
+  public List<Held> histories(String run) {
+    List<Held> unnamed = new ArrayList<>();
+    histories.list(
+        run, (ignored, id, length, alive) -> unnamed.add(new Held(id, "", length, alive)));
+    return unnamed.stream()
+        .filter(held -> held.length() > 0)
+        .map(h -> new Held(h.history(), processOf(run, h), h.length(), h.aliveMicros()))
+        .toList();
+  }
+
+  /** Empty while the history's first record is not all here, or if it is damaged. */
+  private String processOf(String run, Held held) {
+    int length = (int) Math.min(held.length(), HistoryDecoder.MAX_RECORD_BYTES);
+    try {
+      var decoder = new HistoryDecoder();
+      decoder.feed(read(run, held.history(), 0, length), 0, length);
+      return decoder.next() == HistoryDecoder.INCOMPLETE ? "" : decoder.text();
+    } catch (CorruptHistoryException | UncheckedIOException e) {
+      return "";
+    }
+  }
+
+  @Override
+  public byte[] read(String run, long history, long offset, int length) {
+    byte[] bytes = new byte[length];
+    histories.read(run, history, offset, bytes, length);
+    return bytes;
+  }
+}

@@ -1,0 +1,67 @@
+package io.cutwatch.node;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** This node's place in the cluster: it gets in, keeps in touch, and notices being taken out. */
+final class Membership {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final NodeConfig config;
+  private final Ledger ledger;
+  private volatile long heardNanos = System.nanoTime() - PATIENCE.toNanos();
+
+  Membership(NodeConfig config, Ledger ledger) {
+    this.config = config;
+    this.ledger = ledger;
+  }
+
+  List<Address> members() {
+    return ledger.view().members().stream().map(member -> Address.parse(member.name())).toList();
+  }
+
+  boolean isMember() {
+    return members().contains(config.listen());
+  }
+
+  /** Whether the ledger has lately caught up with a majority. */
+  boolean inTouch() {
+    return System.nanoTime() - heardNanos < PATIENCE.toNanos();
+  }
+
+  /** Throws an {@link UnavailableException} if no majority answers. */
+  void catchUp() {
+    Threads.await(ledger.barrier(), PATIENCE);
+    heardNanos = System.nanoTime();
+  }
+
+  /**
+   * Makes this node a member. Each founder enters all of the founders before its store starts, or a
+   * store could take itself for the only one, and confirm a single copy.
+   */
+  void enter() {
+    catchUp();
+    boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
+    if (config.start() == NodeConfig.Start.INITIALISE && unused) {
+      config.peers().forEach(this::add);
+    } else if (config.start() == NodeConfig.Start.JOIN || unused) {
+      add(config.listen());
+    } else if (!isMember()) {
+      throw new BadInputException(
+          config.listen() + " is not a member of the cluster; start it with the order to join");
+    }
+  }
+
+  private void add(Address node) {
+    if (!members().contains(node)) {
+      var member = new Member(node.toString(), Map.of());
+      Threads.await(ledger.submit(new Command.PutMember(member)), PATIENCE);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.cutwatch.node;
+
+import io.cutwatch.ledger.raft.LedgerStatus;
+import io.cutwatch.ledger.raft.RaftLedger;
+import io.cutwatch.ledger.raft.RaftLedgerConfig;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.store.StoreConfig;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** One node of a cluster: a store, a ledger, checkers and the HTTP API. */
+public final class Node implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Node.class.getName());
+  private static final Duration ROUND = Duration.ofMillis(500);
+  private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(8);
+
+  private final NodeConfig config;
+  private final Resources resources;
+  private final Membership membership;
+  private final StoredHistories store;
+  private final CheckerHost host;
+  private final Standby standby;
+  private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+  private final AtomicBoolean serving = new AtomicBoolean();
+
+  private Node(NodeConfig config, Resources resources) {
+    this.config = config;
+    this.resources = resources;
+    Address self = config.listen();
+    DataDirectory data = resources.add(DataDirectory.open(config.directory()));
+    RaftLedger ledger = resources.add(startLedger(config, data));
+    Membership cluster = new Membership(config, ledger);
+    membership = cluster;
+
+    var checkers = new Checkers();
+    var storeConfig =
+        new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
+    store =
+        resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
+    var local = new LocalPeer(data.root(), store, checkers, () -> ledgerHealth(ledger, cluster));
+    Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
+
+    standby =
+        new Standby(self, ledger.view(), cluster::members, nodes -> peers.ask(nodes, Peer::health));
+    var setting = new RunChecker.Setting(ledger, store, data.checkers(), new MemoryBudget(), true);
+    host = resources.add(new CheckerHost(checkers, setting, standby));
+
+    var changes = new LedgerChanges();
+    ledger.addListener(changes);
+    Consumer<Address> removal = node -> Threads.await(ledger.removeNode(node), REMOVAL_PATIENCE);
+    var debugger =
+        new LocalDebugger(
+            new LocalDebugger.Parts(ledger, changes, peers, removal), UUID::randomUUID);
+    resources.add(
+        new HttpServer(
+            self,
+            config.credential(),
+            List.of(
+                new ApiRoutes(debugger, serving::get),
+                new DetectionStream(debugger),
+                new PeerRoutes(local),
+                new Metrics(debugger))));
+    resources.add(changes);
+  }
+
+  /** Returns once the node listens. It serves requests once it has caught up with its cluster. */
+  public static Node start(NodeConfig config) {
+    Node node = Resources.build(resources -> new Node(config, resources));
+    Threads.named("node").newThread(node::run).start();
+    return node;
+  }
+
+  private static RaftLedger startLedger(NodeConfig config, DataDirectory data) {
+    boolean alone = config.peers().stream().allMatch(config.listen()::equals);
+    if (config.start() == NodeConfig.Start.RESTART && alone && !data.hasLedger()) {
+      throw new BadInputException(
+          config.directory()
+              + " holds no node. Initialise a new cluster, or join one by naming any of its nodes");
+    }
+    boolean initialise = config.start() == NodeConfig.Start.INITIALISE;
+    return RaftLedger.start(
+        new RaftLedgerConfig(
+            config.listen(), data.ledger(), initialise, config.peers(), config.credential()));
+  }
+
+  private static List<ClusterView.Member> stores(Membership cluster) {
+    return cluster.members().stream()
+        .map(node -> new ClusterView.Member(node.toString(), node.store()))
+        .toList();
+  }
+
+  private static NodeHealth.Quorum ledgerHealth(RaftLedger ledger, Membership cluster) {
+    LedgerStatus status = ledger.status();
+    return new NodeHealth.Quorum(
+        cluster.inTouch(), status.role() == LedgerStatus.Role.LEADER, status.waitingFor());
+  }
+
+  private void run() {
+    try {
+      while (!terminated.isDone()) {
+        round();
+        LockSupport.parkNanos((serving.get() ? ROUND : ROUND.dividedBy(10)).toNanos());
+      }
+    } catch (RuntimeException | Error e) {
+      terminated.completeExceptionally(e);
+    }
+  }
+
+  private void round() {
+    try {
+      if (serving.get()) {
+        membership.catchUp();
+      } else {
+        membership.enter();
+        store.followLedger();
+        host.start();
+        serving.set(true);
+        LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
+      }
+      if (membership.isMember()) {
+        standby.review(System.nanoTime());
+        host.clusterChanged();
+      } else {
+        LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.listen());
+        serving.set(false);
+        terminated.complete(null);
+      }
+    } catch (UnavailableException e) {
+      LOG.log(Level.DEBUG, "The ledger has not caught up", e);
+    }
+  }
+
+  /**
+   * Blocks until the node is closed, or is removed from its cluster. Close it afterwards.
+   *
+   * @throws BadInputException if the cluster does not take it back
+   * @throws DebuggerException if it failed
+   */
+  public void awaitTermination() throws InterruptedException {
+    try {
+      terminated.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof BadInputException refusal) {
+        throw refusal;
+      }
+      throw new DebuggerException("the node failed: " + e.getCause(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    terminated.complete(null);
+    resources.close();
+  }
+}

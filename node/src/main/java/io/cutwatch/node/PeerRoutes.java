@@ -1,0 +1,24 @@
+package io.cutwatch.node;
+
+import static io.cutwatch.node.Routes.answer;
+import static io.cutwatch.node.Routes.text;
+
+import io.javalin.config.RoutesConfig;
+
+/** What nodes ask each other. {@link RemotePeer} is the other end. */
+final class PeerRoutes implements Routes {
+  private final Peer local;
+
+  PeerRoutes(Peer local) {
+    this.local = local;
+  }
+
+  @Override
+  public void addTo(RoutesConfig routes) {
+    routes.get("/peer/health", request -> answer(request, local.health()));
+    routes.get("/peer/progress", request -> answer(request, local.progress(text(request, "run"))));
+    routes.get(
+        "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
+    routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
+  }
+}

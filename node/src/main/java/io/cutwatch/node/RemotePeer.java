@@ -1,0 +1,51 @@
+package io.cutwatch.node;
+
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.model.WatchProgress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Another node's answers, over HTTP. {@link PeerRoutes} is the other end. */
+final class RemotePeer implements Peer {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private final HttpNode node;
+
+  RemotePeer(HttpNode node) {
+    this.node = node;
+  }
+
+  @Override
+  public NodeHealth health() {
+    return get(NodeHealth.class, "/peer/health");
+  }
+
+  @Override
+  public List<WatchProgress> progress(String run) {
+    return List.of(get(WatchProgress[].class, HttpNode.target("/peer/progress", "run", run)));
+  }
+
+  @Override
+  public List<Held> histories(String run) {
+    return List.of(get(Held[].class, HttpNode.target("/peer/histories", "run", run)));
+  }
+
+  @Override
+  public byte[] read(String run, long history, long offset, int length) {
+    try {
+      return node.readHistory("/peer/history", run, history, offset, length, SILENCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T get(Class<T> type, String target) {
+    try {
+      return node.get(type, target, SILENCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

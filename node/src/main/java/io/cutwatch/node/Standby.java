@@ -1,0 +1,97 @@
+package io.cutwatch.node;
+
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which runs this node checks. For a run on which it is not one of the first racers, it
+ * asks the nodes ahead how they are doing, and steps in while they are down or behind.
+ */
+final class Standby implements Predicate<Run> {
+  /** Only so many are asked. If all of those are down, every other node steps in. */
+  private static final int MAX_ASKED = 8;
+
+  /** A racer that has only just started is behind for a moment, and its partner covers for it. */
+  private static final long STEP_IN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Stepping in again would mean catching up again. */
+  private static final long STEP_OUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final Address self;
+  private final LedgerView ledger;
+  private final Supplier<List<Address>> members;
+  private final Function<Collection<Address>, Map<Address, NodeHealth>> ask;
+  private volatile Map<String, Decision> decisions = Map.of();
+
+  /** {@code agreedNanos} is when the nodes' health last agreed with the decision. */
+  private record Decision(boolean check, long agreedNanos) {}
+
+  Standby(
+      Address self,
+      LedgerView ledger,
+      Supplier<List<Address>> members,
+      Function<Collection<Address>, Map<Address, NodeHealth>> ask) {
+    this.self = self;
+    this.ledger = ledger;
+    this.members = members;
+    this.ask = ask;
+  }
+
+  @Override
+  public boolean test(Run run) {
+    Decision decision = decisions.get(run.name());
+    return ahead(run).size() < Placement.RACERS || (decision != null && decision.check());
+  }
+
+  /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
+  void review(long nowNanos) {
+    Map<String, List<Address>> aheadByRun = new HashMap<>();
+    for (Run run : ledger.runs()) {
+      List<Address> ahead = Placement.needsChecking(run) ? ahead(run) : List.of();
+      if (ahead.size() >= Placement.RACERS) {
+        aheadByRun.put(run.name(), ahead);
+      }
+    }
+    Map<Address, NodeHealth> health =
+        ask.apply(aheadByRun.values().stream().flatMap(List::stream).collect(Collectors.toSet()));
+    Map<String, Decision> revised = new HashMap<>();
+    aheadByRun.forEach(
+        (run, ahead) -> {
+          boolean needed =
+              Placement.mustCheck(
+                  ahead.stream().map(node -> standing(health.get(node), run)).toList());
+          Decision last = decisions.getOrDefault(run, new Decision(false, nowNanos));
+          long delayNanos = needed ? STEP_IN_NANOS : STEP_OUT_NANOS;
+          boolean adopt = needed == last.check() || nowNanos - last.agreedNanos() >= delayNanos;
+          revised.put(run, adopt ? new Decision(needed, nowNanos) : last);
+        });
+    decisions = revised;
+  }
+
+  private List<Address> ahead(Run run) {
+    return Placement.ahead(self, run.name(), members.get()).stream().limit(MAX_ASKED).toList();
+  }
+
+  private static Placement.Standing standing(@Nullable NodeHealth node, String run) {
+    if (node == null || !node.quorum().inTouch() || node.store().problem() != null) {
+      return Placement.Standing.DOWN;
+    }
+    NodeHealth.Checking checking = node.checking(run);
+    if (checking != null && checking.problem() != null) {
+      return Placement.Standing.DOWN;
+    }
+    boolean keepsUp = checking != null && !checking.behind() && node.store().missingCopies() == 0;
+    return keepsUp ? Placement.Standing.KEEPING_UP : Placement.Standing.BEHIND;
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutwatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.api.FullReport;
+import io.cutwatch.api.Json;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Subscription;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class EmbeddedNodeTest {
+  private static final WatchSpec CLASH = new WatchSpec("clash", "lock[$k]@a AND lock[$k]@b", null);
+  private static final WatchSpec QUIET = new WatchSpec("quiet", "lock[none]@a", null);
+  private static final List<String> ROSTER = List.of("a", "b");
+
+  @Test
+  void shipsAndChecksARunInProcess(@TempDir Path root) throws InterruptedException {
+    Path spool = root.resolve("spool");
+    BlockingQueue<Reported> live = new LinkedBlockingQueue<>();
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", RunStart.watching(List.of(CLASH, QUIET)));
+      try (Subscription subscription = node.follow("r", 0, live::add);
+          Probe a = Probe.builder("a").run("r").spool(spool).open();
+          Probe b = Probe.builder("b").run("r").spool(spool).open()) {
+        a.keyedFlag("lock").set(1, true);
+        b.keyedFlag("lock").set(1, true);
+        assertThat(live.take().sequence()).isEqualTo(1);
+        assertThat(subscription.ended()).isNotDone();
+      }
+      node.finishRun("r", RunFinish.of(ROSTER));
+      assertThat(node.awaitVerdicts("r", TestCluster.PATIENCE)).isTrue();
+      assertThat(node.report("r", 0).watches())
+          .extracting(WatchReport::verdict)
+          .containsExactly(Verdict.DETECTED, Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aFullReportHasEveryDetectionOfAFlood(@TempDir Path root) throws IOException {
+    int keys = 12_000;
+    try (var node = EmbeddedNode.scripted(root)) {
+      node.startRun("r", new RunStart(ROSTER, List.of(), List.of(CLASH, QUIET)));
+      for (int id = 1; id <= 2; id++) {
+        ScriptedProbe script = ScriptedProbe.open("r", ROSTER.get(id - 1), id, StampKind.DIRECT);
+        IntStream.range(0, keys).forEach(key -> script.probe().keyedFlag("lock").set(key, true));
+        script.probe().close();
+        byte[] bytes = script.bytes();
+        node.append("r", id, ROSTER.get(id - 1), bytes, 0, bytes.length, 0);
+      }
+      node.finishRun("r", RunFinish.of(null));
+      assertThat(node.awaitVerdicts("r", TestCluster.PATIENCE)).isTrue();
+      assertThat(node.report("r", 5).watches().get(0).detections()).hasSize(5);
+
+      var out = new ByteArrayOutputStream();
+      assertThat(FullReport.write(node, "r", out).verdict()).isEqualTo(Verdict.DETECTED);
+      JsonNode watches = Json.MAPPER.readTree(out.toByteArray()).get("watches");
+      assertThat(watches.at("/0/detections").findValuesAsText("k"))
+          .hasSize(keys)
+          .doesNotHaveDuplicates();
+      assertThat(watches.at("/0/detections/0/cut/0/interval").asLong()).isEqualTo(1);
+      assertThat(watches.at("/1/verdict").asText()).isEqualTo("never-held");
+      assertThat(watches.at("/1/detections").isArray()).isTrue();
+    }
+  }
+}

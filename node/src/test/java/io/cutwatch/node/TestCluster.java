@@ -1,0 +1,105 @@
+package io.cutwatch.node;
+
+import io.cutwatch.launch.FreePorts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Report;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Real nodes in this process, on loopback, with one host's shipper. */
+final class TestCluster implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final List<Address> addresses;
+  final Debugger client;
+  private final Path root;
+  private final @Nullable Credential credential;
+  private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+  private @Nullable Shipper shipper;
+
+  TestCluster(Path root, int size, @Nullable Credential credential) {
+    this.root = root;
+    this.credential = credential;
+    addresses = FreePorts.forNodes(size);
+    for (int i = 0; i < size; i++) {
+      start(i, NodeConfig.Start.INITIALISE);
+    }
+    client = new ClusterClient(addresses, credential, PATIENCE);
+  }
+
+  static void eventually(String what, BooleanSupplier condition) {
+    long start = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - start)
+          .as("waiting until " + what)
+          .isLessThan(PATIENCE.toNanos());
+      LockSupport.parkNanos(Duration.ofMillis(25).toNanos());
+    }
+  }
+
+  Path directory(int node) {
+    return root.resolve("node-" + node);
+  }
+
+  Node start(int node, NodeConfig.Start start) {
+    Node started =
+        Node.start(
+            new NodeConfig(addresses.get(node), directory(node), start, addresses, credential));
+    nodes.put(node, started);
+    return started;
+  }
+
+  void stop(int node) {
+    Objects.requireNonNull(nodes.remove(node)).close();
+  }
+
+  void startShipper() throws InterruptedException {
+    List<Address> stores = addresses.stream().map(Address::store).toList();
+    shipper =
+        Shipper.start(new ShipperConfig("host", root.resolve("spool"), stores, credential, null));
+    assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+  }
+
+  void stopShipper() {
+    if (shipper != null) {
+      shipper.close();
+      shipper = null;
+    }
+  }
+
+  Probe probe(String run, String process) {
+    return Probe.builder(process).run(run).spool(root.resolve("spool")).open();
+  }
+
+  Report finalReport(String run) {
+    assertThat(client.awaitVerdicts(run, PATIENCE)).as("verdicts are final").isTrue();
+    return client.report(run, 100);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    stopShipper();
+    nodes.values().parallelStream().forEach(Node::close);
+  }
+}
