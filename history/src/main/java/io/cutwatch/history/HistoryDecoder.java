@@ -116,7 +116,7 @@ public final class HistoryDecoder {
       case RAISE, LOWER, DAMAGE, GAP, RESUME, RESTART -> advance(varint(), 1);
       case RAISE_KEY, LOWER_KEY -> {
         long elapsed = varint();
-        key();
+        readKey();
         advance(elapsed, 1);
       }
       case MARK -> advance(varint(), 0);
@@ -142,7 +142,7 @@ public final class HistoryDecoder {
     }
   }
 
-  private void key() {
+  private void readKey() {
     long code = varint();
     if ((code & 1) == 0) {
       keyNumber = code >>> 1;
