@@ -22,7 +22,6 @@
     <module>launch</module>
     <module>ledger</module>
     <module>api</module>
-    <module>node</module>
     <module>oracle</module>
     <module>properties</module>
   </modules>
