@@ -53,8 +53,8 @@ public interface Probe extends AutoCloseable {
   byte[] stamp();
 
   /**
-   * Appends the stamp to a buffer. If it does not fit (see {@link #maxStampBytes}), a single byte is
-   * written instead, which the receiver records as a gap.
+   * Appends the stamp to a buffer. If it does not fit (see {@link #maxStampBytes}), a single byte
+   * is written instead, which the receiver records as a gap.
    */
   void stamp(ByteBuffer into);
 

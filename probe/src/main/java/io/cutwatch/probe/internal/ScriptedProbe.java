@@ -5,8 +5,8 @@ import io.cutwatch.probe.StampKind;
 
 /**
  * The real probe under a script's control, for traces and simulations: the script sets the wall
- * clock and the faults, and the history goes to memory. It has no thread or file. To leave a history
- * unfinished, don't close it. Not thread-safe.
+ * clock and the faults, and the history goes to memory. It has no thread or file. To leave a
+ * history unfinished, don't close it. Not thread-safe.
  */
 public final class ScriptedProbe {
   private final MemorySink sink = new MemorySink();

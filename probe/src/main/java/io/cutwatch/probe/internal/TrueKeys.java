@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keyed flags of a probe that are true, in bounded memory. It lets the probe skip a set that
- * changes nothing, and raise every true flag again after a gap. Once a key has not fitted, every set
- * of an absent key counts as a change.
+ * changes nothing, and raise every true flag again after a gap. Once a key has not fitted, every
+ * set of an absent key counts as a change.
  *
  * <p>A key is a number with null text, or text with its hash code as the number.
  */

@@ -35,8 +35,8 @@ public final class SpoolReader implements AutoCloseable {
   }
 
   /**
-   * The file is read with system calls past this address, so that the slots which only
-   * a backlog uses never count toward the shipper's resident memory.
+   * The file is read with system calls past this address, so that the slots which only a backlog
+   * uses never count toward the shipper's resident memory.
    */
   private static final int MAPPED_BYTES = 4096 + 7 * BLOCK_BYTES;
 

@@ -35,7 +35,8 @@ public final class SpoolRun {
 
   /**
    * From now on a probe that opens here records nothing. So the histories listed after this call
-   * are all that the run has here, and one then seen to be {@link SpoolReader.State#ENDED} is final.
+   * are all that the run has here, and one then seen to be {@link SpoolReader.State#ENDED} is
+   * final.
    */
   public void markFinished() throws IOException {
     PrivateFiles.create(directory.resolve(FINISHED_FILE));

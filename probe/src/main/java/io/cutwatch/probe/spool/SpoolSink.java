@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each new block takes the lowest free slot, so a probe whose shipper keeps up goes round the
  * same few pages. When half the slots are taken, the {@link Housekeeper} spills them to overflow
- * files. If it has not done so by the time that all are taken, the caller does, since a write to the
- * page cache is better than a gap.
+ * files. If it has not done so by the time that all are taken, the caller does, since a write to
+ * the page cache is better than a gap.
  */
 final class SpoolSink implements HistorySink {
   private static final int GAP_BYTES = 16;
