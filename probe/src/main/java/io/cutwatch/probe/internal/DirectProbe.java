@@ -24,7 +24,6 @@ final class DirectProbe extends RecordingProbe implements Channel {
   private static final int STAMP_BYTES = 16;
   private static final int CHECKED_BYTES = 12;
   private static final int ID_BITS = 48;
-  private static final long ID_MASK = (1L << ID_BITS) - 1;
   private static final long LOW_HALF = 0xffff_ffffL;
   private static final long CLOCK_LOST = -1;
 
@@ -75,7 +74,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
   @Override
   public void accept(byte @Nullable [] stamp) {
     if (stamp != null && stamp.length == STAMP_BYTES) {
-      acceptWords(Hash.word(stamp, 0), Hash.word(stamp, Long.BYTES));
+      acceptWords(LittleEndian.word(stamp, 0), LittleEndian.word(stamp, Long.BYTES));
     } else {
       acceptOtherLength(stamp == null ? 0 : stamp.length);
     }
@@ -126,7 +125,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
         if ((sent & 1) != 0 && !state.tainted) {
           writer.taint();
         }
-        hear(first & ID_MASK, sent >>> 1);
+        hear(first & HistoryFormat.ID_MASK, sent >>> 1);
         publishClock();
       }
     } finally {

@@ -45,10 +45,9 @@ final class Encoder {
   }
 
   Encoder littleEndian(long value, int count) {
-    reserve(count);
-    for (int i = 0; i < count; i++) {
-      bytes[length++] = (byte) (value >>> (8 * i));
-    }
+    reserve(Long.BYTES);
+    LittleEndian.putWord(bytes, length, value);
+    length += count;
     return this;
   }
 

@@ -93,6 +93,7 @@ public final class HistoryFormat {
   public static final long NO_WALL = -(1L << 61);
 
   public static final int ID_BYTES = 6;
+  public static final long ID_MASK = (1L << 48) - 1;
 
   /** The most UTF-8 bytes in a name, key or note. */
   public static final int MAX_TEXT_BYTES = 1024;

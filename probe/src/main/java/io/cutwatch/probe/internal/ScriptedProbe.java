@@ -14,7 +14,7 @@ public final class ScriptedProbe {
   private long wallMicros;
 
   private ScriptedProbe(String run, long id, StampKind kind, long wallMicros) {
-    if (id >>> (8 * HistoryFormat.ID_BYTES) != 0) {
+    if ((id & ~HistoryFormat.ID_MASK) != 0) {
       throw new IllegalArgumentException("a history id has 48 bits, unlike " + id);
     }
     this.wallMicros = wallMicros;

@@ -98,7 +98,7 @@ final class VectorCodec {
     at = 1;
     end = length - CHECK_BYTES;
     long hash = Hash.of(chain == null ? key : key ^ chain.acceptedHash, stamp, end);
-    if (hash >>> 32 != Hash.littleEndian(stamp, end, CHECK_BYTES)) {
+    if (hash >>> 32 != LittleEndian.number(stamp, end, CHECK_BYTES)) {
       return false;
     }
     if (chain != null) {
@@ -110,6 +110,14 @@ final class VectorCodec {
   /** Merges the verified stamp into the clock. Returns false if only a part of it could be. */
   boolean merge(@Nullable Link link) {
     Link chain = (in[0] & DIFFERENCE) != 0 ? link : null;
+    boolean merged = mergeEntries(chain);
+    if (!merged && chain != null) {
+      chain.acceptedHash++; // Later differences would build on entries that are missing.
+    }
+    return merged;
+  }
+
+  private boolean mergeEntries(@Nullable Link chain) {
     long latest = at < end ? varint() : 0;
     if (latest == MALFORMED || latest >= Stamps.TIME_LIMIT) {
       return false;
@@ -164,7 +172,8 @@ final class VectorCodec {
     if (end - at < ID_BYTES) {
       return PeerTable.ABSENT;
     }
-    long id = Hash.littleEndian(in, at, ID_BYTES);
+    long id =
+        LittleEndian.word(in, at) & HistoryFormat.ID_MASK; // The check follows, so a word is there.
     at += ID_BYTES;
     long time = time(latest);
     return time > 0 ? merged(clock.indexFor(id), time) : PeerTable.ABSENT;

@@ -2,6 +2,7 @@ package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.IdleProbe;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.WallClock;
@@ -45,7 +46,8 @@ final class ProbeOpener {
         return probe;
       }
     }
-    SpoolEntry entry = SpoolEntry.of(run, process, new SecureRandom().nextLong() >>> 16);
+    SpoolEntry entry =
+        SpoolEntry.of(run, process, new SecureRandom().nextLong() & HistoryFormat.ID_MASK);
     Probe probe = writeTo(entry, null);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
@@ -97,7 +99,9 @@ final class ProbeOpener {
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {
       probe.open(process, Host.name(), 0);
-    } else if (!probe.restart()) {
+    } else if (probe.restart()) {
+      file.syncHeader(); // Or a power loss could bring back a header that says "ended".
+    } else {
       throw new IOException("the disk has no room to continue " + entry.file());
     }
     Housekeeper.adopt(sink);

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -62,10 +63,11 @@ final class SpoolFile {
   private static final int ENDED = 4;
   private static final int FLAGS_SHIFT = 3;
 
-  private final ByteBuffer map;
+  private final MappedByteBuffer map;
 
-  private SpoolFile(ByteBuffer map) {
-    this.map = map.order(ByteOrder.LITTLE_ENDIAN);
+  private SpoolFile(MappedByteBuffer map) {
+    this.map = map;
+    map.order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Creates the file in full and syncs it, so that a power loss cannot hide that it existed. */
@@ -175,6 +177,11 @@ final class SpoolFile {
     state.tainted = (counts & TAINTED) != 0;
     state.ended = (counts & ENDED) != 0;
     return state;
+  }
+
+  /** Returns once the header is on disk. */
+  void syncHeader() {
+    map.force(0, SLOTS_AT);
   }
 
   void saveEntry(int index, long history, long time) {

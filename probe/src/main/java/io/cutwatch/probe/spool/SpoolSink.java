@@ -3,8 +3,8 @@ package io.cutwatch.probe.spool;
 import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 import static io.cutwatch.probe.spool.SpoolFile.SLOTS;
 
-import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.HistorySink;
+import io.cutwatch.probe.internal.LittleEndian;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Warnings;
 import io.cutwatch.probe.internal.WriterState;
@@ -91,7 +91,7 @@ final class SpoolSink implements HistorySink {
   public void write(byte[] bytes, int count) {
     if (count <= Long.BYTES && leftInBlock >= Long.BYTES) {
       // Most records fit in one store. What it writes past the record is never published.
-      file.putWord(address, Hash.word(bytes, 0));
+      file.putWord(address, LittleEndian.word(bytes, 0));
       advance(count);
     } else {
       writeInPieces(bytes, count);

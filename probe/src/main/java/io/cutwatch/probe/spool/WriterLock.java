@@ -110,6 +110,9 @@ final class WriterLock implements AutoCloseable {
     try {
       return shared.channel.tryLock(position, 1, isShared);
     } catch (OverlappingFileLockException heldInThisJvm) {
+      if (shared.handles == 1) {
+        shared.handles++; // The holder is in another class loader: never close the file under it.
+      }
       return null;
     }
   }
