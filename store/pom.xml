@@ -15,10 +15,5 @@
       <artifactId>cutwatch-wire</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
-      <version>${agrona.version}</version>
-    </dependency>
   </dependencies>
 </project>

@@ -18,7 +18,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
-      <version>4.2.21.Final</version>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>
@@ -28,7 +27,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
-      <version>2.0.17</version>
     </dependency>
   </dependencies>
 </project>

@@ -1,19 +1,69 @@
 package io.cutwatch.shipper;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.Transport;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ships the spools of a host, on a thread of its own. Thread-safe. */
 public final class Shipper implements AutoCloseable {
-  private Shipper() {}
+  private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
+
+  private final SpoolLock lock;
+  private final Transport transport;
+  private final Dispatcher dispatcher;
+  private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> retired = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The ticks end with the transport.
+  private Shipper(ShipperConfig config) {
+    lock = new SpoolLock(config.spoolRoot());
+    transport = new Transport("shipper", config.credential());
+    var world =
+        new Dispatcher.Environment(Clock.SYSTEM, new LocalSpools(config.spoolRoot()), transport);
+    dispatcher = new Dispatcher(config.host(), config.stores(), config.onlyRun(), world);
+    transport.every(Dispatcher.TICK_MILLIS, this::tick);
+  }
 
   /** Returns at once, and keeps trying while the cluster is unreachable. */
   public static Shipper start(ShipperConfig config) {
-    throw new UnsupportedOperationException();
+    if (config.stores().isEmpty()) {
+      throw new BadInputException("a shipper needs the address of at least one node");
+    }
+    config.stores().forEach(store -> Credential.requireBeyondLoopback(store, config.credential()));
+    return new Shipper(config);
+  }
+
+  private void tick() {
+    try {
+      dispatcher.tick();
+    } catch (RuntimeException | Error e) {
+      LOG.error("The shipper has stopped", e);
+      stopped.completeExceptionally(e);
+      ready.complete(false);
+      retired.complete(false);
+      throw e;
+    }
+    if (dispatcher.isReady()) {
+      ready.complete(true);
+    }
+    if (dispatcher.isRetired()) {
+      retired.complete(true);
+    }
   }
 
   /** Waits until the cluster has answered and, unless it ships only one run, knows this host. */
   public boolean awaitReady(Duration timeout) throws InterruptedException {
-    return false;
+    return await(ready, timeout.toNanos());
   }
 
   /**
@@ -22,13 +72,34 @@ public final class Shipper implements AutoCloseable {
    * @return false if the host stays listed, because time ran out or a process is still running
    */
   public boolean retire(Duration timeout) throws InterruptedException {
-    return false;
+    transport.execute(dispatcher::retire);
+    return await(retired, timeout.toNanos());
   }
 
   /** Blocks until it is closed, or throws the failure that stopped it. */
-  public void awaitTermination() throws InterruptedException {}
+  public void awaitTermination() throws InterruptedException {
+    await(stopped, Long.MAX_VALUE);
+  }
+
+  private static boolean await(CompletableFuture<Boolean> event, long nanos)
+      throws InterruptedException {
+    try {
+      return event.get(nanos, NANOSECONDS);
+    } catch (TimeoutException e) {
+      return false;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the shipper failed: " + e.getCause(), e);
+    }
+  }
 
   /** Stops without retiring. The next shipper of the spool root carries on. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    transport.close();
+    dispatcher.close();
+    lock.close();
+    ready.complete(false);
+    retired.complete(false);
+    stopped.complete(true);
+  }
 }

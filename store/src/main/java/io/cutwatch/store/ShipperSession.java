@@ -97,6 +97,7 @@ final class ShipperSession implements Link.Handler {
   }
 
   void acknowledge() {
+    announcer.markStale();
     announcer.flush();
   }
 

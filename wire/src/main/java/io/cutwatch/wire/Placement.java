@@ -39,21 +39,28 @@ public final class Placement {
   public boolean belongsOn(String member, long history) {
     for (ClusterView.Member candidate : members) {
       if (candidate.id().equals(member)) {
-        return belongsOn(candidate.store(), history);
+        return storesOf(history).contains(candidate.store());
       }
     }
     return false;
   }
 
-  public boolean belongsOn(Address store, long history) {
-    long own = score(store, history);
-    int better = 0;
-    for (Address other : stores) {
-      if (score(other, history) > own) {
-        better++;
+  public List<Address> storesOf(long history) {
+    if (stores.size() <= COPIES) {
+      return stores;
+    }
+    Address[] best = new Address[COPIES];
+    for (Address store : stores) {
+      Address candidate = store;
+      for (int rank = 0; rank < COPIES && candidate != null; rank++) {
+        Address holder = best[rank];
+        if (holder == null || score(candidate, history) > score(holder, history)) {
+          best[rank] = candidate;
+          candidate = holder;
+        }
       }
     }
-    return better < COPIES && stores.contains(store);
+    return List.of(best);
   }
 
   /** The SplitMix64 finalizer. Every shipper and store must compute the same. */

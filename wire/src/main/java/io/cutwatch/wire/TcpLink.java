@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
@@ -115,7 +116,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (closed || cause instanceof IOException) {
       LOG.debug("The link with {} broke", peer, cause);
     } else if (cause instanceof MalformedException
-        || cause instanceof io.netty.handler.codec.DecoderException) {
+        || cause instanceof DecoderException) {
       LOG.warn("Closing the link with {}: {}", peer, cause.getMessage());
     } else {
       LOG.error("Closing the link with {}", peer, cause);

@@ -1,0 +1,306 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.ClusterView.RunState;
+import io.cutwatch.wire.HostRequest;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logic of a shipper. It does no I/O of its own, starts no thread, and keeps nothing that a
+ * successor cannot learn from the spools and the stores. All calls come from one thread.
+ */
+public final class Dispatcher {
+  /** How often to call {@link #tick}. Each tick sends each store one frame, unless it is behind. */
+  public static final long TICK_MILLIS = 10;
+
+  /** The world, as a shipper sees it. */
+  public record Environment(Clock clock, Spools spools, Link.Dialer dialer) {}
+
+  private interface SpoolWork {
+    void run() throws IOException;
+  }
+
+  private static final long UPKEEP_MILLIS = 50;
+  private static final long OVERDUE_MILLIS = 250;
+  private static final long REPORT_MILLIS = 1_000;
+  private static final long MIN_PROCESS_CHECK_MILLIS = 100;
+  private static final int PROCESS_CHECKS_PER_MILLI = 4;
+
+  final String host;
+  final Clock clock;
+  final Requests requests;
+  final Warnings warnings;
+
+  private final @Nullable String onlyRun;
+  private final Spools spools;
+  private final Router router;
+  private final Map<String, RunShipping> runs = new LinkedHashMap<>();
+  private final Set<String> foreignRuns = new HashSet<>();
+  private @Nullable String cluster;
+  private @Nullable ClusterView view;
+  private Map<String, ClusterView.Run> knownRuns = Map.of();
+  private Placement placement = new Placement(List.of());
+  private boolean routed;
+  private boolean viewHandled;
+  private boolean registered;
+  private boolean retiring;
+  private boolean leaving;
+  private boolean retired;
+  private long upkeepAtMillis;
+  private long overdueAtMillis;
+  private long reportAtMillis;
+  private long processCheckAtMillis;
+
+  /** The arguments are as in {@link ShipperConfig}. */
+  public Dispatcher(String host, List<Address> stores, @Nullable String onlyRun, Environment world) {
+    this.host = host;
+    this.onlyRun = onlyRun;
+    clock = world.clock();
+    spools = world.spools();
+    requests = new Requests(clock);
+    warnings = new Warnings(clock);
+    router = new Router(this, world.dialer(), stores);
+  }
+
+  public void tick() {
+    long now = clock.millis();
+    boolean upkeep = now >= upkeepAtMillis;
+    if (upkeep || !viewHandled) {
+      attempt(() -> findRuns(!viewHandled));
+      viewHandled = true;
+    }
+    runs.values().forEach(run -> attempt(() -> run.discover(false)));
+    long wallMicros = clock.wallMicros();
+    for (RunShipping run : runs.values()) {
+      for (Shipment shipment : run.shipments()) {
+        shipment.look(wallMicros);
+      }
+    }
+    if (now >= processCheckAtMillis) {
+      checkProcesses(now);
+    }
+    runs.forEach(
+        (name, run) -> {
+          if (isFinished(name)) {
+            attempt(run::finish);
+          }
+        });
+    if (!routed) {
+      routed = true;
+      router.route(placement, runs.values());
+    }
+    router.links().forEach(StoreLink::pump);
+    if (upkeep) {
+      upkeep(now);
+    }
+    requests.send(router.links());
+  }
+
+  private void upkeep(long now) {
+    upkeepAtMillis = now + UPKEEP_MILLIS;
+    router.connect();
+    boolean overdue = now >= overdueAtMillis;
+    if (overdue) {
+      overdueAtMillis = now + OVERDUE_MILLIS;
+    }
+    for (Shipment shipment : shipments()) {
+      attempt(shipment::releaseDelivered);
+      if (overdue) {
+        attempt(shipment::releaseOverdue);
+        // A lane whose read failed gets another try.
+        shipment.lanes.forEach(StoreLink.Lane::wake);
+      }
+    }
+    if (now >= reportAtMillis) {
+      reportAtMillis = now + REPORT_MILLIS;
+      reportSpoolUse();
+    }
+    if (retiring && !leaving && view != null && requests.isEmpty()) {
+      attempt(this::tryToRetire);
+    }
+  }
+
+  private void checkProcesses(long now) {
+    List<Shipment> shipments = shipments();
+    processCheckAtMillis =
+        now + Math.max(MIN_PROCESS_CHECK_MILLIS, shipments.size() / PROCESS_CHECKS_PER_MILLI);
+    for (Shipment shipment : shipments) {
+      if (!shipment.isOver()) {
+        attempt(() -> shipment.checkProcessIfQuiet(clock.wallMicros()));
+      }
+    }
+  }
+
+  private void reportSpoolUse() {
+    List<Shipment> shipments = shipments();
+    Message use =
+        new Message.SpoolUse(
+            shipments.size(),
+            shipments.stream().mapToLong(s -> Math.max(0, s.length - s.spool.released())).sum(),
+            shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum());
+    router.links().stream().filter(StoreLink::isWritable).forEach(link -> link.send(use));
+  }
+
+  /** Takes up the runs that the cluster knows. The spools of any other wait untouched. */
+  private void findRuns(boolean fresh) throws IOException {
+    if (view == null) {
+      return;
+    }
+    String clusterId = view.cluster();
+    Set<String> names = new LinkedHashSet<>(spools.runNames(fresh));
+    names.addAll(runs.keySet());
+    view.runs().stream()
+        .filter(run -> run.awaitedHosts().contains(host))
+        .forEach(run -> names.add(run.name()));
+    for (String name : names) {
+      if (onlyRun == null || onlyRun.equals(name)) {
+        attempt(() -> takeUp(name, clusterId));
+      }
+    }
+  }
+
+  private void takeUp(String name, String clusterId) throws IOException {
+    ClusterView.Run known = knownRuns.get(name);
+    boolean deleted = known != null && known.state() == RunState.DELETED;
+    if (known == null || foreignRuns.contains(name) || (runs.containsKey(name) && !deleted)) {
+      return;
+    }
+    Spools.Run run = spools.run(name);
+    if (!run.claimFor(clusterId)) {
+      if (run.histories(true).isEmpty()) {
+        run.delete();
+      } else {
+        foreignRuns.add(name);
+        warnings.warn(
+            "Not shipping run "
+                + name
+                + ": its spools here belong to a run of that name on another cluster");
+      }
+    } else if (deleted) {
+      RunShipping shipping = runs.remove(name);
+      if (shipping != null) {
+        shipping.close();
+      }
+      run.delete();
+      spools.runNames(true);
+    } else {
+      runs.put(name, new RunShipping(name, run, this));
+      if (known.state() == RunState.RUNNING && registered && !leaving) {
+        // An earlier shipper's request to retire may have been committed late.
+        register();
+      }
+    }
+  }
+
+  private void tryToRetire() throws IOException {
+    findRuns(true);
+    boolean ready = true;
+    for (Map.Entry<String, RunShipping> run : runs.entrySet()) {
+      ready &= run.getValue().prepareToRetire(isFinished(run.getKey()));
+    }
+    if (ready && requests.isEmpty()) {
+      leaving = true;
+      if (onlyRun == null) {
+        requests.add(new HostRequest.Retire(host), () -> retired = true);
+      } else {
+        retired = true;
+      }
+    }
+  }
+
+  /** Whether to use a store. One of another cluster is taken only when the old cluster is gone. */
+  boolean admits(String storesCluster, Address store) {
+    if (!storesCluster.equals(cluster)) {
+      if (router.isConnected()) {
+        warnings.warn("Ignoring " + store + ", which belongs to another cluster");
+        return false;
+      }
+      forgetCluster();
+      cluster = storesCluster;
+      register();
+    }
+    routeSoon();
+    return true;
+  }
+
+  private void register() {
+    if (onlyRun == null) {
+      requests.add(new HostRequest.Register(host), () -> registered = true);
+    }
+  }
+
+  void viewReceived(ClusterView next) {
+    if (view == null || next.version() >= view.version()) {
+      view = next;
+      knownRuns = new HashMap<>();
+      next.runs().forEach(run -> knownRuns.put(run.name(), run));
+      placement = new Placement(next.members());
+      viewHandled = false;
+      routeSoon();
+    }
+  }
+
+  void routeSoon() {
+    routed = false;
+  }
+
+  /** Whether the cluster has answered and, unless it ships only one run, knows this host. */
+  public boolean isReady() {
+    return view != null && (registered || onlyRun != null);
+  }
+
+  /** Asks it to take the host off the cluster's list, once everything is shipped and listed. */
+  public void retire() {
+    retiring = true;
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  /** Lets go of the spools. */
+  public void close() {
+    forgetCluster();
+  }
+
+  private void forgetCluster() {
+    runs.values().forEach(RunShipping::close);
+    runs.clear();
+    foreignRuns.clear();
+    requests.clear();
+    view = null;
+    registered = false;
+    leaving = false;
+  }
+
+  private boolean isFinished(String run) {
+    ClusterView.Run known = knownRuns.get(run);
+    return known != null && known.state() == RunState.FINISHED;
+  }
+
+  private List<Shipment> shipments() {
+    return runs.values().stream().flatMap(run -> run.shipments().stream()).toList();
+  }
+
+  /** Trouble with one spool must not stop the others. Everything here is tried again later. */
+  private void attempt(SpoolWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      warnings.warn("Trouble with a spool: " + e);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.probe.spool.SpoolRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The spools under a root directory. */
+final class LocalSpools implements Spools {
+  private final Spool spool;
+  private final DirectoryWatch watch;
+  private List<String> runNames = List.of();
+
+  LocalSpools(Path root) {
+    spool = new Spool(root);
+    watch = new DirectoryWatch(root);
+  }
+
+  @Override
+  public List<String> runNames(boolean fresh) throws IOException {
+    if (fresh || watch.isDue(runNames.size())) {
+      runNames = spool.runs().stream().map(SpoolRun::name).toList();
+    }
+    return runNames;
+  }
+
+  @Override
+  public Run run(String name) throws IOException {
+    return new LocalRun(spool.run(name));
+  }
+
+  private static final class LocalRun implements Run {
+    /** The claim is the name of an empty file, which cannot be half written. */
+    private static final String CLAIM_PREFIX = "cluster-";
+
+    private final SpoolRun run;
+    private final DirectoryWatch watch;
+    private Map<Long, SpoolEntry> entries = Map.of();
+    private List<Long> ids = List.of();
+
+    LocalRun(SpoolRun run) {
+      this.run = run;
+      this.watch = new DirectoryWatch(run.directory());
+    }
+
+    @Override
+    public boolean claimFor(String cluster) throws IOException {
+      Path claim = run.directory().resolve(CLAIM_PREFIX + Integer.toHexString(cluster.hashCode()));
+      if (Files.exists(claim)) {
+        return true;
+      }
+      try (Stream<Path> files = Files.list(run.directory())) {
+        if (files.anyMatch(file -> file.getFileName().toString().startsWith(CLAIM_PREFIX))) {
+          return false;
+        }
+      }
+      Files.createFile(
+          claim, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      return true;
+    }
+
+    @Override
+    public List<Long> histories(boolean fresh) throws IOException {
+      if (fresh || watch.isDue(ids.size())) {
+        Map<Long, SpoolEntry> found = new HashMap<>();
+        run.histories().forEach(entry -> found.put(entry.id(), entry));
+        entries = found;
+        if (ids.size() != found.size() || !found.keySet().containsAll(ids)) {
+          ids = List.copyOf(found.keySet());
+        }
+      }
+      return ids;
+    }
+
+    @Override
+    public History open(long id) throws IOException {
+      SpoolEntry entry = entries.get(id);
+      if (entry == null) {
+        throw new NoSuchFileException("the spool of history " + id);
+      }
+      return new LocalHistory(entry, entry.open());
+    }
+
+    @Override
+    public void markFinished() throws IOException {
+      run.markFinished();
+    }
+
+    @Override
+    public void delete() throws IOException {
+      run.delete();
+    }
+  }
+
+  private record LocalHistory(SpoolEntry entry, SpoolReader reader) implements History {
+    @Override
+    public String process() {
+      return reader.process();
+    }
+
+    @Override
+    public long length() {
+      return reader.length();
+    }
+
+    @Override
+    public long released() {
+      return reader.released();
+    }
+
+    @Override
+    public void read(long offset, byte[] into) throws IOException {
+      reader.read(offset, into, 0, into.length);
+    }
+
+    @Override
+    public void release(long offset) throws IOException {
+      reader.release(offset);
+    }
+
+    @Override
+    public SpoolReader.State state() throws IOException {
+      return reader.state();
+    }
+
+    @Override
+    public boolean isEndedAndReleased() {
+      return reader.isEndedAndReleased();
+    }
+
+    @Override
+    public boolean seal(long aliveMicros) throws IOException {
+      return reader.seal(aliveMicros);
+    }
+
+    @Override
+    public void close() {
+      reader.close();
+    }
+
+    @Override
+    public void delete() throws IOException {
+      entry.delete();
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.HostRequest;
+import io.cutwatch.wire.Message;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets requests committed by the ledger, through any store. It sends one at a time, so that a list
+ * is never complete before its earlier parts and its losses are in.
+ */
+final class Requests {
+  private record Entry(HostRequest request, Runnable onCommit) {}
+
+  private static final long PATIENCE_MILLIS = 1_000;
+  private static final long RETRY_MILLIS = 100;
+
+  private final Clock clock;
+  private final Queue<Entry> queue = new ArrayDeque<>();
+  private long id;
+  private int turn;
+  private long sendAtMillis;
+  private @Nullable StoreLink asked;
+
+  Requests(Clock clock) {
+    this.clock = clock;
+  }
+
+  void add(HostRequest request) {
+    add(request, () -> {});
+  }
+
+  void add(HostRequest request, Runnable onCommit) {
+    queue.add(new Entry(request, onCommit));
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  void clear() {
+    queue.clear();
+    advance();
+  }
+
+  void send(Collection<StoreLink> links) {
+    if (queue.isEmpty() || (clock.millis() < sendAtMillis && asked != null && asked.isUp())) {
+      return;
+    }
+    List<StoreLink> usable = links.stream().filter(StoreLink::isWritable).toList();
+    if (!usable.isEmpty()) {
+      turn += asked == null ? 0 : 1;
+      asked = usable.get(Math.floorMod(turn, usable.size()));
+      asked.send(new Message.Request(id, queue.element().request()));
+      sendAtMillis = clock.millis() + PATIENCE_MILLIS;
+    }
+  }
+
+  void replied(Message.Reply reply, StoreLink from) {
+    if (reply.id() != id || queue.isEmpty()) {
+      return;
+    }
+    if (reply.committed()) {
+      advance();
+      queue.remove().onCommit().run();
+    } else if (from == asked) {
+      sendAtMillis = clock.millis() + RETRY_MILLIS;
+    }
+  }
+
+  private void advance() {
+    id++;
+    asked = null;
+  }
+}

@@ -1,0 +1,184 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.wire.HostRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A host's part in one run: it finds the histories, and tells the ledger about them. */
+final class RunShipping {
+  static final String REBOOT = "its host restarted before the history was stored in full";
+
+  /** After this long a history is listed though unconfirmed, so that the gap can name it. */
+  private static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
+
+  private static final int MAX_HISTORIES_PER_REQUEST = 1_000;
+
+  private final String name;
+  private final Spools.Run spools;
+  private final Dispatcher dispatcher;
+  private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
+  private @Nullable List<Long> opened;
+  private @Nullable Map<Shipment, Long> lengthsAtFinish;
+  private long listByMillis;
+  private boolean marked;
+  private boolean listed;
+
+  RunShipping(String name, Spools.Run spools, Dispatcher dispatcher) {
+    this.name = name;
+    this.spools = spools;
+    this.dispatcher = dispatcher;
+  }
+
+  Collection<Shipment> shipments() {
+    return shipments.values();
+  }
+
+  /** Opens the spools that are new. If one cannot be opened, it throws after trying the rest. */
+  void discover(boolean fresh) throws IOException {
+    if (listed) {
+      return;
+    }
+    List<Long> ids = spools.histories(fresh);
+    if (ids.equals(opened)) {
+      return;
+    }
+    IOException failure = null;
+    for (long id : ids) {
+      try {
+        open(id);
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    opened = ids;
+  }
+
+  private void open(long id) throws IOException {
+    if (shipments.containsKey(id)) {
+      return;
+    }
+    Spools.History spool = spools.open(id);
+    Shipment shipment;
+    try {
+      shipment = new Shipment(name, id, spool);
+    } catch (IOException e) {
+      spool.close();
+      throw e;
+    }
+    shipments.put(id, shipment);
+    dispatcher.routeSoon();
+    if (shipment.isLost()) {
+      dispatcher.requests.add(
+          new HostRequest.ReportLoss(name, new RunFacts.Loss(id, spool.process(), REBOOT)));
+    }
+  }
+
+  /** Does the next step of what a finish calls for. */
+  void finish() throws IOException {
+    if (listed) {
+      listEndings();
+      return;
+    }
+    if (lengthsAtFinish == null) {
+      lengthsAtFinish = takeStock();
+    }
+    boolean patient = dispatcher.clock.millis() < listByMillis;
+    for (Map.Entry<Shipment, Long> entry : lengthsAtFinish.entrySet()) {
+      Shipment shipment = entry.getKey();
+      if (shipment.isChanging()) {
+        shipment.checkProcess(dispatcher.clock.wallMicros());
+      }
+      // A spool that is being opened may yet become a history, however long that takes.
+      if ((shipment.isChanging() && shipment.length == 0)
+          || (patient && (shipment.isChanging() || shipment.confirmed() < entry.getValue()))) {
+        return;
+      }
+    }
+    list(List.copyOf(shipments.values()), true);
+    listed = true;
+    lengthsAtFinish = null;
+  }
+
+  private Map<Shipment, Long> takeStock() throws IOException {
+    if (!marked) {
+      spools.markFinished();
+      marked = true;
+    }
+    checkAll();
+    listByMillis = dispatcher.clock.millis() + CONFIRMATION_PATIENCE_MILLIS;
+    Map<Shipment, Long> lengths = new LinkedHashMap<>();
+    shipments.values().forEach(shipment -> lengths.put(shipment, shipment.length));
+    return lengths;
+  }
+
+  private void checkAll() throws IOException {
+    discover(true);
+    for (Shipment shipment : shipments.values()) {
+      shipment.checkProcess(dispatcher.clock.wallMicros());
+    }
+  }
+
+  /** Lists again the histories that ended after the finish, and deletes the spools that are done. */
+  private void listEndings() throws IOException {
+    if (!dispatcher.requests.isEmpty() || listDelivered()) {
+      return;
+    }
+    for (Shipment shipment : List.copyOf(shipments.values())) {
+      if (shipment.isDelivered()) {
+        shipments.remove(shipment.id);
+        shipment.close();
+        shipment.spool.delete();
+      }
+    }
+  }
+
+  private boolean listDelivered() {
+    List<Shipment> unlisted =
+        shipments.values().stream()
+            .filter(shipment -> shipment.isDelivered() && shipment.listedLength < shipment.length)
+            .toList();
+    if (!unlisted.isEmpty()) {
+      list(unlisted, false);
+    }
+    return !unlisted.isEmpty();
+  }
+
+  /** Whether nothing is left to ship or list, so that the host can leave. It lists if it can. */
+  boolean prepareToRetire(boolean finished) throws IOException {
+    checkAll();
+    return (listed || !finished)
+        && shipments.values().stream().allMatch(Shipment::isDelivered)
+        && !listDelivered();
+  }
+
+  private void list(List<Shipment> all, boolean complete) {
+    List<RunFacts.Listed> part = new ArrayList<>();
+    for (Shipment shipment : all) {
+      shipment.listedLength = shipment.length;
+      if (shipment.length > 0) {
+        part.add(shipment.listing());
+      }
+      if (part.size() == MAX_HISTORIES_PER_REQUEST) {
+        dispatcher.requests.add(new HostRequest.ListHistories(name, dispatcher.host, part, false));
+        part = new ArrayList<>();
+      }
+    }
+    if (complete || !part.isEmpty()) {
+      dispatcher.requests.add(new HostRequest.ListHistories(name, dispatcher.host, part, complete));
+    }
+  }
+
+  void close() {
+    shipments.values().forEach(Shipment::close);
+    shipments.clear();
+  }
+}

@@ -1,0 +1,161 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.spool.SpoolReader.State;
+import io.cutwatch.wire.Placement;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One history on its way from its spool to the stores. */
+final class Shipment {
+  final String run;
+  final long id;
+  final Spools.History spool;
+
+  /** Its place on each link that carries it. */
+  final List<StoreLink.Lane> lanes = new ArrayList<>(Placement.COPIES);
+
+  /** As of the last look at the spool. */
+  long length;
+
+  /** When the process was last known to be alive, with a history no longer than {@link #length}. */
+  long aliveMicros;
+
+  /** The length that the ledger has been asked to list, or -1. */
+  long listedLength = -1;
+
+  private State state;
+  private boolean lost;
+  private long confirmed;
+  private long confirmedEarlier;
+  private long lookedAtMicros;
+  private boolean grew;
+
+  Shipment(String run, long id, Spools.History spool) throws IOException {
+    this.run = run;
+    this.id = id;
+    this.spool = spool;
+    state = spool.state();
+    confirmed = spool.released();
+    if (state == State.EARLIER_BOOT) {
+      // Whatever else a power loss did to the spool, what it had released was confirmed.
+      lost = !spool.isEndedAndReleased();
+      length = confirmed;
+    } else {
+      state = State.CHANGING;
+    }
+  }
+
+  /** Notes any growth, with no system call. */
+  void look(long wallMicros) {
+    if (state == State.EARLIER_BOOT) {
+      return;
+    }
+    long latest = spool.length();
+    if (latest > length) {
+      // The process wrote since the last look, so it was alive then.
+      advance(latest, lookedAtMicros);
+      grew = true;
+      state = State.CHANGING;
+    }
+    lookedAtMicros = wallMicros;
+  }
+
+  /** As {@link #checkProcess}, unless growth has shown that the process lives. */
+  void checkProcessIfQuiet(long wallMicros) throws IOException {
+    if (!grew) {
+      checkProcess(wallMicros);
+    }
+    grew = false;
+  }
+
+  /** Finds out whether the process lives, and seals its history if it has died. */
+  void checkProcess(long wallMicros) throws IOException {
+    if (state == State.EARLIER_BOOT) {
+      return;
+    }
+    long before = spool.length();
+    State found = spool.state();
+    if (found == State.DEAD && spool.seal(aliveMicros)) {
+      before = spool.length();
+      found = spool.state();
+    }
+    long after = spool.length();
+    boolean settled = after == before || found == State.ALIVE;
+    state = settled ? found : State.CHANGING;
+    advance(after, found == State.ALIVE ? wallMicros : 0);
+  }
+
+  private void advance(long newLength, long seenAliveMicros) {
+    if (newLength > length || seenAliveMicros > aliveMicros) {
+      length = newLength;
+      aliveMicros = Math.max(aliveMicros, seenAliveMicros);
+      for (int i = 0; i < lanes.size(); i++) {
+        lanes.get(i).wake();
+      }
+    }
+  }
+
+  void confirm(long upTo) {
+    confirmed = Math.max(confirmed, Math.min(upTo, length));
+  }
+
+  long confirmed() {
+    return confirmed;
+  }
+
+  /** Frees the confirmed bytes that every connected store of the history has. */
+  void releaseDelivered() throws IOException {
+    long upTo = confirmed;
+    for (int i = 0; i < lanes.size(); i++) {
+      upTo = Math.min(upTo, lanes.get(i).held());
+    }
+    release(upTo);
+  }
+
+  /** Frees what was confirmed by the last call. A store that still lacks it asks its peers. */
+  void releaseOverdue() throws IOException {
+    release(confirmedEarlier);
+    confirmedEarlier = confirmed;
+  }
+
+  private void release(long upTo) throws IOException {
+    if (state != State.EARLIER_BOOT) {
+      spool.release(upTo);
+    }
+  }
+
+  /** Whether its bytes can be trusted and sent. */
+  boolean isShippable() {
+    return state != State.EARLIER_BOOT;
+  }
+
+  boolean isLost() {
+    return lost;
+  }
+
+  /** Whether, at the last check, no process was there to add to it. */
+  boolean isOver() {
+    return state == State.ENDED || state == State.EMPTY || state == State.EARLIER_BOOT;
+  }
+
+  /** Whether it is over and nothing is left to send. */
+  boolean isDelivered() {
+    return isOver() && confirmed == length;
+  }
+
+  /** Whether a process is just now opening or closing it. */
+  boolean isChanging() {
+    return state == State.CHANGING;
+  }
+
+  RunFacts.Listed listing() {
+    return new RunFacts.Listed(id, spool.process(), length, aliveMicros);
+  }
+
+  void close() {
+    List.copyOf(lanes).forEach(StoreLink.Lane::drop);
+    spool.close();
+  }
+}

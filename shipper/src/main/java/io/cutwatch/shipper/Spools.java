@@ -1,0 +1,57 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.probe.spool.SpoolReader;
+import java.io.IOException;
+import java.util.List;
+
+/** A host's spools, as its shipper sees them. */
+public interface Spools {
+  /**
+   * The names of the runs that have spools here.
+   *
+   * @param fresh if false, the answer may be a moment old
+   */
+  List<String> runNames(boolean fresh) throws IOException;
+
+  /** The spools of a run, which may be none yet. */
+  Run run(String name) throws IOException;
+
+  /** The spools of one run. */
+  interface Run {
+    /** Ties the spools to a cluster. False if they went to another, whose run had the same name. */
+    boolean claimFor(String cluster) throws IOException;
+
+    /** The ids of its histories, with {@code fresh} as in {@link #runNames}. */
+    List<Long> histories(boolean fresh) throws IOException;
+
+    History open(long id) throws IOException;
+
+    /** From now on no history starts or restarts here. */
+    void markFinished() throws IOException;
+
+    void delete() throws IOException;
+  }
+
+  /** One history's spool. The methods are those of {@link SpoolReader}. */
+  interface History {
+    String process();
+
+    long length();
+
+    long released();
+
+    void read(long offset, byte[] into) throws IOException;
+
+    void release(long offset) throws IOException;
+
+    SpoolReader.State state() throws IOException;
+
+    boolean isEndedAndReleased();
+
+    boolean seal(long aliveMicros) throws IOException;
+
+    void close();
+
+    void delete() throws IOException;
+  }
+}

@@ -1,0 +1,264 @@
+package io.cutwatch.shipper;
+
+import static io.cutwatch.shipper.TestCluster.RUN;
+import static io.cutwatch.shipper.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView.RunState;
+import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.HostRequest;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real probes, spools, sockets and disks. The simulation covers the interleavings. */
+class ShipperTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @TempDir Path directory;
+
+  @Test
+  void shipsThreeCopiesOverTlsAndListsAtTheFinish() throws Exception {
+    Credential credential = Credential.create(directory.resolve("credential"));
+    record("a", 200_000).close();
+    record("b", 3).close();
+    Map<Long, byte[]> expected = spooled();
+    try (TestCluster cluster = new TestCluster(directory, 3, credential);
+        Shipper shipper = ship(cluster, credential)) {
+      assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+      assertThat(cluster.lengths(0)).as("the run has not started").isEmpty();
+
+      cluster.setRun(RunState.FINISHED, "host");
+      await("the list", () -> !listed(cluster).isEmpty());
+
+      assertThat(listed(cluster))
+          .extracting(RunFacts.Listed::process)
+          .containsExactlyInAnyOrder("a", "b");
+      for (RunFacts.Listed history : listed(cluster)) {
+        assertThat(expected.get(history.history())).hasSize((int) history.length());
+      }
+      awaitCopies(cluster, expected, 0, 1, 2);
+      await("the spools to be deleted", () -> entries().isEmpty());
+      assertPrivate(cluster.directory(0));
+    }
+  }
+
+  @Test
+  void aStoreThatWasDownCatchesUpWithNoShipper() throws Exception {
+    record("a", 100_000).close();
+    Map<Long, byte[]> expected = spooled();
+    try (TestCluster cluster = new TestCluster(directory, 3, null)) {
+      cluster.store(2).close();
+      cluster.setRun(RunState.RUNNING);
+      try (Shipper shipper = ship(cluster, null)) {
+        assertThat(shipper.retire(PATIENCE)).isTrue();
+      }
+      assertThat(cluster.requests).endsWith(new HostRequest.Retire("host"));
+      assertThat(listed(cluster)).hasSize(1);
+
+      cluster.restart(2);
+      awaitCopies(cluster, expected, 2);
+    }
+  }
+
+  @Test
+  void aDamagedFileIsNeverServedAndIsMended() throws Exception {
+    record("a", 50_000).close();
+    Map<Long, byte[]> expected = spooled();
+    try (TestCluster cluster = new TestCluster(directory, 3, null);
+        Shipper shipper = ship(cluster, null)) {
+      cluster.setRun(RunState.RUNNING);
+      assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+      await("a synced copy", () -> cluster.store(0).status().diskBytes() > 50_000);
+      awaitCopies(cluster, expected, 0, 1, 2);
+      cluster.store(0).close();
+      cluster.restart(0);
+      await("the log to be filed", () -> files(cluster.directory(0), "log-.*").isEmpty());
+      Path file = files(cluster.directory(0), "[0-9a-f]{12}").get(0);
+      try (RandomAccessFile damaged = new RandomAccessFile(file.toFile(), "rw")) {
+        damaged.seek(10_000);
+        damaged.writeBytes("not history");
+      }
+
+      awaitCopies(cluster, expected, 0);
+    }
+  }
+
+  @Test
+  void aRunningProcessIsSightedAndKeepsItsHostListed() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster, null)) {
+      cluster.setRun(RunState.RUNNING);
+      Probe probe = record("a", 1);
+      long since = System.currentTimeMillis() * 1_000;
+      long[] alive = {0};
+      await(
+          "a sighting",
+          () -> {
+            cluster.store(0).histories(RUN, (run, history, length, micros) -> alive[0] = micros);
+            return alive[0] > since;
+          });
+      assertThat(shipper.retire(Duration.ofMillis(300))).isFalse();
+
+      probe.close();
+      assertThat(shipper.retire(PATIENCE)).isTrue();
+    }
+  }
+
+  @Test
+  void deletingARunFreesItsSpoolsAndCopies() throws Exception {
+    record("a", 10).close();
+    Map<Long, byte[]> expected = spooled();
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster, null)) {
+      cluster.setRun(RunState.RUNNING);
+      assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+      awaitCopies(cluster, expected, 0);
+
+      cluster.setRun(RunState.DELETED);
+
+      await("an empty store", () -> cluster.store(0).status().diskBytes() == 0);
+      await("an empty spool", () -> files(spool(), ".*\\.run").isEmpty());
+    }
+  }
+
+  @Test
+  void spoolsOfAnotherClustersRunAreNotShipped() throws Exception {
+    record("a", 10).close();
+    try (TestCluster first = new TestCluster(directory.resolve("first"), 1, null);
+        Shipper shipper = ship(first, null)) {
+      first.setRun(RunState.RUNNING);
+      assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+      await("the history", () -> !first.lengths(0).isEmpty());
+    }
+    try (TestCluster second = new TestCluster(directory.resolve("second"), 1, null)) {
+      second.setRun(RunState.FINISHED, "host");
+      try (Shipper shipper = ship(second, null)) {
+        assertThat(shipper.retire(PATIENCE)).isTrue();
+      }
+      assertThat(second.requests).noneMatch(HostRequest.ListHistories.class::isInstance);
+      assertThat(second.lengths(0)).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesASecondShipperAndPlainTextBeyondLoopback() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster, null)) {
+      assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+      assertThatThrownBy(() -> ship(cluster, null))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("already has a shipper");
+      List<Address> everywhere = List.of(new Address("0.0.0.0", cluster.addresses.get(0).port()));
+      assertThatThrownBy(() -> Shipper.start(new ShipperConfig("h", spool(), everywhere, null, null)))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("needs a credential");
+    }
+  }
+
+  private Path spool() {
+    return directory.resolve("spool");
+  }
+
+  private Shipper ship(TestCluster cluster, @Nullable Credential credential) {
+    List<Address> seed = cluster.addresses.subList(0, 1);
+    return Shipper.start(new ShipperConfig("host", spool(), seed, credential, null));
+  }
+
+  private Probe record(String process, int changes) {
+    Probe probe = Probe.builder(process).run(RUN).spool(spool()).open();
+    Flag flag = probe.flag("busy");
+    for (int i = 0; i < changes; i++) {
+      flag.set(i % 2 == 0);
+    }
+    return probe;
+  }
+
+  private List<SpoolEntry> entries() {
+    try {
+      return new Spool(spool()).run(RUN).histories();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Map<Long, byte[]> spooled() throws IOException {
+    Map<Long, byte[]> histories = new HashMap<>();
+    for (SpoolEntry entry : entries()) {
+      try (SpoolReader reader = entry.open()) {
+        byte[] bytes = new byte[(int) reader.length()];
+        reader.read(0, bytes, 0, bytes.length);
+        histories.put(entry.id(), bytes);
+      }
+    }
+    return histories;
+  }
+
+  private static List<RunFacts.Listed> listed(TestCluster cluster) {
+    return cluster.requests.stream()
+        .filter(HostRequest.ListHistories.class::isInstance)
+        .flatMap(request -> ((HostRequest.ListHistories) request).histories().stream())
+        .distinct()
+        .toList();
+  }
+
+  private static void awaitCopies(TestCluster cluster, Map<Long, byte[]> expected, int... nodes)
+      throws InterruptedException {
+    for (int node : nodes) {
+      for (Map.Entry<Long, byte[]> history : expected.entrySet()) {
+        await("a copy on node " + node, () -> hasCopy(cluster, node, history));
+      }
+    }
+  }
+
+  /** Fails at once if the node serves a wrong byte. */
+  private static boolean hasCopy(TestCluster cluster, int node, Map.Entry<Long, byte[]> history) {
+    try {
+      byte[] bytes = cluster.bytes(node, history.getKey());
+      assertThat(Arrays.mismatch(bytes, history.getValue())).isIn(-1, bytes.length);
+      return bytes.length == history.getValue().length;
+    } catch (UncheckedIOException notYet) {
+      return false;
+    }
+  }
+
+  private static List<Path> files(Path root, String name) {
+    while (true) {
+      try (Stream<Path> files = Files.walk(root)) {
+        return files.filter(file -> file.getFileName().toString().matches(name)).toList();
+      } catch (UncheckedIOException changedMeanwhile) {
+        Thread.onSpinWait();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static void assertPrivate(Path root) throws IOException {
+    for (Path file : files(root, ".*")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .endsWith("------");
+    }
+  }
+}
