@@ -22,6 +22,7 @@
     <module>launch</module>
     <module>ledger</module>
     <module>api</module>
+    <module>verify</module>
     <module>oracle</module>
     <module>properties</module>
   </modules>

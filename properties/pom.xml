@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>cutwatch-properties</artifactId>
-  <description>Test support and property tests that hold the probe and the checker to the oracle.</description>
+  <description>Test support and property tests that hold the probe, the checker and the verifier to the oracle.</description>
 
   <dependencies>
     <dependency>
@@ -28,6 +28,12 @@
     <dependency>
       <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-checker</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-verify</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

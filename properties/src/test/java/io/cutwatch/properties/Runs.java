@@ -1,0 +1,88 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.properties.Recording.History;
+import io.cutwatch.verify.StoredRun;
+import io.cutwatch.verify.Verification;
+import io.cutwatch.verify.Verifier;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** What the ledger and the store would hold for a recording. */
+final class Runs {
+  private Runs() {}
+
+  /** The roster is given, then the run finishes, then its one host lists the histories. */
+  static List<RunFacts> facts(Recording recording) {
+    List<String> roster = roster(recording);
+    return List.of(
+        new RunFacts(1, roster, false, List.of(), List.of(), List.of()),
+        new RunFacts(2, roster, true, List.of("host"), List.of(), List.of()),
+        new RunFacts(3, roster, true, List.of(), listed(recording), List.of()));
+  }
+
+  /** The user abandons what was cut off. */
+  static RunFacts abandoned(Recording recording) {
+    List<RunFacts.Loss> losses =
+        recording.histories().stream()
+            .filter(History::cutOff)
+            .map(history -> new RunFacts.Loss(history.id(), history.name(), "abandoned"))
+            .toList();
+    return new RunFacts(4, roster(recording), true, List.of(), listed(recording), losses);
+  }
+
+  static Verifier verifier(Recording recording) {
+    return new Verifier(
+        new StoredRun(
+            roster(recording),
+            true,
+            recording.histories().stream()
+                .collect(Collectors.toMap(History::id, history -> (long) history.bytes().length)),
+            (id, offset, length) ->
+                Arrays.copyOfRange(
+                    recording.history(id).bytes(), (int) offset, (int) offset + length)));
+  }
+
+  /** Holds the verifier to accepting the first few detections of each watch. */
+  static Consumer<Detection> verifying(Scenario scenario, Recording recording) {
+    Verifier verifier = verifier(recording);
+    Map<String, Integer> counts = new HashMap<>();
+    int most = scenario.steps().size() > Shape.MEDIUM.steps() ? 2 : 20;
+    return detection -> {
+      if (counts.merge(detection.watch(), 1, Integer::sum) <= most) {
+        Verification result = verifier.verify(spec(scenario, detection), detection);
+        assertThat(result.outcome())
+            .as("%s: %s", result.reason(), detection)
+            .isEqualTo(Verification.Outcome.VERIFIED);
+      }
+    };
+  }
+
+  static WatchSpec spec(Scenario scenario, Detection detection) {
+    return Judge.watches(scenario).stream()
+        .filter(spec -> spec.name().equals(detection.watch()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static List<String> roster(Recording recording) {
+    return recording.histories().stream().map(History::name).distinct().toList();
+  }
+
+  private static List<RunFacts.Listed> listed(Recording recording) {
+    return recording.histories().stream()
+        .map(
+            history -> new RunFacts.Listed(history.id(), history.name(), history.bytes().length, 0))
+        .toList();
+  }
+}

@@ -1,0 +1,68 @@
+package io.cutwatch.properties;
+
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Shrinker;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Runs a property over seeded scenarios, and shrinks the first that fails.
+ *
+ * <p>{@code -Dseed=N} replays one seed. {@code -Dscale=N} runs N times as many.
+ */
+final class Seeds {
+  /** Throws if the property does not hold. All else that is random comes from the seed. */
+  interface Property {
+    void check(Scenario scenario, long seed);
+  }
+
+  private static final int SHRINKING_STEP_BUDGET = 5_000_000;
+
+  private Seeds() {}
+
+  static void check(Shape shape, int count, Property property) {
+    check(count, seed -> Scenarios.generate(seed, shape), property);
+  }
+
+  static void check(int count, LongFunction<Scenario> generator, Property property) {
+    Long only = Long.getLong("seed");
+    LongStream seeds =
+        only == null ? LongStream.range(0, count * Long.getLong("scale", 1)) : LongStream.of(only);
+    long[] failed =
+        seeds
+            .parallel()
+            .filter(seed -> failure(property, generator.apply(seed), seed) != null)
+            .limit(1)
+            .toArray();
+    for (long seed : failed) {
+      Scenario scenario = generator.apply(seed);
+      Scenario smallest =
+          Shrinker.shrink(
+              scenario,
+              candidate -> failure(property, candidate, seed) != null,
+              Math.min(3_000, SHRINKING_STEP_BUDGET / scenario.steps().size()));
+      Throwable cause = failure(property, smallest, seed);
+      String shown = smallest.steps().size() > 100 ? smallest.watchesFile() : smallest.toString();
+      throw new AssertionError(
+          "seed "
+              + seed
+              + ", shrunk to "
+              + smallest.steps().size()
+              + " steps:\n"
+              + shown
+              + cause.getMessage(),
+          cause);
+    }
+  }
+
+  private static Throwable failure(Property property, Scenario scenario, long seed) {
+    try {
+      property.check(scenario, seed);
+      return null;
+    } catch (AssertionError | RuntimeException e) {
+      return e;
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package io.cutwatch.verify;
+
+import static io.cutwatch.verify.Verification.Outcome.REFUTED;
+import static io.cutwatch.verify.Verification.Outcome.UNPROVEN;
+import static io.cutwatch.verify.Verification.Outcome.VERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.verify.Verification.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VerifierTest {
+  private static final String BOTH_UP = "up@a AND up@b";
+
+  private final Map<String, ScriptedProbe> probes = new LinkedHashMap<>();
+  private final Map<Long, Long> lengths = new HashMap<>();
+  private StampKind kind;
+
+  @ParameterizedTest
+  @EnumSource
+  void aTrueMatchIsVerifiedAndEveryTamperingRefuted(StampKind kind) {
+    this.kind = kind;
+    set("a", true, false, true);
+    relay("a", "c", "b");
+    set("a", false);
+    set("b", true);
+    CutEntry a = entry("a", 2, 3, 4, Map.of("a", 3L));
+    CutEntry b = openEntry("b", 1, 1, 2, Map.of("a", 3L, "b", 1L));
+
+    assertThat(verify(BOTH_UP, a, b)).isEqualTo(VERIFIED);
+    assertThat(new Verifier(stored()).clock(watch(BOTH_UP), detection(Map.of(), a, b), "b"))
+        .isEqualTo(b.clock());
+    assertThat(
+            List.of(
+                verify(BOTH_UP, a),
+                verify(BOTH_UP, a, a, b),
+                verify("up@a", a, b),
+                verify("up@a AND NOT up@b", a, b),
+                verify("ALL up@*", a, b),
+                verify(BOTH_UP, entry("a", 1, 3, 4, a.clock()), b),
+                verify(BOTH_UP, entry("a", 2, 3, 5, a.clock()), b),
+                verify(BOTH_UP, entry("a", 2, 2, 4, a.clock()), b),
+                verify(BOTH_UP, a, entry("b", 1, 1, 2, b.clock())),
+                verify(BOTH_UP, a, openEntry("b", 1, 1, 2, Map.of("b", 1L))),
+                verify(BOTH_UP, entry("a", 2, 3, 4, Map.of("a", 3L, "b", 1L)), b),
+                verify(
+                    BOTH_UP,
+                    entry("a", 1, 1, 2, Map.of("a", 1L)),
+                    openEntry("b", 1, 1, 2, Map.of("a", 1L, "b", 1L)))))
+        .containsOnly(REFUTED);
+  }
+
+  @Test
+  void variablesMustBeBoundToTheCutsDistinctProcesses() {
+    kind = StampKind.DIRECT;
+    probe("a").probe().keyedFlag("lock").set("17", true);
+    CutEntry a = openEntry("a", 1, 1, 2, Map.of("a", 1L));
+    assertThat(verify(watch("lock[$k]@$p"), detection(Map.of("k", "17", "p", "a"), a)))
+        .isEqualTo(VERIFIED);
+    assertThat(verify(watch("lock[$k]@$p"), detection(Map.of("k", "017", "p", "a"), a)))
+        .isEqualTo(REFUTED);
+    assertThat(verify(watch("lock[$k]@$p"), detection(Map.of("p", "a"), a))).isEqualTo(REFUTED);
+    assertThat(
+            verify(watch("lock[17]@$p AND lock[17]@$q"), detection(Map.of("p", "a", "q", "a"), a)))
+        .isEqualTo(REFUTED);
+  }
+
+  @Test
+  void wallTimesAreHeldToWithinAndSince() {
+    kind = StampKind.VECTOR;
+    set("a", true, false);
+    probe("b").setWall(50);
+    set("b", true);
+    CutEntry a = entry("a", 1, 1, 2, Map.of("a", 1L));
+    CutEntry b =
+        new CutEntry(
+            "b", history("b"), 1, 1, 2, Map.of("b", 1L), false, true, false, 50L, 50L, null, 0);
+    assertThat(verify(BOTH_UP + " WITHIN 50us", a, b)).isEqualTo(VERIFIED);
+    assertThat(verify(BOTH_UP + " WITHIN 49us", a, b)).isEqualTo(REFUTED);
+    assertThat(verify(new WatchSpec("w", BOTH_UP, 1L), detection(Map.of(), a, b)))
+        .isEqualTo(REFUTED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMatchThatAnUnreadableStampMayUndoIsUnproven(StampKind kind) {
+    this.kind = kind;
+    set("a", true, false);
+    probe("c").probe().accept(new byte[] {1, 2, 3});
+    relay("c", "b");
+    set("b", true);
+    assertThat(
+            verify(
+                BOTH_UP,
+                entry("a", 1, 1, 2, Map.of("a", 1L)),
+                openEntry("b", 1, 1, 2, Map.of("b", 1L))))
+        .isEqualTo(UNPROVEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withDirectStampsARelaysMissingRecordsLeaveAMatchUnproven(boolean gap) {
+    kind = StampKind.DIRECT;
+    set("a", true, false);
+    if (gap) {
+      probe("c").beginGap();
+    } else {
+      lengths.put(probe("c").id(), probe("c").length());
+    }
+    relay("a", "c", "b");
+    probe("c").endGap();
+    set("b", true);
+    assertThat(
+            verify(
+                BOTH_UP,
+                entry("a", 1, 1, 2, Map.of("a", 1L)),
+                openEntry("b", 1, 1, 2, Map.of("b", 1L))))
+        .isEqualTo(UNPROVEN);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWideCutIsCheckedByItsJoin(StampKind kind) {
+    this.kind = kind;
+    List<CutEntry> cut = new ArrayList<>();
+    Map<String, Long> join = new HashMap<>();
+    for (int i = 0; i < 20; i++) {
+      set("w-" + i, true);
+      cut.add(openEntry("w-" + i, 1, 1, 2, Map.of()));
+      join.put("w-" + i, 1L);
+    }
+    Detection detection = new Detection("w", "0", Map.of(), cut, join, null, List.of());
+    assertThat(verify(watch("ALL up@w-*"), detection)).isEqualTo(VERIFIED);
+    join.remove("w-19");
+    assertThat(verify(watch("ALL up@w-*"), detection)).isEqualTo(REFUTED);
+  }
+
+  @Test
+  void aHistoryIsReadAcrossManyBuffers() {
+    kind = StampKind.DIRECT;
+    for (int i = 0; i < 600_000; i++) {
+      set("a", true, false);
+    }
+    assertThat(probe("a").length()).isGreaterThan(2 << 20);
+    assertThat(verify("up@a", entry("a", 600_000, 1_199_999, 1_200_000, Map.of("a", 1_199_999L))))
+        .isEqualTo(VERIFIED);
+  }
+
+  private ScriptedProbe probe(String process) {
+    return probes.computeIfAbsent(
+        process, name -> ScriptedProbe.open("run", name, probes.size() + 1, kind, 0));
+  }
+
+  private void set(String process, boolean... values) {
+    for (boolean value : values) {
+      probe(process).probe().flag("up").set(value);
+    }
+  }
+
+  private void relay(String... path) {
+    for (int i = 1; i < path.length; i++) {
+      probe(path[i]).probe().accept(probe(path[i - 1]).probe().stamp());
+    }
+  }
+
+  private String history(String process) {
+    return HistoryIds.format(probe(process).id());
+  }
+
+  private CutEntry entry(
+      String process, long number, long from, long until, Map<String, Long> clock) {
+    return new CutEntry(
+        process,
+        history(process),
+        number,
+        from,
+        until,
+        clock,
+        false,
+        false,
+        false,
+        0L,
+        0L,
+        null,
+        0);
+  }
+
+  private CutEntry openEntry(
+      String process, long number, long from, long until, Map<String, Long> clock) {
+    return new CutEntry(
+        process, history(process), number, from, until, clock, false, true, false, 0L, 0L, null, 0);
+  }
+
+  private static WatchSpec watch(String condition) {
+    return new WatchSpec("w", condition, null);
+  }
+
+  private static Detection detection(Map<String, String> bindings, CutEntry... cut) {
+    return new Detection("w", "0", bindings, List.of(cut), null, null, List.of());
+  }
+
+  private Outcome verify(String condition, CutEntry... cut) {
+    return verify(watch(condition), detection(Map.of(), cut));
+  }
+
+  private Outcome verify(WatchSpec watch, Detection detection) {
+    return new Verifier(stored()).verify(watch, detection).outcome();
+  }
+
+  private StoredRun stored() {
+    Map<Long, byte[]> bytes =
+        probes.values().stream().collect(Collectors.toMap(ScriptedProbe::id, ScriptedProbe::bytes));
+    probes.values().forEach(probe -> lengths.putIfAbsent(probe.id(), probe.length()));
+    return new StoredRun(
+        List.copyOf(probes.keySet()),
+        false,
+        lengths,
+        (history, offset, length) ->
+            Arrays.copyOfRange(bytes.get(history), (int) offset, (int) offset + length));
+  }
+}
