@@ -127,7 +127,8 @@ public final class WatchesFile {
   }
 
   private void entries() {
-    for (Event key = events.next(); key.getEventId() != Event.ID.MappingEnd; key = events.next()) {
+    Event key = events.next();
+    while (key.getEventId() != Event.ID.MappingEnd) {
       int line = line(key.getStartMark());
       String name = text(key, line, "a watch's name must be text");
       String condition =
@@ -135,6 +136,8 @@ public final class WatchesFile {
               events.next(),
               line,
               "watch " + Names.excerpt(name) + ": its condition must be text, not a list or a map");
+      // Read on first: in `"a b"@c` YAML sees only `a b`, and its error is the one that helps.
+      key = events.next();
       if (watches.size() == MAX_WATCHES) {
         throw InputFiles.refusal(file, line, "more than " + MAX_WATCHES + " watches");
       }

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 
 /** Facts about this machine, found without a socket or a name lookup. */
-final class Host {
+public final class Host {
   private static final Path LINUX_BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path LINUX_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
@@ -24,7 +24,7 @@ final class Host {
   }
 
   /** The host's name, for display only. */
-  static String name() throws IOException {
+  public static String name() throws IOException {
     return Files.exists(LINUX_HOST_NAME)
         ? Files.readString(LINUX_HOST_NAME).strip()
         : System.getenv().getOrDefault("HOSTNAME", "");

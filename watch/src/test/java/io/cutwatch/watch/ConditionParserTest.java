@@ -1,0 +1,148 @@
+package io.cutwatch.watch;
+
+import static io.cutwatch.watch.ConditionParser.parse;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.model.BadInputException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConditionParserTest {
+  @Test
+  void readsEveryFormOfTerm() {
+    assertThat(parse("a@p and not b[017]@q AND All Not c[$k]@w-*-x AND d[$k]@$k Within 1.5MS"))
+        .isEqualTo(
+            new Condition(
+                List.of(
+                    new Term(false, "a", null, new Name("p")),
+                    new Term(true, "b", new Name("017"), new Name("q")),
+                    new Term(true, "c", new Variable("k"), new Glob(List.of("w-", "-x"))),
+                    new Term(false, "d", new Variable("k"), new Variable("k"))),
+                1_500L));
+  }
+
+  @Test
+  void aKeywordBeforeAnAtOrABracketIsAFlag() {
+    assertThat(parse("not@and AND NOT all[or]@within AND ALL and@* AND within@not").terms())
+        .extracting(Term::toString)
+        .containsExactly("not@and", "NOT all[or]@within", "ALL and@*", "within@not");
+  }
+
+  @Test
+  void bareNamesTakeAnyScriptAndAreComparedInNfc() {
+    assertThat(parse("नेता[a/b:c.d_e-f]@节点１").terms().get(0).flag()).isEqualTo("नेता");
+    assertThat(parse("cafe\u0301[e\u0301]@\"e\u0301\"")).isEqualTo(parse("café[é]@é"));
+    assertThat(parse("Up@a")).isNotEqualTo(parse("up@a"));
+  }
+
+  @Test
+  void quotesHoldAnything() {
+    assertThat(parse("\"a AND \\\"b\\\"\"[\"\"]@\"$x*\\\\\"").terms())
+        .containsExactly(new Term(false, "a AND \"b\"", new Name(""), new Name("$x*\\")));
+  }
+
+  @Test
+  void aGlobMayBeQuotedInWholeOrInPart() {
+    assertThat(parse("ALL f@\"my worker \"*")).isEqualTo(parse("ALL f@\"my worker *\""));
+    assertThat(parse("ALL f@\"a\\*\"").terms().get(0).process()).isEqualTo(new Glob(List.of("a*")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0us,0", "7us,7", "50 ms,50000", "0.0019ms,1", "2s,2000000", "1.5m,90000000"})
+  void readsDurations(String duration, long micros) {
+    assertThat(parse("a@p WITHIN " + duration).withinMicros()).isEqualTo(micros);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          '' => is empty
+          a@p OR b@q => one watch for each alternative
+          a@p WITHIN 1s or b@q => OR is not supported
+          a@p AND => expected a term
+          a@p b@q => expected AND
+          a => expected @
+          a@ AND b@q => expected a process
+          a[]@p => expected a key
+          a[1 2]@p => expected ]
+          "a@p => closing double quote
+          (a@p) => parentheses
+          $f@p => not for a flag
+          a@w-* => needs ALL
+          ALL a@$p => not a variable
+          ALL a@ => expected a glob
+          NOT ALL a@* => write ALL NOT
+          NOT NOT a@p => expected a term
+          NOT a@$p => $p must occur in a term without NOT
+          a@p AND NOT b[$k]@p => $k must occur
+          a@p WITHIN 50 => needs a duration
+          a@p WITHIN -1s => needs a duration
+          a@p WITHIN 1h => needs a duration
+          a@p WITHIN 99999999999999m => limit
+          a@p WITHIN 1s AND b@q => must come last
+          WITHIN 1s => expected a term
+          """)
+  void refusesWithTheCause(String condition, String cause) {
+    assertThatThrownBy(() -> parse(condition))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesANameThatNoHistoryCouldHold() {
+    assertThat(parse("é".repeat(512) + "@p").terms()).hasSize(1);
+    assertThatThrownBy(() -> parse("é".repeat(513) + "@p")).hasMessageContaining("1024 bytes");
+  }
+
+  @Test
+  void anyTextIsRefusedCleanlyOrPrintsBackToTheSameTerms() {
+    String[] noise = {
+      "AND",
+      " ",
+      "not ",
+      "ALL ",
+      "@",
+      "[",
+      "]",
+      "$",
+      "*",
+      "\"",
+      "\\",
+      "\u0301",
+      "\ud800",
+      "😀",
+      "\n",
+      "or",
+      "1",
+      " WITHIN 5ms",
+      "\"a b\"",
+      "\"\\*\""
+    };
+    Random random = new Random(1);
+    int parsed = 0;
+    for (int round = 0; round < 100_000; round++) {
+      StringBuilder text = new StringBuilder("a[$k]@$p AND ALL NOT \"b c\"[x]@w-* AND e@\"q\"");
+      for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
+        int at = random.nextInt(text.length());
+        text.replace(at, at + random.nextInt(3), noise[random.nextInt(noise.length)]);
+      }
+      List<Term> terms;
+      try {
+        terms = parse(text.toString()).terms();
+      } catch (BadInputException refused) {
+        continue;
+      }
+      parsed++;
+      String printed = terms.stream().map(Term::toString).collect(joining(" AND "));
+      assertThat(parse(printed).terms()).as("%s", text).isEqualTo(terms);
+    }
+    assertThat(parsed).isBetween(1_000, 99_000);
+  }
+}
