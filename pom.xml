@@ -25,6 +25,7 @@
     <module>verify</module>
     <module>oracle</module>
     <module>properties</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

@@ -1,0 +1,106 @@
+package io.cutwatch.benchmarks;
+
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Random;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+
+/** A probe with direct stamps on a real spool, which is released after each batch of calls. */
+@SuppressWarnings("NullAway.Init")
+public class DirectBenchmark extends Timed {
+  private static final int BATCH = 2048;
+  private static final int STAMP_BYTES = 16;
+
+  private final ByteBuffer outgoing = ByteBuffer.allocateDirect(STAMP_BYTES);
+  private ScratchSpool spool;
+  private Probe probe;
+  private Flag flag;
+  private KeyedFlag lock;
+  private long nextKey;
+
+  /** Stamps from random peers. Every one is news, so every receive writes a record. */
+  @State(Scope.Thread)
+  public static class Inbox {
+    private final ByteBuffer stamps = ByteBuffer.allocateDirect(BATCH * STAMP_BYTES);
+    private final Random random = new Random(1);
+    private final Probe[] peers = new Probe[PROCESSES];
+
+    @Setup(Level.Iteration)
+    public void meetPeers(DirectBenchmark benchmark) {
+      for (int i = 0; i < peers.length; i++) {
+        peers[i] = benchmark.spool.peer();
+      }
+    }
+
+    @Setup(Level.Invocation)
+    public void fill(DirectBenchmark benchmark) {
+      byte[] receiver = benchmark.probe.stamp();
+      stamps.clear();
+      for (int i = 0; i < BATCH; i++) {
+        Probe peer = peers[random.nextInt(peers.length)];
+        peer.accept(receiver);
+        peer.keyedFlag("tick").set(0, true);
+        peer.keyedFlag("tick").set(0, false);
+        peer.stamp(stamps);
+      }
+    }
+  }
+
+  @Setup
+  public void open() throws IOException {
+    spool = new ScratchSpool(StampKind.DIRECT);
+    probe = spool.open("a");
+    flag = probe.flag("leader");
+    lock = probe.keyedFlag("lock");
+  }
+
+  @TearDown
+  public void close() throws IOException {
+    spool.close();
+  }
+
+  @Benchmark
+  public ByteBuffer send() {
+    probe.stamp(outgoing.clear());
+    return outgoing;
+  }
+
+  @Benchmark
+  @OperationsPerInvocation(BATCH)
+  public void receive(Inbox inbox) throws IOException {
+    for (int at = 0; at < BATCH * STAMP_BYTES; at += STAMP_BYTES) {
+      probe.accept(inbox.stamps.limit(at + STAMP_BYTES).position(at));
+    }
+    spool.ship();
+  }
+
+  @Benchmark
+  @OperationsPerInvocation(BATCH)
+  public void flagChange() throws IOException {
+    for (int i = 0; i < BATCH; i++) {
+      flag.set(i % 2 == 0);
+    }
+    spool.ship();
+  }
+
+  /** A hundred locks are held at a time, out of 200,000. */
+  @Benchmark
+  @OperationsPerInvocation(BATCH)
+  public void keyedFlagChange() throws IOException {
+    for (int i = 0; i < BATCH / 2; i++, nextKey++) {
+      lock.set((nextKey + 100) % 200_000, true);
+      lock.set(nextKey % 200_000, false);
+    }
+    spool.ship();
+  }
+}
