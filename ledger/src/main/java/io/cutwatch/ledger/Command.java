@@ -1,5 +1,6 @@
 package io.cutwatch.ledger;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.RunFacts;
@@ -9,6 +10,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to the ledger. The names of these records and their fields are a stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+@JsonSubTypes({
+  @JsonSubTypes.Type(Command.StartRun.class),
+  @JsonSubTypes.Type(Command.FinishRun.class),
+  @JsonSubTypes.Type(Command.DeleteRun.class),
+  @JsonSubTypes.Type(Command.AddWatches.class),
+  @JsonSubTypes.Type(Command.RemoveWatches.class),
+  @JsonSubTypes.Type(Command.RearmWatch.class),
+  @JsonSubTypes.Type(Command.RegisterHost.class),
+  @JsonSubTypes.Type(Command.RetireHost.class),
+  @JsonSubTypes.Type(Command.ListHistories.class),
+  @JsonSubTypes.Type(Command.Lose.class),
+  @JsonSubTypes.Type(Command.AbandonHost.class),
+  @JsonSubTypes.Type(Command.RecordDetections.class),
+  @JsonSubTypes.Type(Command.Conclude.class),
+  @JsonSubTypes.Type(Command.PutMember.class),
+  @JsonSubTypes.Type(Command.RemoveMember.class)
+})
 public sealed interface Command {
   /**
    * Starts a run with its first watches, or not at all. Refused if the name was ever used.
@@ -36,7 +54,9 @@ public sealed interface Command {
   /** Adds all of the watches or none. One that is there already, just as given, is left alone. */
   record AddWatches(String run, List<WatchSpec> watches) implements Command {}
 
-  /** Removes all of the watches or none. Their detections keep their places in the run's sequence. */
+  /**
+   * Removes all of the watches or none. Their detections keep their places in the run's sequence.
+   */
   record RemoveWatches(String run, List<String> names) implements Command {}
 
   /** Checks a watch afresh, for intervals that had not ended by then. Its detections stay. */

@@ -26,7 +26,7 @@ final class DetectionFeed {
     this.run = run;
     this.watchId = watchId;
     for (Detection detection : detections) {
-      waiting.add(new Encoded(detection.instance(), Codec.encode(detection)));
+      waiting.add(new Encoded(detection.instance(), Codec.encodeCompactly(detection)));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
-import java.lang.System.Logger.Level;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,13 +10,15 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The deterministic state machine: the same commands in the same order give the same state, with no
  * clock, randomness or thread of its own. One thread at a time applies commands; any may read.
  */
 public final class LedgerState implements LedgerView {
-  private static final System.Logger LOG = System.getLogger(LedgerState.class.getName());
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerState.class);
   private static final String ACCEPTED = "";
 
   private final List<LedgerListener> listeners = new CopyOnWriteArrayList<>();
@@ -50,6 +52,12 @@ public final class LedgerState implements LedgerView {
           outcome = ACCEPTED;
         } catch (BadInputException e) {
           outcome = String.valueOf(e.getMessage());
+        } catch (UncheckedIOException | IllegalStateException e) {
+          throw e; // The table failed, on this node alone.
+        } catch (RuntimeException e) {
+          // Every node meets the same fault. Stopping would end the ledger at this entry for good.
+          LOG.error("A malformed command was refused", e);
+          outcome = "malformed " + command.getClass().getSimpleName();
         }
         // Findings are harmless to repeat, and would crowd out the requests that are not.
         if (!(command instanceof Command.RecordDetections || command instanceof Command.Conclude)) {
@@ -143,7 +151,7 @@ public final class LedgerState implements LedgerView {
         try {
           item.accept(listener);
         } catch (RuntimeException e) {
-          LOG.log(Level.ERROR, "A listener of the ledger failed", e);
+          LOG.error("A listener of the ledger failed", e);
         }
       }
     }
@@ -152,6 +160,11 @@ public final class LedgerState implements LedgerView {
   /** Everything that is not in the table. */
   public synchronized byte[] saveCatalog() {
     return Codec.encode(catalog);
+  }
+
+  /** Forgets everything. {@code clearTable} empties the table. */
+  public void clear(Runnable clearTable) {
+    restore(Codec.encode(new Catalog()), clearTable);
   }
 
   /** Takes over a saved state. {@code restoreTable} puts the table's part of it in place. */
@@ -259,6 +272,7 @@ public final class LedgerState implements LedgerView {
     if (record == null) {
       return catalog.deletedRuns.contains(run);
     }
-    return record.isGone(watchId) || detections.sequenceOfInstance(record.id, watchId, instance) > 0;
+    return record.isGone(watchId)
+        || detections.sequenceOfInstance(record.id, watchId, instance) > 0;
   }
 }

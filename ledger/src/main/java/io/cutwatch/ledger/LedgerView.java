@@ -12,7 +12,9 @@ public interface LedgerView {
   /** How many commands this copy has applied. Copies of one version are alike. */
   long version();
 
-  /** Tells this cluster from every other. It is 0 until the first command, and never changes then. */
+  /**
+   * Tells this cluster from every other. It is 0 until the first command, and never changes then.
+   */
   long clusterId();
 
   /** The runs that are not deleted, oldest first. */

@@ -22,7 +22,8 @@ final class Refusals {
   static void checkName(String kind, String name) {
     if (name.isEmpty() || name.length() > MAX_NAME_CHARS) {
       throw new BadInputException(
-          "a %s's name has 1 to %d characters, not %d".formatted(kind, MAX_NAME_CHARS, name.length()));
+          "a %s's name has 1 to %d characters, not %d"
+              .formatted(kind, MAX_NAME_CHARS, name.length()));
     }
   }
 

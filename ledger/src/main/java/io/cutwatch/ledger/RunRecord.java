@@ -161,7 +161,8 @@ final class RunRecord {
 
   void conclude(Command.Conclude command) {
     if (command.share() < 0 || command.share() >= command.shares()) {
-      throw new BadInputException("there is no share " + command.share() + " of " + command.shares());
+      throw new BadInputException(
+          "there is no share " + command.share() + " of " + command.shares());
     }
     WatchRecord watch = findWatch(command.watchId());
     if (watch == null

@@ -22,7 +22,9 @@ final class WatchRecord {
   /** Every id that the watch has had, oldest first. Re-arming adds one. */
   final List<Long> ids = new ArrayList<>();
 
-  /** By the number of shares, then by share: racing checkers may have split the watch differently. */
+  /**
+   * By the number of shares, then by share: racing checkers may have split the watch differently.
+   */
   private final Map<Integer, Map<Integer, Conclusion>> concludedShares = new TreeMap<>();
 
   private @Nullable Conclusion conclusion;

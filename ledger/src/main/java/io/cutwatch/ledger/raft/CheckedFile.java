@@ -1,0 +1,40 @@
+package io.cutwatch.ledger.raft;
+
+import io.cutwatch.ledger.Directories;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** A small file that is replaced as a whole, durably: its content, then a CRC-32C of that. */
+final class CheckedFile {
+  private CheckedFile() {}
+
+  static void write(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    ByteBuffer bytes = ByteBuffer.allocate(content.length + Integer.BYTES);
+    Files.write(draft, bytes.put(content).putInt(checksum(content)).array());
+    Directories.sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Directories.sync(file.toAbsolutePath().resolve("..").normalize());
+  }
+
+  static byte[] read(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length - Integer.BYTES;
+    byte[] content = Arrays.copyOf(bytes, Math.max(0, length));
+    if (length <= 0 || ByteBuffer.wrap(bytes).getInt(length) != checksum(content)) {
+      throw new IOException(file + " is damaged");
+    }
+    return content;
+  }
+
+  private static int checksum(byte[] content) {
+    var crc = new CRC32C();
+    crc.update(content);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,135 @@
+package io.cutwatch.ledger.raft;
+
+import io.cutwatch.ledger.Directories;
+import io.cutwatch.ledger.raft.Threads.StopSignal;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies committed entries from a voter, picked at random so that the leader does no more than its
+ * share. Every node does this while no leader feeds it: most nodes of a large cluster always, and a
+ * voter while it waits to be admitted or is cut off from the leader alone.
+ */
+final class Observer implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Observer.class);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration SHORTEST_PATIENCE = Voter.FETCH_WAIT.plusMillis(250);
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
+
+  private final Replica replica;
+  private final Acquaintances acquaintances;
+  private final Rpc rpc;
+  private final Path download;
+  private final BooleanSupplier fedByLeader;
+  private final StopSignal stop;
+  private volatile @Nullable Source source;
+
+  /** The voter that is being followed, and the leader that it knows. */
+  record Source(Address voter, Address leader) {}
+
+  Observer(
+      Replica replica,
+      Acquaintances acquaintances,
+      Rpc rpc,
+      Path download,
+      BooleanSupplier fedByLeader,
+      StopSignal stop) {
+    this.replica = replica;
+    this.acquaintances = acquaintances;
+    this.rpc = rpc;
+    this.download = download;
+    this.fedByLeader = fedByLeader;
+    this.stop = stop;
+  }
+
+  Optional<Source> source() {
+    return Optional.ofNullable(source);
+  }
+
+  @Override
+  public void run() {
+    Duration patience = SHORTEST_PATIENCE;
+    try {
+      while (true) {
+        List<Address> contacts = new ArrayList<>(acquaintances.contacts());
+        Collections.shuffle(contacts);
+        long before = replica.applied();
+        for (Address contact : contacts) {
+          follow(contact, patience);
+        }
+        // A large entry on a slow link needs longer than it should take to notice a paused voter.
+        boolean stuck = replica.applied() == before && !fedByLeader.getAsBoolean();
+        patience =
+            stuck
+                ? Collections.min(List.of(patience.plusMillis(100), LONGEST_PATIENCE))
+                : SHORTEST_PATIENCE;
+        stop.sleep(PAUSE);
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("The observer stops");
+    }
+  }
+
+  private void follow(Address voter, Duration firstPatience) throws InterruptedException {
+    Duration patience = firstPatience;
+    try {
+      while (!stop.isRaised() && !fedByLeader.getAsBoolean() && !replica.isDamaged()) {
+        long index = replica.applied();
+        var request = new Request.Fetch(index);
+        Request.Fetched fetched = rpc.await(voter, request, Request.Fetched.class, patience);
+        if (!acquaintances.learn(fetched.group(), fetched.voters())) {
+          break;
+        }
+        source = new Source(voter, fetched.leader());
+        if (fetched.snapshot() != null) {
+          copy(voter, fetched.snapshot());
+        }
+        for (byte[] entry : fetched.entries()) {
+          replica.apply(++index, entry);
+        }
+        patience = SHORTEST_PATIENCE;
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Cannot follow {}", voter, e);
+    }
+    source = null;
+  }
+
+  private void copy(Address voter, Snapshots.Listing snapshot)
+      throws IOException, InterruptedException {
+    Directories.delete(download);
+    Files.createDirectories(download);
+    try {
+      for (Map.Entry<String, Long> file : snapshot.files().entrySet()) {
+        try (OutputStream out = Files.newOutputStream(Snapshots.file(download, file.getKey()))) {
+          long offset = 0;
+          while (offset < file.getValue()) {
+            var request = new Request.ReadSnapshot(snapshot.position(), file.getKey(), offset);
+            byte[] chunk = rpc.await(voter, request, byte[].class, LONGEST_PATIENCE);
+            if (chunk.length == 0) {
+              throw new IOException(file.getKey() + " ends early");
+            }
+            out.write(chunk);
+            offset += chunk.length;
+          }
+        }
+      }
+      replica.restore(snapshot.position().index(), download);
+    } finally {
+      Directories.delete(download);
+    }
+  }
+}

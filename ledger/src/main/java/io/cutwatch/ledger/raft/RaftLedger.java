@@ -1,0 +1,308 @@
+package io.cutwatch.ledger.raft;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LedgerListener;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.raft.LedgerStatus.Role;
+import io.cutwatch.ledger.raft.Threads.StopSignal;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The ledger of a cluster, on Apache Ratis. Three nodes vote, or five once there are that many
+ * members; the others observe. To be offered a new seat, a node must be a {@link
+ * io.cutwatch.ledger.Member} whose name is its address.
+ */
+public final class RaftLedger implements Ledger {
+  private static final Duration APPEND_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration DISMISS_PAUSE = Duration.ofMillis(100);
+  private static final Duration ROUTE_LOOK = Duration.ofMillis(50);
+  private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
+
+  private final Address self;
+  private final FileChannel lock;
+  private final StopSignal stop = new StopSignal();
+  private final Rpc rpc;
+  private final Submitter submitter;
+  private final Barriers barriers;
+  private final Replica replica;
+  private final Acquaintances acquaintances;
+  private final Supervisor supervisor;
+  private final List<Thread> threads = new ArrayList<>();
+
+  private RaftLedger(RaftLedgerConfig config, FileChannel lock) {
+    this.self = config.self();
+    this.lock = lock;
+    rpc = new Rpc(config.credential());
+    submitter = new Submitter(this::send);
+    barriers = new Barriers(submitter);
+    replica = new Replica(config.directory().resolve("scratch"), submitter);
+    acquaintances = new Acquaintances(config, rpc);
+    supervisor =
+        new Supervisor(
+            config, replica, acquaintances, rpc, this::answer, submitter::resendAll, stop);
+  }
+
+  /** Returns once the ledger listens. It finds its cluster in the background. */
+  public static RaftLedger start(RaftLedgerConfig config) {
+    Credential.requireBeyondLoopback(config.self(), config.credential());
+    config.peers().forEach(peer -> Credential.requireBeyondLoopback(peer, config.credential()));
+    var ledger = new RaftLedger(config, lock(config.directory()));
+    try {
+      ledger.supervisor.listen();
+    } catch (IOException e) {
+      ledger.close();
+      throw new BadInputException(
+          "cannot listen on " + config.self().ledger() + ": " + Objects.toString(e.getCause(), ""));
+    }
+    ledger.threads.add(Threads.daemon("supervise", ledger.supervisor));
+    ledger.threads.add(Threads.daemon("observe", ledger.supervisor.observer()));
+    ledger.threads.add(Threads.daemon("route", ledger::watchRoute));
+    ledger.threads.add(Threads.daemon("witness", ledger::bearWitness));
+    ledger.threads.forEach(Thread::start);
+    return ledger;
+  }
+
+  private static FileChannel lock(Path directory) {
+    try {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      FileChannel file =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (file.tryLock() == null) {
+        file.close();
+        throw new BadInputException(directory + " is in use by another node");
+      }
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> submit(UUID request, Command command) {
+    byte[] entry = Codec.encode(new LogEntry(request, command));
+    if (entry.length > LogEntry.MAX_BYTES) {
+      return CompletableFuture.failedFuture(
+          new BadInputException(
+              "an entry of the ledger has at most %d bytes, not %d"
+                  .formatted(LogEntry.MAX_BYTES, entry.length)));
+    }
+    CompletableFuture<Optional<String>> outcome = submitter.submit(request, entry);
+    CompletableFuture<Void> done =
+        outcome.thenAccept(
+            refusal -> {
+              if (refusal.isPresent()) {
+                throw new BadInputException(refusal.get());
+              }
+            });
+    done.whenComplete((ignored, failure) -> outcome.cancel(false));
+    return done;
+  }
+
+  @Override
+  public CompletableFuture<Void> barrier() {
+    return barriers.await();
+  }
+
+  @Override
+  public LedgerView view() {
+    return replica.state();
+  }
+
+  @Override
+  public void addListener(LedgerListener listener) {
+    replica.state().addListener(listener);
+  }
+
+  @Override
+  public void removeListener(LedgerListener listener) {
+    replica.state().removeListener(listener);
+  }
+
+  /**
+   * Takes a node, running or dead, out of the members and the voters. A spare member gets its seat.
+   * Refused for the only voter.
+   */
+  public CompletableFuture<Void> removeNode(Address node) {
+    var done = new CompletableFuture<Void>();
+    if (voters().addresses().equals(List.of(node))) {
+      done.completeExceptionally(onlyVoter(node));
+      return done;
+    }
+    // In this order, or the node would be offered the seat that it has just left.
+    CompletableFuture<Void> removed = submit(new Command.RemoveMember(node.toString()));
+    removed.whenComplete((ignored, failure) -> dismiss(node, done));
+    done.whenComplete((ignored, failure) -> removed.cancel(false));
+    return done;
+  }
+
+  private void dismiss(Address node, CompletableFuture<Void> done) {
+    if (stop.isRaised() || done.isDone()) {
+      done.cancel(false);
+      return;
+    }
+    rpc.call(
+            supervisor.leader().orElse(self),
+            new Request.Dismiss(node),
+            Boolean.class,
+            APPEND_PATIENCE)
+        .whenComplete(
+            (dismissed, failure) -> {
+              if (failure != null) {
+                CompletableFuture.delayedExecutor(DISMISS_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> dismiss(node, done));
+              } else if (dismissed) {
+                done.complete(null);
+              } else {
+                done.completeExceptionally(onlyVoter(node));
+              }
+            });
+  }
+
+  private static BadInputException onlyVoter(Address node) {
+    return new BadInputException(node + " is the only node that holds the ledger");
+  }
+
+  public LedgerStatus status() {
+    Optional<Voter> voter = voter().filter(Voter::isSeated);
+    Optional<Address> leader = supervisor.leader();
+    String waitingFor = supervisor.candidacy().waitingFor();
+    return new LedgerStatus(
+        voter.map(v -> v.leads() ? Role.LEADER : Role.VOTER).orElse(Role.OBSERVER),
+        voter.map(v -> v.identity().seat().id()).orElse(null),
+        leader.orElse(null),
+        voters().addresses(),
+        replica.applied(),
+        waitingFor.isEmpty() && leader.isEmpty() ? "a leader" : waitingFor);
+  }
+
+  private Optional<Voter> voter() {
+    return supervisor.office().map(Supervisor.Office::voter);
+  }
+
+  private Voters voters() {
+    return voter().filter(Voter::isSeated).map(Voter::voters).orElseGet(acquaintances::voters);
+  }
+
+  /** The leader itself if Raft connects this node to it, or else the voter that it observes. */
+  private Optional<Address> nextHop() {
+    return supervisor
+        .raftLeader()
+        .or(() -> supervisor.observer().source().map(Observer.Source::voter));
+  }
+
+  private CompletableFuture<?> send(UUID request, byte[] entry) throws IOException {
+    Address hop = nextHop().orElseThrow(() -> new IOException("no leader is known"));
+    if (hop.equals(self)) {
+      return office().voter().append(entry);
+    }
+    var append = new Request.Append(request, entry, supervisor.raftLeader().isEmpty());
+    return rpc.call(hop, append, Boolean.class, APPEND_PATIENCE);
+  }
+
+  /** What went to a paused node would otherwise wait for its timeout. */
+  private void watchRoute() {
+    Optional<Address> last = Optional.empty();
+    try {
+      while (true) {
+        stop.sleep(ROUTE_LOOK);
+        Optional<Address> hop = nextHop();
+        if (hop.isPresent() && !hop.equals(last)) {
+          submitter.resendAll();
+        }
+        last = hop;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void bearWitness() {
+    try {
+      while (true) {
+        stop.sleep(WITNESS_PAUSE);
+        supervisor.bearWitness();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private CompletableFuture<?> answer(Request request) throws IOException, InterruptedException {
+    if (request instanceof Request.Greet greet) {
+      return CompletableFuture.completedFuture(answerGreeting(greet));
+    }
+    Supervisor.Office office = office();
+    Voter voter = office.voter();
+    if (request instanceof Request.Append append) {
+      return append.relay() && supervisor.raftLeader().isPresent()
+          ? submitter
+              .submit(append.request(), append.entry())
+              .orTimeout(APPEND_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+              .thenApply(refusal -> true)
+          : voter.append(append.entry());
+    } else if (request instanceof Request.Fetch fetch) {
+      return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
+    } else if (request instanceof Request.ReadSnapshot read) {
+      return CompletableFuture.completedFuture(voter.snapshots().read(read));
+    } else if (request instanceof Request.Apply apply) {
+      return office.leadership().apply(apply);
+    }
+    return office.leadership().dismiss(((Request.Dismiss) request).address());
+  }
+
+  private PeerState answerGreeting(Request.Greet greeting) throws IOException {
+    UUID group = greeting.group();
+    if (group != null && acquaintances.group() == null) {
+      acquaintances.learn(group, greeting.voters());
+    }
+    return voter()
+        .map(voter -> voter.describe(acquaintances.seen()))
+        .or(supervisor.candidacy()::state)
+        .orElseThrow(() -> new IOException("still reading its disk"));
+  }
+
+  private Supervisor.Office office() throws IOException {
+    return supervisor.office().orElseThrow(() -> new IOException(self + " does not vote"));
+  }
+
+  @Override
+  public void close() {
+    stop.raise();
+    submitter.close();
+    rpc.close();
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+      acquaintances.save();
+      replica.close();
+      lock.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.cutwatch.ledger.raft;
+
+import io.cutwatch.ledger.raft.Threads.StopSignal;
+import io.cutwatch.ledger.raft.Voter.Ticket;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.thirdparty.io.grpc.Server;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a node's Raft server whenever its {@link Candidacy} allows, and starts over when the server
+ * stops. The ledger's port is served throughout: by Ratis while it runs, and otherwise from here.
+ */
+final class Supervisor implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration LOOK = Duration.ofMillis(100);
+  private static final Duration SEATING = Duration.ofSeconds(30);
+  private static final Duration STEADY_AFTER = Duration.ofSeconds(30);
+  private static final int FAILURES_TO_GIVE_UP_DISK = 3;
+  private static final int LONGEST_REST_SECONDS = 10;
+
+  private final Address self;
+  private final VoterDisk disk;
+  private final Replica replica;
+  private final Acquaintances acquaintances;
+  private final Rpc rpc;
+  private final Rpc.Handler handler;
+  private final Runnable leaderChanged;
+  private final StopSignal stop;
+  private final Observer observer;
+  private final Candidacy candidacy;
+  private volatile @Nullable Office office;
+  private volatile @Nullable Server listener;
+
+  /** A running voter. */
+  record Office(Voter voter, Leadership leadership) {}
+
+  Supervisor(
+      RaftLedgerConfig config,
+      Replica replica,
+      Acquaintances acquaintances,
+      Rpc rpc,
+      Rpc.Handler handler,
+      Runnable leaderChanged,
+      StopSignal stop) {
+    this.self = config.self();
+    this.disk = new VoterDisk(config.directory().resolve("voter"));
+    this.replica = replica;
+    this.acquaintances = acquaintances;
+    this.rpc = rpc;
+    this.handler = handler;
+    this.leaderChanged = leaderChanged;
+    this.stop = stop;
+    Path download = config.directory().resolve("download");
+    this.observer =
+        new Observer(replica, acquaintances, rpc, download, () -> raftLeader().isPresent(), stop);
+    this.candidacy = new Candidacy(config, disk, replica, acquaintances, rpc, observer, stop);
+  }
+
+  Observer observer() {
+    return observer;
+  }
+
+  Candidacy candidacy() {
+    return candidacy;
+  }
+
+  Optional<Office> office() {
+    return Optional.ofNullable(office);
+  }
+
+  /** The leader that this node's own Raft server hears from. */
+  Optional<Address> raftLeader() {
+    return office().flatMap(held -> held.voter().leader());
+  }
+
+  Optional<Address> leader() {
+    return raftLeader().or(() -> observer.source().map(Observer.Source::leader));
+  }
+
+  void listen() throws IOException {
+    if (listener == null) {
+      listener = rpc.listen(self, handler);
+    }
+  }
+
+  private void stopListening() throws InterruptedIOException {
+    Server server = listener;
+    listener = null;
+    try {
+      if (server != null) {
+        server.shutdownNow().awaitTermination();
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public void run() {
+    int failures = 0;
+    try {
+      while (!stop.isRaised()) {
+        long startedNanos = System.nanoTime();
+        try {
+          listen();
+          if (replica.isDamaged()) {
+            replica.clear();
+          }
+          Ticket ticket = candidacy.await(failures >= FAILURES_TO_GIVE_UP_DISK);
+          startedNanos = System.nanoTime();
+          serve(ticket);
+        } catch (IOException | RuntimeException e) {
+          failures = System.nanoTime() - startedNanos > STEADY_AFTER.toNanos() ? 0 : failures + 1;
+          stop.sleep(Duration.ZERO);
+          LOG.warn("The ledger stops voting for now: {}", e.toString());
+          LOG.debug("The cause", e);
+          stop.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_REST_SECONDS)));
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("The supervisor stops");
+    }
+    try {
+      stopListening();
+    } catch (InterruptedIOException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns if the node has no seat after all. */
+  private void serve(Ticket ticket) throws IOException, InterruptedException {
+    var events =
+        new RatisStateMachine.Events() {
+          @Override
+          public void storageReady() throws IOException {
+            disk.claim(ticket.identity());
+            stopListening();
+          }
+
+          @Override
+          public void leaderChanged() {
+            leaderChanged.run();
+          }
+        };
+    try (var voter = new Voter(ticket, disk, replica, rpc, handler, events)) {
+      voter.start();
+      var leadership = new Leadership(voter, replica.state());
+      office = new Office(voter, leadership);
+      leaderChanged.run();
+      CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
+      while (!replica.isDamaged()) {
+        voter.maintain();
+        leadership.checkOwnDisk();
+        if (seating.isDone() && !voter.isSeated()) {
+          if (!seating.join()) {
+            return;
+          }
+          seating = applyForSeat(ticket.identity());
+        }
+        stop.sleep(LOOK);
+      }
+      throw new IOException("the table of detections has failed");
+    } finally {
+      office = null;
+    }
+  }
+
+  /** Completes with false only if the leader says no. */
+  private CompletableFuture<Boolean> applyForSeat(Identity identity) {
+    var request = new Request.Apply(identity.group(), self, identity.seat().id());
+    return leader()
+        .map(leader -> rpc.call(leader, request, Boolean.class, SEATING).exceptionally(e -> true))
+        .orElse(CompletableFuture.completedFuture(true));
+  }
+
+  /** Exchanges and stores how far each voter's disk has got. Call about once a second. */
+  void bearWitness() throws InterruptedException {
+    Office held = office;
+    if (held != null) {
+      Voter voter = held.voter();
+      acquaintances.learn(voter.identity().group(), voter.voters());
+      acquaintances.witness(voter.identity().seat().id(), voter.durable());
+      acquaintances.greet(voter.voters().addresses());
+      acquaintances.save();
+    }
+  }
+}

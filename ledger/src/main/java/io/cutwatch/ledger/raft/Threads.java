@@ -1,0 +1,36 @@
+package io.cutwatch.ledger.raft;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** The ledger's own threads. */
+final class Threads {
+  private Threads() {}
+
+  static Thread daemon(String role, Runnable task) {
+    var thread = new Thread(task, "ledger-" + role);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  /** Lets a thread sleep until it is told to stop. An interrupt would close Ratis's open files. */
+  static final class StopSignal {
+    private final CountDownLatch stopped = new CountDownLatch(1);
+
+    void raise() {
+      stopped.countDown();
+    }
+
+    boolean isRaised() {
+      return stopped.getCount() == 0;
+    }
+
+    /** Throws once the signal is raised. */
+    void sleep(Duration time) throws InterruptedException {
+      if (stopped.await(time.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new InterruptedException();
+      }
+    }
+  }
+}

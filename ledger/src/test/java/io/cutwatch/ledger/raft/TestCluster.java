@@ -1,0 +1,237 @@
+package io.cutwatch.ledger.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Directories;
+import io.cutwatch.ledger.Findings;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.ledger.RecordedDetection;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Real ledgers on loopback: in this JVM, or in child processes that can be paused and killed. */
+final class TestCluster implements AutoCloseable {
+  static final String RUN = "soak";
+  static final String WATCH = "clash";
+  static final long WATCH_ID = 1;
+  private static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("patience", 60));
+
+  private final Path root;
+  private final @Nullable Credential credential;
+  private final List<Address> addresses = new ArrayList<>();
+  private final Map<Integer, RaftLedger> ledgers = new TreeMap<>();
+  private final Map<Integer, Process> children = new TreeMap<>();
+  private List<Address> founders = List.of();
+  private long recorded;
+
+  TestCluster(Path root, @Nullable Credential credential) {
+    this.root = root;
+    this.credential = credential;
+  }
+
+  /** Founds a cluster, and starts a run on it. */
+  void found(int nodes) {
+    plan(nodes);
+    IntStream.range(0, nodes).forEach(node -> start(node, true));
+    startRun(0);
+  }
+
+  void plan(int nodes) {
+    founders = IntStream.range(0, nodes).mapToObj(this::address).toList();
+  }
+
+  void startRun(int via) {
+    founders.forEach(founder -> enrol(via, founder));
+    List<WatchSpec> watches =
+        List.of(
+            new WatchSpec(WATCH, "lock[$key]@$a AND lock[$key]@$b", null),
+            new WatchSpec("quiet", "up[$key]@a", null));
+    done(node(via).submit(new Command.StartRun(RUN, null, List.of(), watches, 1)));
+  }
+
+  void enrol(int via, Address member) {
+    done(node(via).submit(new Command.PutMember(new Member(member.toString(), Map.of()))));
+  }
+
+  RaftLedger start(int node, boolean initialise) {
+    return start(node, initialise, founders);
+  }
+
+  RaftLedger start(int node, boolean initialise, List<Address> peers) {
+    var config =
+        new RaftLedgerConfig(address(node), directory(node), initialise, peers, credential);
+    ledgers.put(node, RaftLedger.start(config));
+    return node(node);
+  }
+
+  void startChild(int node, boolean initialise) throws IOException {
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            LedgerProcess.class.getName(),
+            address(node).toString(),
+            directory(node).toString(),
+            String.valueOf(initialise),
+            founders.stream().map(Address::toString).collect(Collectors.joining(",")));
+    Process child =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(root.resolve(node + ".log").toFile()))
+            .start();
+    children.put(node, child);
+  }
+
+  Process child(int node) {
+    return Objects.requireNonNull(children.get(node));
+  }
+
+  void signal(int node, String signal) throws IOException, InterruptedException {
+    String kill = "kill -" + signal + " " + child(node).pid();
+    assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();
+  }
+
+  RaftLedger node(int node) {
+    return Objects.requireNonNull(ledgers.get(node));
+  }
+
+  void stop(int... nodes) {
+    for (int node : nodes) {
+      node(node).close();
+      ledgers.remove(node);
+    }
+  }
+
+  Path directory(int node) {
+    return root.resolve("node-" + node);
+  }
+
+  Address address(int node) {
+    while (addresses.size() <= node) {
+      addresses.add(freeAddress());
+    }
+    return addresses.get(node);
+  }
+
+  /**
+   * Below the ports that the system gives to outgoing connections, so that a restart finds it free.
+   */
+  private static Address freeAddress() {
+    while (true) {
+      var address =
+          new Address(Address.LOOPBACK, ThreadLocalRandom.current().nextInt(10_000, 20_000));
+      try (var socket = new ServerSocket()) {
+        socket.bind(address.ledger().resolve());
+        return address;
+      } catch (IOException e) {
+        continue;
+      }
+    }
+  }
+
+  int leader(int asSeenBy) {
+    until(() -> node(asSeenBy).status().leader() != null);
+    return addresses.indexOf(node(asSeenBy).status().leader());
+  }
+
+  /** Waits until the node votes, and returns its identity. */
+  String seated(int node) {
+    until(() -> node(node).status().memberId() != null && node(node).status().leader() != null);
+    return Objects.requireNonNull(node(node).status().memberId());
+  }
+
+  /** Commits the next detections. */
+  void record(int via, int count) {
+    done(node(via).record(RUN, WATCH_ID, Findings.range(WATCH, recorded, recorded + count)));
+    recorded += count;
+  }
+
+  /** The node shows just what {@link #record} has committed, in that order. */
+  void assertComplete(int node) {
+    done(node(node).barrier());
+    LedgerView view = node(node).view();
+    assertThat(view.run(RUN).watch(WATCH).detections()).isEqualTo(recorded);
+    for (long from = 0; from < recorded; from += 1000) {
+      assertThat(view.detections(RUN, WATCH, from, 1000))
+          .extracting(RecordedDetection::detection)
+          .isEqualTo(Findings.range(WATCH, from, Math.min(from + 1000, recorded)));
+    }
+  }
+
+  /** For longer than a restart with a quorum takes, the nodes neither answer nor elect a leader. */
+  void assertStalled(int... nodes) {
+    var any =
+        CompletableFuture.anyOf(
+            IntStream.of(nodes).mapToObj(n -> node(n).barrier()).toArray(CompletableFuture[]::new));
+    assertThatThrownBy(() -> any.get(Admission.GRACE.toMillis() + 1500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    IntStream.of(nodes).forEach(n -> assertThat(node(n).status().leader()).isNull());
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    Directories.delete(to);
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  List<Path> files(int node, String pattern) throws IOException {
+    try (Stream<Path> files = Files.walk(directory(node).resolve("voter"))) {
+      return files.filter(f -> f.toFile().getName().matches(pattern)).sorted().toList();
+    }
+  }
+
+  void done(CompletableFuture<Void> future) {
+    until(future::isDone, future);
+    future.join();
+  }
+
+  void until(BooleanSupplier condition) {
+    until(condition, new CompletableFuture<>());
+  }
+
+  private void until(BooleanSupplier condition, CompletableFuture<Void> wake) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError(
+            "stuck: " + ledgers.values().stream().map(RaftLedger::status).toList());
+      }
+      wake.exceptionally(e -> null).completeOnTimeout(null, 10, TimeUnit.MILLISECONDS).join();
+    }
+  }
+
+  @Override
+  public void close() {
+    children.values().forEach(child -> child.destroyForcibly().onExit().join());
+    ledgers.values().forEach(RaftLedger::close);
+  }
+}
