@@ -23,6 +23,7 @@
     <module>ledger</module>
     <module>api</module>
     <module>verify</module>
+    <module>load</module>
     <module>oracle</module>
     <module>properties</module>
     <module>benchmarks</module>

@@ -1,0 +1,59 @@
+package io.cutwatch.load;
+
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.load.rig.Agent;
+import io.cutwatch.load.rig.ClusterAccess;
+import io.cutwatch.load.rig.Workspace;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code cutwatch soak-agent}. */
+@Command(
+    name = "soak-agent",
+    sortOptions = false,
+    description = "Lend this machine to soaks: run a share of the standard load, and a shipper.",
+    footerHeading = "%nExample:%n",
+    footer = "  cutwatch soak-agent --listen app1:7500 --cluster db1:7400 --credential c.p12")
+public final class AgentCommand implements Callable<Integer> {
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where to wait for a soak. The other agents must be able to reach this HOST.")
+  private String listen = "";
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "HOST:PORT[,...]",
+      description = "The cluster to ship to.")
+  private String cluster = "";
+
+  @Option(names = "--credential", paramLabel = "FILE", description = "The cluster's credential.")
+  private @Nullable Path credential;
+
+  @Option(
+      names = "--measure-only",
+      description = "Run nothing; only measure the nodes on this machine.")
+  private boolean measureOnly;
+
+  @Mixin private ScratchOption scratch = new ScratchOption();
+
+  @Override
+  public Integer call() throws IOException {
+    Address address = Address.parse(listen);
+    ClusterAccess access = new ClusterAccess(Address.parseList(cluster), credential);
+    try (Workspace workspace = scratch.open();
+        Agent agent = new Agent(workspace, address, access, measureOnly)) {
+      System.out.println("agent listening on " + address);
+      agent.serve();
+    }
+    return ExitStatus.OK;
+  }
+}

@@ -1,0 +1,137 @@
+package io.cutwatch.load;
+
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.load.rig.ClusterAccess;
+import io.cutwatch.load.rig.Rig;
+import io.cutwatch.load.rig.Workspace;
+import io.cutwatch.load.soak.Figures;
+import io.cutwatch.load.soak.Soak;
+import io.cutwatch.load.soak.TimeSeries;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code cutwatch soak}. */
+@Command(
+    name = "soak",
+    sortOptions = false,
+    description = {
+      "Run the standard load against a cluster, check every answer, and measure the cost.",
+      "Exits 0 if every answer was right, and 4 if not."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch soak --scale 0.02 --seconds 10",
+      "  cutwatch soak --seconds 60 --seed 7 --faults nodes --json"
+    })
+public final class SoakCommand implements Callable<Integer> {
+  /** What can be made to fail. */
+  enum Faults {
+    NONE,
+    NODES
+  }
+
+  @Mixin private WorkloadOptions workload = new WorkloadOptions();
+
+  @Option(
+      names = "--stamps",
+      paramLabel = "KIND",
+      description = "vector or direct (default: ${DEFAULT-VALUE}).")
+  private StampKind stamps = StampKind.DEFAULT;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "WHAT",
+      description = "nodes: kill, pause and wipe nodes, one at a time.")
+  private Faults faults = Faults.NONE;
+
+  @Option(
+      names = "--pairs",
+      paramLabel = "N",
+      description =
+          "Pairs of runs without and with the library, for its CPU cost (default: 3). 0 is the main run alone.")
+  private int pairs = 3;
+
+  @Option(
+      names = "--per-jvm",
+      paramLabel = "N",
+      description = "Processes of the service in each OS process (default: 1).")
+  private int perJvm = 1;
+
+  @Option(names = "--json", description = "Print the figures as one JSON object.")
+  private boolean json;
+
+  @Option(
+      names = "--series",
+      paramLabel = "FILE",
+      description = "Also write a CSV row for every 5 s of the main run.")
+  private @Nullable Path seriesFile;
+
+  @Mixin private ScratchOption scratch = new ScratchOption();
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Use this running cluster, in place of three new nodes.")
+  private @Nullable String cluster;
+
+  @Option(
+      names = "--agents",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Run the service at these soak-agents, in place of here.")
+  private @Nullable String agents;
+
+  @Option(
+      names = "--credential",
+      paramLabel = "FILE",
+      description = "The cluster's credential, which its agents share.")
+  private @Nullable Path credential;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    WorkloadOptions.requireWithin("--pairs", pairs, 0, 100);
+    WorkloadOptions.requireWithin("--per-jvm", perJvm, 1, 1000);
+    if (cluster == null && (agents != null || credential != null)) {
+      throw new BadInputException("--agents and --credential need --cluster");
+    }
+    if (cluster != null && faults == Faults.NODES) {
+      throw new BadInputException(
+          "--faults breaks only nodes that soak starts, so not with --cluster");
+    }
+    Soak.Plan plan =
+        new Soak.Plan(workload.toWorkload(), stamps, perJvm, pairs, faults == Faults.NODES);
+    Figures figures;
+    try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile);
+        Workspace workspace = scratch.open();
+        Rig rig = openRig(workspace)) {
+      figures = new Soak(rig, plan, series, SoakCommand::log).run();
+    }
+    System.out.print(json ? figures.toJson() : figures.toText());
+    return figures.allRight() ? ExitStatus.OK : ExitStatus.FAILED;
+  }
+
+  private Rig openRig(Workspace workspace) throws IOException, InterruptedException {
+    if (cluster == null) {
+      log("starting three nodes and a shipper");
+      return Rig.local(workspace);
+    }
+    List<Address> hosts = agents == null ? List.of() : Address.parseList(agents);
+    if (Set.copyOf(hosts).size() < hosts.size()) {
+      throw new BadInputException("--agents names an agent twice");
+    }
+    return Rig.against(workspace, new ClusterAccess(Address.parseList(cluster), credential), hosts);
+  }
+
+  private static void log(String news) {
+    System.err.println("soak: " + news);
+  }
+}

@@ -1,0 +1,120 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.load.rig.AgentWire.Request;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Objects;
+import javax.net.ssl.SSLServerSocket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lends this machine to one soak at a time. It runs the service and a shipper, and nothing else: a
+ * request holds only numbers and names, never a command or a path.
+ */
+public final class Agent implements AutoCloseable {
+  private static final int FIRST_REQUEST_TIMEOUT_MS = 30_000;
+
+  private final ServerSocket listener;
+  private final LocalHost host;
+
+  /** With {@code measureOnly} it runs nothing, and only measures the nodes on this machine. */
+  public Agent(Workspace workspace, Address listen, ClusterAccess cluster, boolean measureOnly)
+      throws IOException {
+    listener = listen(listen, cluster.credential());
+    host = new LocalHost(workspace, listen.host());
+    if (!measureOnly) {
+      host.startShipper(cluster, true);
+    }
+  }
+
+  private static ServerSocket listen(Address address, @Nullable Credential credential)
+      throws IOException {
+    Credential.requireBeyondLoopback(address, credential);
+    ServerSocket listener =
+        credential == null
+            ? new ServerSocket()
+            : credential.sslContext().getServerSocketFactory().createServerSocket();
+    if (listener instanceof SSLServerSocket tls) {
+      tls.setNeedClientAuth(true);
+    }
+    try {
+      listener.bind(address.resolve());
+    } catch (IOException e) {
+      listener.close();
+      throw new BadInputException("cannot listen on " + address + ": " + e.getMessage());
+    }
+    return listener;
+  }
+
+  public int port() {
+    return listener.getLocalPort();
+  }
+
+  /** Serves soaks until it is closed. */
+  public void serve() {
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        serve(socket);
+      } catch (EOFException soakHasEnded) {
+        continue;
+      } catch (IOException e) {
+        System.err.println("cutwatch: a connection ended: " + e.getMessage());
+      } finally {
+        host.close();
+      }
+    }
+  }
+
+  private void serve(Socket socket) throws IOException {
+    socket.setSoTimeout(FIRST_REQUEST_TIMEOUT_MS);
+    AgentWire wire = new AgentWire(socket);
+    while (true) {
+      Request request = wire.read(Request.class);
+      socket.setSoTimeout(0);
+      Object result;
+      try {
+        result = answer(Objects.requireNonNull(request));
+      } catch (IOException | RuntimeException e) {
+        wire.write(e.toString());
+        return;
+      }
+      wire.write(null);
+      wire.write(result);
+    }
+  }
+
+  private @Nullable Object answer(Request request) throws IOException {
+    if (request.version() != AgentWire.VERSION) {
+      throw new IOException("the soak and the agent are different versions of Cutwatch");
+    }
+    return switch (request.call()) {
+      case MEASURE -> {
+        host.measure(AgentWire.fromText(request.addresses()));
+        yield null;
+      }
+      case SHIPPER -> host.shipper();
+      case LAUNCH -> AgentWire.toText(host.launch(Objects.requireNonNull(request.share())));
+      case CONNECT -> {
+        host.connect(AgentWire.fromText(request.addresses()));
+        yield null;
+      }
+      case BEGIN -> {
+        host.begin(request.micros());
+        yield null;
+      }
+      case SAMPLE -> host.sample();
+      case STOP -> host.stop();
+      case USAGE -> host.usage();
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

@@ -1,0 +1,73 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.api.Json;
+import io.cutwatch.wire.Address;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connection between a soak and an agent: calls of {@link Host}, as a length and then JSON. */
+final class AgentWire implements AutoCloseable {
+  static final int VERSION = 1;
+  private static final int MAX_BYTES = 32 << 20;
+
+  /** All that an agent can be asked to do. */
+  enum Call {
+    MEASURE,
+    SHIPPER,
+    LAUNCH,
+    CONNECT,
+    BEGIN,
+    SAMPLE,
+    STOP,
+    USAGE
+  }
+
+  /** A call, with the one argument that it takes, if any. */
+  record Request(
+      int version, Call call, Host.@Nullable Share share, List<String> addresses, long micros) {}
+
+  private final Socket socket;
+  private final DataInputStream in;
+  private final DataOutputStream out;
+
+  AgentWire(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    in = new DataInputStream(socket.getInputStream());
+    out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+  }
+
+  static List<String> toText(List<Address> addresses) {
+    return addresses.stream().map(Address::toString).toList();
+  }
+
+  static List<Address> fromText(List<String> addresses) {
+    return addresses.stream().map(Address::parse).toList();
+  }
+
+  void write(@Nullable Object value) throws IOException {
+    byte[] json = Json.MAPPER.writeValueAsBytes(value);
+    out.writeInt(json.length);
+    out.write(json);
+    out.flush();
+  }
+
+  <T> @Nullable T read(Class<T> type) throws IOException {
+    int length = in.readInt();
+    if (length < 0 || length > MAX_BYTES) {
+      throw new IOException("the peer speaks another protocol, or only one side has a credential");
+    }
+    return Json.MAPPER.readValue(in.readNBytes(length), type);
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

@@ -1,0 +1,52 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.launch.Directories;
+import io.cutwatch.probe.Probe;
+import java.io.File;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts this module's helper programs in JVMs so lean that a machine can hold hundreds. */
+final class Jvm {
+  private Jvm() {}
+
+  static ProcessBuilder command(Class<?> main, int heapMebibytes, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "-Xms16m",
+            "-Xmx" + heapMebibytes + "m",
+            "-XX:MaxNewSize=4m",
+            "-XX:+UseSerialGC",
+            // The optimising compiler would keep the machine busy for minutes, 600 times over.
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CICompilerCount=1",
+            "-XX:-UsePerfData",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+ExitOnOutOfMemoryError",
+            // Standard output is for answers alone.
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            "-Xlog:all=warning:stderr",
+            "-cp",
+            String.join(
+                File.pathSeparator,
+                locationOf(main),
+                locationOf(Probe.class),
+                locationOf(Directories.class)),
+            main.getName()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command);
+  }
+
+  private static String locationOf(Class<?> type) {
+    try {
+      return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI()).toString();
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

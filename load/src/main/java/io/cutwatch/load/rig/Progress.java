@@ -1,0 +1,46 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Mark;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What some of the service's JVMs have done since they started.
+ *
+ * @param micros the mean of the wall times at which they were asked
+ * @param counts by {@link Counter}
+ * @param marks those made since they were last asked
+ */
+public record Progress(int jvms, long micros, List<Long> counts, List<Mark> marks) {
+  private static final int COUNTERS = Counter.values().length;
+
+  static Progress parse(String answer) {
+    List<String> words = Arrays.asList(answer.split(" ", -1));
+    return new Progress(
+        1,
+        Long.parseLong(words.get(0)),
+        words.subList(1, 1 + COUNTERS).stream().map(Long::valueOf).toList(),
+        words.subList(1 + COUNTERS, words.size()).stream().map(Mark::fromWord).toList());
+  }
+
+  static Progress sum(List<Progress> parts) {
+    int jvms = parts.stream().mapToInt(Progress::jvms).sum();
+    long origin = parts.get(0).micros;
+    long offsets = parts.stream().mapToLong(part -> (part.micros - origin) * part.jvms).sum();
+    List<Mark> marks = new ArrayList<>();
+    parts.forEach(part -> marks.addAll(part.marks));
+    List<Long> counts =
+        IntStream.range(0, COUNTERS)
+            .mapToObj(i -> parts.stream().mapToLong(part -> part.counts.get(i)).sum())
+            .toList();
+    return new Progress(jvms, origin + offsets / jvms, counts, marks);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Both ends are the same build.
+  public long count(Counter counter) {
+    return counts.get(counter.ordinal());
+  }
+}

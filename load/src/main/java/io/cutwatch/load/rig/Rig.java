@@ -1,0 +1,140 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Status;
+import io.cutwatch.launch.LocalCluster;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster and the hosts that load it, ready for one run after another. */
+public final class Rig implements AutoCloseable {
+  private static final int NODES = 3;
+  private static final Duration SHIPPER_TIMEOUT = Duration.ofMinutes(2);
+  private static final long POLL_MS = 100;
+
+  private final ClusterAccess cluster;
+  private final @Nullable LocalCluster ownCluster;
+  private final Workspace workspace;
+  private final Debugger debugger;
+  private final List<Address> members;
+  private final List<Host> all = new ArrayList<>();
+  private final List<Host> running = new ArrayList<>();
+  private final List<String> shippers = new ArrayList<>();
+
+  private Rig(Workspace workspace, ClusterAccess cluster, @Nullable LocalCluster ownCluster) {
+    this.workspace = workspace;
+    this.cluster = cluster;
+    this.ownCluster = ownCluster;
+    debugger = cluster.connect();
+    members = ownCluster == null ? cluster.members() : ownCluster.addresses();
+  }
+
+  /** Starts three nodes and a shipper on this machine. They end with the workspace. */
+  public static Rig local(Workspace workspace) throws IOException, InterruptedException {
+    LocalCluster nodes = LocalCluster.start(workspace.resolve("cluster"), NODES);
+    for (int node = 0; node < NODES; node++) {
+      workspace.adopt(nodes.pid(node), 0);
+    }
+    Rig rig = new Rig(workspace, new ClusterAccess(nodes.addresses(), null), nodes);
+    rig.addHosts(List.of());
+    return rig;
+  }
+
+  /** Uses a running cluster. The service runs at the agents, or here if there are none. */
+  public static Rig against(Workspace workspace, ClusterAccess cluster, List<Address> agents)
+      throws IOException, InterruptedException {
+    Rig rig = new Rig(workspace, cluster, null);
+    rig.addHosts(agents);
+    return rig;
+  }
+
+  private void addHosts(List<Address> agents) throws IOException, InterruptedException {
+    LocalHost here = new LocalHost(workspace, Address.LOOPBACK);
+    all.add(here);
+    if (agents.isEmpty()) {
+      here.startShipper(cluster, ownCluster == null);
+    }
+    var credential = cluster.credential();
+    for (Address agent : agents) {
+      all.add(new RemoteHost(agent, credential));
+    }
+    for (Host host : all) {
+      host.measure(members);
+      String shipper = host.shipper();
+      if (shipper != null) {
+        running.add(host);
+        shippers.add(shipper);
+      }
+    }
+    if (running.isEmpty()) {
+      throw new BadInputException("every agent only measures, so none can run the service");
+    }
+    awaitShippers();
+  }
+
+  private void awaitShippers() throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(SHIPPER_TIMEOUT);
+    List<String> awaited = new ArrayList<>(shippers);
+    while (true) {
+      debugger.status().hosts().stream()
+          .filter(Status.Host::connected)
+          .forEach(host -> awaited.remove(host.name()));
+      if (awaited.isEmpty()) {
+        return;
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new DebuggerException("these shippers have not reached the cluster: " + awaited);
+      }
+      // Throws with the shipper's own words if it has stopped.
+      Hosts.tellEach(running, Host::shipper);
+      Thread.sleep(POLL_MS);
+    }
+  }
+
+  public Debugger debugger() {
+    return debugger;
+  }
+
+  /** A client that gets every answer from one node. The caller closes it. */
+  public Debugger debuggerAt(Address node) {
+    return cluster.connect(node);
+  }
+
+  public List<Address> nodes() {
+    return members;
+  }
+
+  public List<String> shippers() {
+    return List.copyOf(shippers);
+  }
+
+  /** The means to break nodes, if this rig started them. */
+  public Optional<Saboteur> saboteur() {
+    return Optional.ofNullable(ownCluster).map(nodes -> new Saboteur(this, nodes, workspace));
+  }
+
+  public Service service() {
+    return new Service(running);
+  }
+
+  /** Thread-safe. It lacks the nodes that are on no host. */
+  public Usage usage() throws IOException {
+    return Usage.merge(Hosts.onEach(all, Host::usage));
+  }
+
+  @Override
+  public void close() throws IOException {
+    debugger.close();
+    for (Host host : all) {
+      host.close();
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.cutwatch.load.rig;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the debugger's processes have used, by the OS's account.
+ *
+ * @param nodes by address
+ * @param shippers by host
+ */
+public record Usage(long micros, Map<String, Part> nodes, Map<String, Part> shippers) {
+  /**
+   * A node or shipper, through all of its restarts.
+   *
+   * @param wireBytes both ways over the connections that it has accepted, by what they are for
+   */
+  public record Part(
+      long cpuMicros, long residentBytes, long peakResidentBytes, Map<String, Long> wireBytes) {}
+
+  /** The time is that of the first. A node that two hosts see counts once. */
+  static Usage merge(List<Usage> hosts) {
+    Usage all = new Usage(hosts.get(0).micros, new TreeMap<>(), new TreeMap<>());
+    for (Usage host : hosts) {
+      host.nodes.forEach(all.nodes::putIfAbsent);
+      all.shippers.putAll(host.shippers);
+    }
+    return all;
+  }
+}

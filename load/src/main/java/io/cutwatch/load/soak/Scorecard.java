@@ -1,0 +1,158 @@
+package io.cutwatch.load.soak;
+
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.load.tidewater.Mark;
+import io.cutwatch.load.tidewater.Watches;
+import io.cutwatch.model.Detection;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Holds one run's detections and verdicts to the generator's record. Thread-safe. */
+final class Scorecard {
+  private static final int MAX_PROBLEMS = 10;
+
+  private final Map<Long, List<Mark>> marksBySubject = new HashMap<>();
+  private final Map<Match, Long> setMicros = new HashMap<>();
+  private final Map<Match, Long> reportedMicros = new HashMap<>();
+  private final Map<Long, Match> bySequence = new HashMap<>();
+  private final Set<Long> retracted = new HashSet<>();
+  private final Set<Match> notFoundLive = new HashSet<>();
+  private final List<String> problems = new ArrayList<>();
+  private long falseAlarms;
+
+  synchronized void record(List<Mark> marks) {
+    for (Mark mark : marks) {
+      List<Mark> all = marksBySubject.computeIfAbsent(mark.subject(), key -> new ArrayList<>());
+      all.add(mark);
+      if (mark.subject() != Mark.SPLIT_BRAIN && all.size() == 2) {
+        expect(Watches.DOUBLE_LOCK, all);
+      } else if (mark.subject() == Mark.SPLIT_BRAIN && all.size() == 3) {
+        expect(Watches.SPLIT_BRAIN, all);
+        expect(
+            Watches.TWO_LEADERS,
+            all.stream().filter(m -> m.process().startsWith("replica")).toList());
+      }
+    }
+  }
+
+  private void expect(String watch, List<Mark> marks) {
+    setMicros.put(
+        Match.of(watch, marks), marks.stream().mapToLong(Mark::micros).max().orElseThrow());
+  }
+
+  /** A detection has reached the subscriber. */
+  synchronized void reported(Reported reported, long micros) {
+    Detection detection = reported.detection();
+    Match match = Match.of(detection);
+    bySequence.put(reported.sequence(), match);
+    if (!Match.isProved(detection) || detection.cut().size() != match.intervals().size()) {
+      falseAlarms += mistake(() -> "no valid proof: " + detection);
+    } else if (reportedMicros.putIfAbsent(match, micros) != null) {
+      falseAlarms += mistake(() -> "reported twice: " + match);
+    }
+  }
+
+  /** Whether no plant is half made, and each has been reported. */
+  synchronized boolean caughtUp() {
+    return reportedMicros.keySet().containsAll(setMicros.keySet())
+        && marksBySubject.entrySet().stream()
+            .allMatch(e -> e.getValue().size() == (e.getKey() == Mark.SPLIT_BRAIN ? 3 : 2));
+  }
+
+  /** The service is about to stop, so what is still unreported was not found live. */
+  synchronized void endLive() {
+    setMicros.keySet().stream()
+        .filter(m -> !reportedMicros.containsKey(m))
+        .forEach(notFoundLive::add);
+  }
+
+  /** Compares all the detections that one node ends up with to those that the subscriber got. */
+  synchronized void compareWithFinal(Collection<Reported> kept) {
+    Map<Long, Match> keptBySequence = new HashMap<>();
+    kept.forEach(one -> keptBySequence.put(one.sequence(), Match.of(one.detection())));
+    bySequence.forEach(
+        (sequence, match) -> {
+          if (!match.equals(keptBySequence.remove(sequence)) && retracted.add(sequence)) {
+            mistake(() -> "retracted: " + match);
+          }
+        });
+    for (Match match : keptBySequence.values()) {
+      falseAlarms += mistake(() -> "kept, but never sent to the subscriber: " + match);
+    }
+  }
+
+  synchronized List<Delay> delays() {
+    List<Delay> delays = new ArrayList<>();
+    setMicros.forEach(
+        (match, set) -> {
+          Long reported = reportedMicros.get(match);
+          if (reported != null) {
+            delays.add(new Delay(set, reported));
+          }
+        });
+    return delays;
+  }
+
+  /** Call it once, when the record is complete and the report is final. */
+  synchronized Answers finish(Collection<String> watches, Report report) {
+    long wrongVerdicts = 0;
+    for (String watch : watches) {
+      boolean held = setMicros.keySet().stream().anyMatch(match -> match.watch().equals(watch));
+      wrongVerdicts += checkVerdict(watch, held ? Verdict.DETECTED : Verdict.NEVER_HELD, report);
+    }
+    for (Match match : reportedMicros.keySet()) {
+      if (!setMicros.containsKey(match)) {
+        falseAlarms += mistake(() -> "never planted: " + match);
+      }
+    }
+    long neverFound = 0;
+    long foundLate = 0;
+    for (Match match : setMicros.keySet()) {
+      if (!reportedMicros.containsKey(match)) {
+        neverFound += mistake(() -> "missed: " + match);
+      } else if (notFoundLive.contains(match)) {
+        foundLate += mistake(() -> "found only after the service had stopped: " + match);
+      }
+    }
+    return new Answers(
+        setMicros.size(),
+        neverFound + foundLate,
+        foundLate,
+        falseAlarms,
+        wrongVerdicts,
+        retracted.size(),
+        List.copyOf(problems));
+  }
+
+  private int checkVerdict(String watch, Verdict right, Report report) {
+    for (WatchReport got : report.watches()) {
+      if (got.name().equals(watch)) {
+        return got.verdict() == right && got.gaps().isEmpty()
+            ? 0
+            : mistake(
+                () ->
+                    "%s should end %s with no gap, but is %s with %s"
+                        .formatted(
+                            watch, right, got.verdict(), got.gaps().stream().limit(2).toList()));
+      }
+    }
+    return mistake(() -> watch + " is not in the report");
+  }
+
+  /** Returns 1, for the caller's count. */
+  private int mistake(Supplier<String> words) {
+    if (problems.size() < MAX_PROBLEMS) {
+      problems.add(words.get());
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,126 @@
+package io.cutwatch.load.soak;
+
+import io.cutwatch.load.rig.Rig;
+import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Workload;
+import io.cutwatch.probe.StampKind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole soak: pairs of runs without and with the library, in turn. All are short but the very
+ * last, the main run, which gives every figure except the application's rise in CPU.
+ */
+public final class Soak {
+  private static final long SHORT_WINDOW_MILLIS = 5_000;
+  private static final int QUIET_PERIOD_SECONDS = 60;
+
+  /**
+   * What to run.
+   *
+   * @param pairs 0 for the main run alone
+   */
+  public record Plan(Workload workload, StampKind stamps, int perJvm, int pairs, boolean faults) {}
+
+  private final Rig rig;
+  private final Plan plan;
+  private final @Nullable TimeSeries series;
+  private final Consumer<String> log;
+
+  public Soak(Rig rig, Plan plan, @Nullable TimeSeries series, Consumer<String> log) {
+    this.rig = rig;
+    this.plan = plan;
+    this.series = series;
+    this.log = log;
+  }
+
+  public Figures run() throws IOException, InterruptedException {
+    Workload brief = plan.workload().cutTo(SHORT_WINDOW_MILLIS);
+    List<Double> rises = new ArrayList<>();
+    Answers earlier = Answers.NONE;
+    Window without = null;
+    for (int pair = 1; pair <= plan.pairs(); pair++) {
+      log.accept("pair " + pair + " of " + plan.pairs() + ": a short run without the library");
+      without = trial(brief).runWithoutLibrary();
+      if (pair < plan.pairs()) {
+        log.accept("pair " + pair + " of " + plan.pairs() + ": a short run with it");
+        Trial.Outcome with = trial(brief).run(new Trial.Observer() {});
+        rises.add(Rise.of(without, with.window()));
+        earlier = earlier.withMistakesOf(with.answers());
+        if (rig.saboteur().isEmpty() && with.answers().allRight()) {
+          rig.debugger().deleteRun(with.run());
+        }
+      }
+    }
+
+    log.accept("the main run");
+    NodeFaults faults =
+        plan.faults()
+            ? new NodeFaults(
+                rig.saboteur().orElseThrow(), rig.nodes().size(), plan.workload().seed(), log)
+            : null;
+    Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults));
+    if (without != null) {
+      rises.add(Rise.of(without, main.window()));
+    }
+    return new Figures(
+        plan,
+        rig,
+        main,
+        main.answers().withMistakesOf(earlier),
+        rises.isEmpty() ? null : new Rise(rises),
+        faults);
+  }
+
+  private Trial trial(Workload workload) {
+    return new Trial(rig, workload, plan.stamps(), plan.perJvm());
+  }
+
+  /** Adds the faults, the time series and news of progress. */
+  private final class MainRun implements Trial.Observer {
+    private final @Nullable NodeFaults faults;
+    private long openMicros;
+
+    MainRun(@Nullable NodeFaults faults) {
+      this.faults = faults;
+    }
+
+    @Override
+    public int periodSeconds() {
+      return series == null ? QUIET_PERIOD_SECONDS : TimeSeries.PERIOD_SECONDS;
+    }
+
+    @Override
+    public void windowOpened(Snapshot first) {
+      openMicros = first.service().micros();
+      if (faults != null) {
+        faults.start();
+      }
+    }
+
+    @Override
+    public void progressed(Window period, List<Delay> delays) throws IOException {
+      if (series != null) {
+        series.add(openMicros, period, delays, Trial.diskBytes(rig.debugger().status()));
+      }
+      log.accept(
+          String.format(
+              Locale.ROOT,
+              "%.0f s: %,.0f messages/s, %,d plants found",
+              (period.to().service().micros() - openMicros) / 1e6,
+              period.perSecond(Counter.DELIVERED),
+              delays.size()));
+    }
+
+    @Override
+    public void windowClosed() throws InterruptedException {
+      if (faults != null) {
+        faults.stop();
+      }
+    }
+  }
+}

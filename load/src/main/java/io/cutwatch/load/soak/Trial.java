@@ -1,0 +1,226 @@
+package io.cutwatch.load.soak;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.api.Subscription;
+import io.cutwatch.load.rig.Progress;
+import io.cutwatch.load.rig.Rig;
+import io.cutwatch.load.rig.Service;
+import io.cutwatch.load.rig.Usage;
+import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Mark;
+import io.cutwatch.load.tidewater.Topology;
+import io.cutwatch.load.tidewater.Watches;
+import io.cutwatch.load.tidewater.Workload;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One run of the service: warm-up, the measured window, the finish, and the check of its answers.
+ */
+public final class Trial {
+  private static final long SECOND_MICROS = 1_000_000;
+  private static final long POLL_MS = 250;
+
+  /** How long the load goes on after the window, at most, for the last plants to be found live. */
+  private static final Duration LIVE_GRACE = Duration.ofSeconds(30);
+
+  private static final Duration VERDICT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STREAM_TIMEOUT = Duration.ofSeconds(30);
+  private static final int PAGE = 2_000;
+
+  /** Told what happens in a trial. */
+  public interface Observer {
+    /** How many seconds are to lie between calls of {@link #progressed}; 0 for no calls. */
+    default int periodSeconds() {
+      return 0;
+    }
+
+    default void windowOpened(Snapshot first) throws IOException {}
+
+    /** The delays are all those of the run so far. */
+    default void progressed(Window period, List<Delay> delays) throws IOException {}
+
+    /** The service runs on until this returns. */
+    default void windowClosed() throws IOException, InterruptedException {}
+
+    /** Called on another thread. */
+    default void detected(Reported detection) {}
+  }
+
+  /**
+   * What came of a run with the library.
+   *
+   * @param messages all that were delivered, outside the window too
+   * @param historyBytes the length of all histories
+   * @param diskBytes how much the nodes' disks grew in all
+   */
+  public record Outcome(
+      String run,
+      Window window,
+      Answers answers,
+      List<Delay> delays,
+      Report report,
+      double finishSeconds,
+      long messages,
+      long historyBytes,
+      long diskBytes,
+      Usage finalUsage) {}
+
+  private final Rig rig;
+  private final Workload workload;
+  private final StampKind stamps;
+  private final int perJvm;
+  private final Service service;
+  private final Scorecard scorecard = new Scorecard();
+
+  public Trial(Rig rig, Workload workload, StampKind stamps, int perJvm) {
+    this.rig = rig;
+    this.workload = workload;
+    this.stamps = stamps;
+    this.perJvm = perJvm;
+    service = rig.service();
+  }
+
+  /** Runs the same service, and reads the same meters, with no probe. */
+  Window runWithoutLibrary() throws IOException, InterruptedException {
+    Window window = measure(service.start(workload, null, stamps, perJvm), new Observer() {});
+    service.stop();
+    return window;
+  }
+
+  public Outcome run(Observer observer) throws IOException, InterruptedException {
+    String run = "soak-" + UUID.randomUUID().toString().substring(0, 13);
+    Debugger debugger = rig.debugger();
+    Map<String, String> watches = Watches.of(workload);
+    List<WatchSpec> specs = new ArrayList<>();
+    watches.forEach((name, condition) -> specs.add(new WatchSpec(name, condition, null)));
+    List<String> roster = new Topology(workload.scale(), workload.shape()).roster();
+    long diskBefore = diskBytes(debugger.status());
+    debugger.startRun(run, new RunStart(roster, rig.shippers(), specs));
+
+    try (Subscription live = debugger.follow(run, 0, detection -> receive(detection, observer))) {
+      Window window = measure(service.start(workload, run, stamps, perJvm), observer);
+      awaitLastPlants();
+      Progress last = service.stop();
+      scorecard.record(last.marks());
+
+      long finishMicros = Mark.nowMicros();
+      debugger.finishRun(run, RunFinish.of(null));
+      debugger.awaitVerdicts(run, VERDICT_TIMEOUT);
+      double finishSeconds = (Mark.nowMicros() - finishMicros) / 1e6;
+      Report report = debugger.report(run, 1);
+      awaitStream(live, report);
+      compareEveryNode(run, report.settled() ? Long.MAX_VALUE : live.lastSequence());
+      return new Outcome(
+          run,
+          window,
+          scorecard.finish(watches.keySet(), report),
+          scorecard.delays(),
+          report,
+          finishSeconds,
+          last.count(Counter.DELIVERED),
+          debugger.histories(run).stream().mapToLong(StoredHistory::length).sum(),
+          diskBytes(debugger.status()) - diskBefore,
+          rig.usage());
+    }
+  }
+
+  static long diskBytes(Status status) {
+    return status.nodes().stream().mapToLong(Status.Node::diskUsedBytes).sum();
+  }
+
+  private void receive(Reported detection, Observer observer) {
+    long arrivalMicros = Mark.nowMicros();
+    scorecard.reported(detection, arrivalMicros);
+    observer.detected(detection);
+  }
+
+  private Window measure(long beginMicros, Observer observer)
+      throws IOException, InterruptedException {
+    long openMicros = beginMicros + workload.warmUpMillis() * 1000;
+    long closeMicros = openMicros + workload.windowMillis() * 1000;
+    sleepUntil(openMicros);
+    Snapshot first = snapshot();
+    observer.windowOpened(first);
+    Snapshot previous = first;
+    int period = observer.periodSeconds();
+    for (int second = 1; openMicros + second * SECOND_MICROS < closeMicros; second++) {
+      sleepUntil(openMicros + second * SECOND_MICROS);
+      if (period > 0 && second % period == 0) {
+        Snapshot next = snapshot();
+        observer.progressed(new Window(previous, next), scorecard.delays());
+        previous = next;
+      } else if (Mark.nowMicros() < closeMicros) {
+        // Often, since the counters of a connection go when it closes.
+        rig.usage();
+      }
+    }
+    sleepUntil(closeMicros);
+    Snapshot last = snapshot();
+    observer.progressed(new Window(previous, last), scorecard.delays());
+    observer.windowClosed();
+    return new Window(first, last);
+  }
+
+  private Snapshot snapshot() throws IOException {
+    Progress progress = service.sample();
+    scorecard.record(progress.marks());
+    return new Snapshot(progress, rig.usage());
+  }
+
+  private void awaitLastPlants() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + LIVE_GRACE.toNanos();
+    do {
+      scorecard.record(service.sample().marks());
+      Thread.sleep(POLL_MS);
+    } while (!scorecard.caughtUp() && System.nanoTime() - deadline < 0);
+    scorecard.endLive();
+  }
+
+  private static void awaitStream(Subscription live, Report report) throws InterruptedException {
+    long deadline = System.nanoTime() + STREAM_TIMEOUT.toNanos();
+    while (live.lastSequence() < report.lastSequence()) {
+      if (live.ended().isDone() || System.nanoTime() - deadline > 0) {
+        throw new DebuggerException(
+            "the subscriber got %d of %d detections"
+                .formatted(live.lastSequence(), report.lastSequence()));
+      }
+      Thread.sleep(POLL_MS);
+    }
+    live.close();
+  }
+
+  private void compareEveryNode(String run, long lastSequence) {
+    for (Address node : rig.nodes()) {
+      try (Debugger one = rig.debuggerAt(node)) {
+        List<Reported> kept = new ArrayList<>();
+        for (List<Reported> page = one.detections(run, null, 0, PAGE);
+            !page.isEmpty();
+            page = one.detections(run, null, kept.get(kept.size() - 1).sequence(), PAGE)) {
+          kept.addAll(page);
+        }
+        kept.removeIf(detection -> detection.sequence() > lastSequence);
+        scorecard.compareWithFinal(kept);
+      }
+    }
+  }
+
+  private static void sleepUntil(long wallMicros) throws InterruptedException {
+    TimeUnit.MICROSECONDS.sleep(wallMicros - Mark.nowMicros());
+  }
+}

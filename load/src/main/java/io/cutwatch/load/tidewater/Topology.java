@@ -1,0 +1,185 @@
+package io.cutwatch.load.tidewater;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The service's processes and their connections. A process is a number: the gateways come first,
+ * then routers, replicas and coordinators.
+ *
+ * <p>A <em>region</em> has at most 600 processes and its own accounts, so that a process has about
+ * as many peers at any scale. Receipts cross between regions, except in the {@link Shape#GROUPS}
+ * shape, whose regions are small and apart.
+ */
+@SuppressWarnings("EnumOrdinal") // The order of the jobs is the order of the processes.
+public final class Topology {
+  static final int REPLICAS_PER_SHARD = 3;
+  private static final int COORDINATORS_PER_REPLICA = 8;
+  private static final int GATEWAYS_PER_COORDINATOR = 30;
+  private static final int FOREIGN_GATEWAYS_PER_COORDINATOR = 6;
+
+  /** What a process does. */
+  enum Job {
+    GATEWAY,
+    ROUTER,
+    REPLICA,
+    COORDINATOR
+  }
+
+  private final Shape shape;
+  private final int regions;
+  private final int[] perRegion;
+  private final int[] first = new int[Job.values().length + 1];
+
+  public Topology(double scale, Shape shape) {
+    this.shape = shape;
+    regions =
+        (int) (shape == Shape.GROUPS ? Math.max(2, Math.round(10 * scale)) : Math.ceil(scale));
+    double share = scale / regions;
+    perRegion =
+        new int[] {
+          atLeast(2, 120 * share),
+          atLeast(1, 60 * share),
+          atLeast(1, 120 * share) * REPLICAS_PER_SHARD,
+          atLeast(2, 60 * share)
+        };
+    for (int job = 0; job < perRegion.length; job++) {
+      first[job + 1] = first[job] + regions * perRegion[job];
+    }
+  }
+
+  private static int atLeast(int least, double wanted) {
+    return (int) Math.max(least, Math.round(wanted));
+  }
+
+  public int processes() {
+    return first[perRegion.length];
+  }
+
+  public List<String> roster() {
+    List<String> names = new ArrayList<>();
+    for (int process = 0; process < processes(); process++) {
+      names.add(name(process));
+    }
+    return names;
+  }
+
+  String name(int process) {
+    int ordinal = ordinal(process);
+    return switch (job(process)) {
+      case GATEWAY -> "gateway-" + ordinal;
+      case ROUTER -> "router-" + ordinal;
+      case REPLICA -> "replica-" + shardOf(process) + "abc".charAt(ordinal % REPLICAS_PER_SHARD);
+      case COORDINATOR -> "coordinator-" + ordinal;
+    };
+  }
+
+  int regions() {
+    return regions;
+  }
+
+  int count(Job job) {
+    return regions * perRegion(job);
+  }
+
+  int perRegion(Job job) {
+    return perRegion[job.ordinal()];
+  }
+
+  Job job(int process) {
+    for (Job job : Job.values()) {
+      if (process < first[job.ordinal() + 1]) {
+        return job;
+      }
+    }
+    throw new IllegalArgumentException("there is no process " + process);
+  }
+
+  /** The place of a process among all that have its job. */
+  int ordinal(int process) {
+    return process - first[job(process).ordinal()];
+  }
+
+  int process(Job job, int ordinal) {
+    return first[job.ordinal()] + ordinal;
+  }
+
+  int process(Job job, int region, int ordinalInRegion) {
+    return process(job, region * perRegion(job) + ordinalInRegion);
+  }
+
+  int region(int process) {
+    return ordinal(process) / perRegion(job(process));
+  }
+
+  int shards() {
+    return regions * shardsPerRegion();
+  }
+
+  int shardsPerRegion() {
+    return perRegion(Job.REPLICA) / REPLICAS_PER_SHARD;
+  }
+
+  int shardOf(int replica) {
+    return ordinal(replica) / REPLICAS_PER_SHARD;
+  }
+
+  int replica(int shard, int place) {
+    return process(Job.REPLICA, shard * REPLICAS_PER_SHARD + place);
+  }
+
+  /** The router through which a shard's leadership, and the locks of its accounts, change hands. */
+  int routerOf(int shard) {
+    int inRegion = shard % shardsPerRegion() % perRegion(Job.ROUTER);
+    return process(Job.ROUTER, shard / shardsPerRegion(), inRegion);
+  }
+
+  /** Whether two processes have a connection. It carries messages both ways. */
+  boolean linked(int one, int other) {
+    int low = Math.min(one, other);
+    int high = Math.max(one, other);
+    if (low == high) {
+      return false;
+    }
+    if (shape == Shape.MESH) {
+      return true;
+    }
+    if (region(low) != region(high)) {
+      return shape != Shape.GROUPS
+          && carriesReceipts(low, high)
+          && isPayee(low, high, count(Job.GATEWAY) / FOREIGN_GATEWAYS_PER_COORDINATOR);
+    }
+    return switch (job(high)) {
+      case GATEWAY -> false;
+      case ROUTER -> job(low) == Job.GATEWAY;
+      case REPLICA ->
+          low == routerOf(shardOf(high))
+              || (job(low) == Job.REPLICA && shardOf(low) == shardOf(high));
+      case COORDINATOR ->
+          switch (job(low)) {
+            case GATEWAY -> isPayee(low, high, perRegion(Job.GATEWAY) / GATEWAYS_PER_COORDINATOR);
+            case ROUTER -> true;
+            case REPLICA -> reportsTo(low, high);
+            case COORDINATOR -> false;
+          };
+    };
+  }
+
+  /** Whether the messages between two processes may wait long to be consumed. */
+  boolean lags(int one, int other) {
+    return shape == Shape.LAGGING && carriesReceipts(Math.min(one, other), Math.max(one, other));
+  }
+
+  private boolean carriesReceipts(int low, int high) {
+    return job(low) == Job.GATEWAY && job(high) == Job.COORDINATOR;
+  }
+
+  private boolean isPayee(int gateway, int coordinator, int stride) {
+    return (ordinal(gateway) + ordinal(coordinator)) % Math.max(1, stride) == 0;
+  }
+
+  private boolean reportsTo(int replica, int coordinator) {
+    int distance = ordinal(coordinator) - ordinal(replica) * COORDINATORS_PER_REPLICA;
+    return Math.floorMod(distance, perRegion(Job.COORDINATOR)) < COORDINATORS_PER_REPLICA;
+  }
+}
