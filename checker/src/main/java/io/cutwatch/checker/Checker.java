@@ -1,0 +1,168 @@
+package io.cutwatch.checker;
+
+import io.cutwatch.checker.index.Intake;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.Gaps;
+import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.model.WatchSpec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Checks some watches against one run's histories.
+ *
+ * <p>It has no thread, clock or file of its own, and is not thread-safe. Which matches it finds
+ * depends only on the histories, never on the order in which their bytes arrive. If a call throws,
+ * the checker must be discarded.
+ */
+public final class Checker {
+  private static final int BACKLOG_CHUNKS = 64;
+
+  /** Reading far ahead of a busy watch would push its blocks out of memory. */
+  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 2;
+
+  private final Scratch scratch;
+  private final RunIndex run;
+  private final Intake intake;
+  private final Findings findings;
+  private final Map<String, WatchChecker> watches = new LinkedHashMap<>();
+  private final Map<String, Long> concludedVersions = new LinkedHashMap<>();
+  private boolean busy;
+  private List<Gap> gaps = List.of();
+  private long gapsVersion = -1;
+
+  public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
+    this.findings = findings;
+    scratch = new Scratch(file, memoryBytes / 2);
+    run = new RunIndex(source, scratch, memoryBytes / 2);
+    intake = new Intake(run);
+  }
+
+  /**
+   * Goes on from a checkpoint. Tell it again how long the histories are, and the run's facts.
+   *
+   * @throws RuntimeException if the checkpoint is unusable; start afresh then
+   */
+  public static Checker restore(
+      byte[] checkpoint, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
+    Checker checker = new Checker(source, file, memoryBytes, findings);
+    Loader in = new Loader(checkpoint);
+    checker.scratch.load(in);
+    checker.run.load(in);
+    for (int left = in.nextInt(); left > 0; left--) {
+      checker.assign(Assignment.load(in)).load(in);
+    }
+    return checker;
+  }
+
+  /**
+   * So many bytes of a history are confirmed.
+   *
+   * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
+   */
+  public void historyGrew(long history, long confirmedLength, long aliveMicros) {
+    intake.grew(history, confirmedLength, aliveMicros);
+  }
+
+  public void factsChanged(RunFacts facts) {
+    run.setFacts(facts);
+  }
+
+  public void addWatch(WatchSpec spec) {
+    addWatch(spec, 0, 1);
+  }
+
+  /** Checks one of so many shares of a watch's instances. Adding the same again does nothing. */
+  public void addWatch(WatchSpec spec, int share, int shares) {
+    Assignment assignment = new Assignment(spec, share, shares);
+    WatchChecker present = watches.get(spec.name());
+    if (present == null || !present.assignment().equals(assignment)) {
+      assign(assignment);
+    }
+  }
+
+  private WatchChecker assign(Assignment assignment) {
+    WatchChecker watch = new WatchChecker(run, assignment, findings);
+    removeWatch(assignment.spec().name());
+    watches.put(assignment.spec().name(), watch);
+    return watch;
+  }
+
+  public void removeWatch(String name) {
+    watches.remove(name);
+    concludedVersions.remove(name);
+  }
+
+  /** The names of its watches, a restored checker's included. */
+  public List<String> watchNames() {
+    return List.copyOf(watches.keySet());
+  }
+
+  /**
+   * Does a few milliseconds of work for each watch, and returns whether there is more to do at
+   * once. While the run is live, call it every few milliseconds even so: some work is put off.
+   */
+  public boolean step(long nowNanos) {
+    intake.read(busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS, nowNanos);
+    busy = false;
+    for (WatchChecker watch : watches.values()) {
+      busy |= watch.step(nowNanos, intake.ripeThrough());
+    }
+    if (run.facts().finished() && !intake.hasBacklog()) {
+      watches.forEach(this::concludeIfSettled);
+    }
+    return busy || intake.hasBacklog();
+  }
+
+  private void concludeIfSettled(String name, WatchChecker watch) {
+    if (concludedVersions.getOrDefault(name, -1L) != run.version()
+        && watch.isSettled()
+        && run.all().stream().noneMatch(timeline -> timeline.supply().isAwaited())) {
+      concludedVersions.put(name, run.version());
+      watch.conclude(gaps());
+    }
+  }
+
+  public WatchProgress progress(String watch) {
+    long unread = run.all().stream().mapToLong(timeline -> timeline.supply().unreadBytes()).sum();
+    return Objects.requireNonNull(watches.get(watch), watch).progress(unread, gaps());
+  }
+
+  private List<Gap> gaps() {
+    if (gapsVersion != run.version()) {
+      gapsVersion = run.version();
+      gaps = Gaps.of(run);
+    }
+    return gaps;
+  }
+
+  /**
+   * Flushes the scratch file, and returns the rest of the state. Store it only once every finding
+   * handed over so far has been committed, and then call {@link #checkpointStored}.
+   */
+  public byte[] checkpoint() {
+    Saver out = new Saver();
+    scratch.save(out);
+    run.save(out);
+    out.put(watches.size());
+    for (WatchChecker watch : watches.values()) {
+      watch.assignment().save(out);
+      watch.save(out);
+    }
+    return out.finish();
+  }
+
+  /** The latest checkpoint has replaced the earlier ones, whose pages may now be reused. */
+  public void checkpointStored() {
+    scratch.checkpointStored();
+  }
+}

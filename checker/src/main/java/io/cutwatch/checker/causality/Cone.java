@@ -1,0 +1,229 @@
+package io.cutwatch.checker.causality;
+
+import io.cutwatch.checker.index.Block;
+import io.cutwatch.checker.index.Blocks;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Scratch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The causal past of some points: the join of their vector clocks, completed only as far as the
+ * questions need.
+ *
+ * <p>It scans what each process had heard, newest first, and never below the time in question,
+ * since a cause has a lower Lamport time than its effect. No record is scanned twice, and none
+ * behind a summary at all. With {@code direct} stamps every sender is scanned in turn; with {@code
+ * vector} stamps a point's own history already has its whole clock.
+ *
+ * <p>Causes that came by a damaged stamp are not seen here: see {@link HiddenCauses}.
+ */
+public final class Cone {
+  /** How many records of one process are scanned before a newer stretch gets its turn. */
+  private static final int RECORDS_PER_TURN = 48;
+
+  private static final int TURN_EFFORT = 20;
+
+  private final RunIndex run;
+  private final Stretches unscanned = new Stretches();
+
+  /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
+  private long[] reached = {};
+
+  private long[] queued = {};
+  private int[] touched = {};
+  private int touchedCount;
+
+  /** Those that the cone reaches further into than has been read. */
+  private final List<Timeline> dangling = new ArrayList<>();
+
+  private long danglingVersion;
+  private long newestPoint;
+
+  /** Anything before this time may be in the cone, by way of records that a spool dropped. */
+  private long droppedBefore;
+
+  private @Nullable Timeline awaited;
+
+  public Cone(RunIndex run) {
+    this.run = run;
+  }
+
+  public void clear() {
+    for (int i = 0; i < touchedCount; i++) {
+      reached[touched[i]] = 0;
+      queued[touched[i]] = 0;
+    }
+    touchedCount = 0;
+    unscanned.clear();
+    dangling.clear();
+    newestPoint = 0;
+    droppedBefore = 0;
+  }
+
+  /** Whether clearing it and adding the latest points again would free much memory. */
+  public boolean isCluttered() {
+    return unscanned.size() > 4 * reached.length + 1024;
+  }
+
+  /** Adds a point, which must have been read, with its past. */
+  public void add(Timeline timeline, long time) {
+    refresh();
+    newestPoint = Math.max(newestPoint, time);
+    reach(timeline.number(), time);
+    enqueue(timeline, time);
+  }
+
+  /** Whether the records read so far put this time of the timeline in the cone. */
+  public boolean reaches(Timeline timeline, long time) {
+    refresh();
+    int target = timeline.number();
+    if (reached[target] < time && time <= run.frontier().lastHeard(target)) {
+      while (reached[target] < time && unscanned.topNewest() > time) {
+        scanNewest(time);
+      }
+    }
+    return reached[target] >= time;
+  }
+
+  /** As {@link #reaches}, but says NO only if no missing record could change that. */
+  public Answer contains(Timeline timeline, long time) {
+    if (reaches(timeline, time)) {
+      return Answer.YES;
+    }
+    if (newestPoint <= run.wholeThrough()) {
+      return Answer.NO;
+    }
+    scanAbove(time);
+    return missingAbove(time);
+  }
+
+  /** Whatever a missing record refers to is older than the record. */
+  private Answer missingAbove(long time) {
+    Answer answer = droppedBefore > time ? Answer.LOST : Answer.NO;
+    for (int i = 0; i < dangling.size() && answer != Answer.LOST; i++) {
+      Timeline timeline = dangling.get(i);
+      if (reached[timeline.number()] > time) {
+        answer = timeline.isSpent() ? Answer.LOST : Answer.LATE;
+        awaited = timeline;
+      }
+    }
+    return answer;
+  }
+
+  /** The history that the last LATE was waiting for. */
+  public @Nullable Timeline awaited() {
+    return awaited;
+  }
+
+  /** The latest time of the timeline that has been found in the cone so far. */
+  public long reached(Timeline timeline) {
+    refresh();
+    return reached[timeline.number()];
+  }
+
+  /** Finds all of the cone that can be found, and returns the timelines that it touches. */
+  public List<Timeline> complete() {
+    refresh();
+    scanAbove(0);
+    return Arrays.stream(touched, 0, touchedCount).mapToObj(run::numbered).toList();
+  }
+
+  private void scanAbove(long time) {
+    while (unscanned.topNewest() > time) {
+      scanNewest(time);
+    }
+  }
+
+  /** Catches up with what has been read since the last question. */
+  private void refresh() {
+    int timelines = run.all().size();
+    if (timelines > reached.length) {
+      reached = Arrays.copyOf(reached, timelines);
+      queued = Arrays.copyOf(queued, timelines);
+      touched = Arrays.copyOf(touched, timelines);
+    }
+    if (danglingVersion != run.version()) {
+      danglingVersion = run.version();
+      dangling.forEach(timeline -> enqueue(timeline, reached[timeline.number()]));
+      dangling.removeIf(timeline -> reached[timeline.number()] <= timeline.known());
+    }
+  }
+
+  private void reach(int timeline, long time) {
+    if (time > reached[timeline]) {
+      if (reached[timeline] == 0) {
+        touched[touchedCount++] = timeline;
+      }
+      reached[timeline] = time;
+    }
+  }
+
+  private void reachAndFollow(int sender, long time) {
+    long before = reached[sender];
+    if (time > before) {
+      reach(sender, time);
+      Timeline timeline = run.numbered(sender);
+      if (time > timeline.known() && before <= timeline.known()) {
+        dangling.add(timeline);
+      }
+      enqueue(timeline, time);
+    }
+  }
+
+  private void enqueue(Timeline timeline, long time) {
+    int number = timeline.number();
+    long newest = Math.min(time, timeline.known());
+    if (newest > queued[number]) {
+      unscanned.add(number, queued[number], newest);
+      queued[number] = newest;
+      if (timeline.isDirect()) {
+        droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
+      }
+    }
+  }
+
+  /** Scans the newest stretch for one turn, stopping at the time in question. */
+  private void scanNewest(long floor) {
+    Timeline timeline = run.numbered(unscanned.topTimeline());
+    long after = unscanned.topAfter();
+    long newest = unscanned.topNewest();
+    unscanned.removeTop();
+    run.effort().spend(TURN_EFFORT + RECORDS_PER_TURN);
+    boolean follow = timeline.isDirect();
+    Blocks blocks = timeline.blocks();
+    Block block = blocks.at(newest);
+    int left = RECORDS_PER_TURN;
+    long previous = 0;
+    for (int end = block.heardThrough(newest); ; end = block.heardCount()) {
+      for (int i = end - 1; i >= 0; i--) {
+        long at = block.heardAt(i);
+        if (at <= after) {
+          return;
+        }
+        // The entries of one vector clock share a time, and a turn cannot end among them.
+        if ((left-- <= 0 || at <= floor) && at != previous) {
+          unscanned.add(timeline.number(), after, at);
+          return;
+        }
+        previous = at;
+        if (follow) {
+          reachAndFollow(block.sender(i), block.sentAt(i));
+        } else {
+          reach(block.sender(i), block.sentAt(i));
+        }
+      }
+      if (block.startTime() < after) {
+        return;
+      }
+      if (block.summary() != Scratch.NULL) {
+        blocks.readSummary(block.summary(), follow ? this::reachAndFollow : this::reach);
+        return;
+      }
+      block = blocks.get(block.number() - 1);
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package io.cutwatch.checker.index;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+
+import io.cutwatch.checker.scratch.Lists;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Scratch.Arena;
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Random access to one history, by time or position. Only the place and state at which each block
+ * starts is kept; an old block is decoded again from the store when it is needed.
+ *
+ * <p>Every so often a block also has a <em>summary</em>: for each peer, the latest time heard in
+ * all earlier blocks (Fowler and Zwaenepoel's dependency vector). A search therefore never goes
+ * further back than the nearest summary, however old the thing that it looks for.
+ */
+public final class Blocks {
+  /** Keeps summaries to half a byte for each record. */
+  private static final int RECORDS_PER_SUMMARY_ENTRY = 16;
+
+  private static final int TIME = 0;
+  private static final int POSITION = 1;
+  private static final int OFFSET = 2;
+  private static final int WALL = 3;
+  private static final int SUMMARY = 4;
+  private static final int START_WORDS = 5;
+
+  /** Takes one entry of a summary. */
+  @FunctionalInterface
+  public interface Hearer {
+    void heard(int sender, long sentAt);
+  }
+
+  private final RunIndex run;
+  private final Scratch scratch;
+  private final Lists lists;
+  private final long history;
+  private final int timeline;
+  private long starts = NULL;
+  private boolean direct;
+
+  private int peerCount;
+  private int[] peers = {};
+  private long[] lastHeard = {};
+  private int flagCount;
+  private int[] flags = {};
+  private long recordsSinceSummary;
+
+  private Block tail = new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), null);
+  private Block beforeTail = tail;
+
+  Blocks(RunIndex run, long history, int timeline) {
+    this.run = run;
+    this.scratch = run.scratch();
+    this.lists = new Lists(scratch, Arena.INDEX, START_WORDS);
+    this.history = history;
+    this.timeline = timeline;
+  }
+
+  void open(long offset, HistoryDecoder state) {
+    direct = state.direct();
+    starts = lists.create();
+    tail = begin(0, offset, state, writeSummary());
+    beforeTail = tail;
+  }
+
+  void addPeer(int sender) {
+    if (peerCount == peers.length) {
+      peers = Arrays.copyOf(peers, 2 * peerCount + 2);
+      lastHeard = Arrays.copyOf(lastHeard, peers.length);
+    }
+    peers[peerCount++] = sender;
+  }
+
+  void addFlag(int flag) {
+    if (flagCount == flags.length) {
+      flags = Arrays.copyOf(flags, 2 * flagCount + 2);
+    }
+    flags[flagCount++] = flag;
+  }
+
+  /** Adds a HEARD record, and returns its sender. */
+  int addHeard(HistoryDecoder record) {
+    int peer = checked(record.argument(), peerCount);
+    lastHeard[peer] = Math.max(lastHeard[peer], record.sentAt());
+    tail.addHeard(record.heardAt(), peers[peer], record.sentAt());
+    return peers[peer];
+  }
+
+  /** Adds any other record, and returns the flag that it changes. */
+  int add(int type, HistoryDecoder record, long wallBefore) {
+    return addTo(tail, type, record, wallBefore);
+  }
+
+  private int addTo(Block block, int type, HistoryDecoder record, long wallBefore) {
+    int flag = FlagNames.NONE;
+    switch (type) {
+      case NOTE -> block.addNote(record.text());
+      case DAMAGE, GAP, RESUME, RESTART -> block.addEvent(type, flag, record, wallBefore);
+      case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> {
+        flag = flags[checked(record.argument(), flagCount)] + (type >= RAISE_KEY ? 1 : 0);
+        boolean raised = type == RAISE || type == RAISE_KEY;
+        block.addEvent(raised ? RAISE : LOWER, flag, record, wallBefore);
+      }
+      default -> {
+        // The rest describe the history as a whole.
+      }
+    }
+    return flag;
+  }
+
+  private static int checked(long number, int count) {
+    if (number >= count) {
+      throw new CorruptHistoryException("a record uses a peer or flag that was never declared");
+    }
+    return (int) number;
+  }
+
+  boolean tailIsFull() {
+    return tail.isFull();
+  }
+
+  void startBlock(long offset, HistoryDecoder state) {
+    recordsSinceSummary += tail.heardCount() + tail.eventCount();
+    long summary = tail.heardCount() == 0 ? tail.summary() : NULL;
+    if (summary == NULL && recordsSinceSummary >= (long) RECORDS_PER_SUMMARY_ENTRY * peerCount) {
+      summary = writeSummary();
+    }
+    run.cache().add(timeline, tail);
+    beforeTail = tail;
+    tail = begin(tail.number + 1, offset, state, summary);
+  }
+
+  private Block begin(long number, long offset, HistoryDecoder state, long summary) {
+    long entry = lists.append(starts, state.time());
+    scratch.set(entry + POSITION, state.position());
+    scratch.set(entry + OFFSET, offset);
+    scratch.set(entry + WALL, state.wall());
+    scratch.set(entry + SUMMARY, summary);
+    return new Block(number, startOf(number), number == 0 ? null : tail);
+  }
+
+  private long writeSummary() {
+    recordsSinceSummary = 0;
+    long summary = scratch.allocate(Arena.INDEX, 1L + peerCount);
+    scratch.set(summary, peerCount);
+    for (int peer = 0; peer < peerCount; peer++) {
+      scratch.set(summary + 1 + peer, lastHeard[peer]);
+    }
+    return summary;
+  }
+
+  public void readSummary(long summary, Hearer hearer) {
+    int count = (int) scratch.get(summary);
+    run.effort().spend(count);
+    for (int peer = 0; peer < count; peer++) {
+      hearer.heard(peers[peer], scratch.get(summary + 1 + peer));
+    }
+  }
+
+  /** The last block that can hold a record at or before this time. */
+  public Block at(long time) {
+    if (time > tail.startTime() || tail.number == 0) {
+      return tail;
+    }
+    if (time > beforeTail.startTime()) {
+      return beforeTail;
+    }
+    return get(Math.max(0, lists.countAtMost(starts, TIME, time - 1) - 1));
+  }
+
+  /** The last block that starts at or before this position, which skips those with no event. */
+  Block after(long position) {
+    return position >= tail.start.position()
+        ? tail
+        : get(lists.countAtMost(starts, POSITION, position) - 1);
+  }
+
+  long startPosition(long number) {
+    return number == tail.number ? tail.start.position() : lists.get(starts, number, POSITION);
+  }
+
+  Block tail() {
+    return tail;
+  }
+
+  public Block get(long number) {
+    if (number >= beforeTail.number) {
+      return number == tail.number ? tail : beforeTail;
+    }
+    Block block = run.cache().get(timeline, number);
+    if (block == null) {
+      block = decode(number, lists.get(starts, number + 1, OFFSET), tail);
+      run.cache().add(timeline, block);
+    }
+    return block;
+  }
+
+  private Block.Start startOf(long number) {
+    long entry = lists.entry(starts, number);
+    return new Block.Start(
+        scratch.get(entry + OFFSET),
+        scratch.get(entry + TIME),
+        scratch.get(entry + POSITION),
+        scratch.get(entry + WALL),
+        scratch.get(entry + SUMMARY));
+  }
+
+  private Block decode(long number, long endOffset, @Nullable Block like) {
+    Block.Start start = startOf(number);
+    byte[] bytes = new byte[Math.toIntExact(endOffset - start.offset())];
+    if (bytes.length > 0) {
+      run.source().read(history, start.offset(), bytes, bytes.length);
+    }
+    run.effort().spend(bytes.length);
+    HistoryDecoder record = new HistoryDecoder();
+    record.resume(direct, start.time(), start.position(), start.wall());
+    record.feed(bytes, 0, bytes.length);
+    Block block = new Block(number, start, like);
+    long wallBefore = record.wall();
+    for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
+      if (type == HistoryDecoder.HEARD) {
+        block.addHeard(record.heardAt(), peers[(int) record.argument()], record.sentAt());
+      } else {
+        addTo(block, type, record, wallBefore);
+        wallBefore = record.wall();
+      }
+    }
+    return block;
+  }
+
+  void save(Saver out) {
+    out.put(starts).put(direct).put(recordsSinceSummary);
+    out.put(peers, peerCount).put(lastHeard, peerCount).put(flags, flagCount);
+  }
+
+  void load(Loader in, long readBytes) {
+    starts = in.nextLong();
+    direct = in.nextBoolean();
+    recordsSinceSummary = in.nextLong();
+    peers = in.nextInts();
+    lastHeard = in.nextLongs();
+    flags = in.nextInts();
+    peerCount = peers.length;
+    flagCount = flags.length;
+    if (starts != NULL) {
+      tail = decode(lists.size(starts) - 1, readBytes, null);
+      beforeTail = tail;
+    }
+  }
+}

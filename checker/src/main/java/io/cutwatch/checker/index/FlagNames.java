@@ -1,0 +1,53 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Numbers the flag names that a run has declared. A name's plain flag has an even number, and its
+ * keyed flags share the next.
+ */
+public final class FlagNames {
+  /** The flag of an event that changes none, and of a name that no process has declared. */
+  public static final int NONE = 0;
+
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final List<String> names = new ArrayList<>();
+
+  public static boolean isKeyed(int flag) {
+    return (flag & 1) != 0;
+  }
+
+  public int find(String name, boolean keyed) {
+    int plain = numbers.getOrDefault(name, NONE);
+    return plain != NONE && keyed ? plain + 1 : plain;
+  }
+
+  public List<String> all() {
+    return names;
+  }
+
+  int declare(String name) {
+    return numbers.computeIfAbsent(
+        name,
+        added -> {
+          names.add(added);
+          return 2 * names.size();
+        });
+  }
+
+  void save(Saver out) {
+    out.put(names.size());
+    names.forEach(out::put);
+  }
+
+  void load(Loader in) {
+    for (int left = in.nextInt(); left > 0; left--) {
+      declare(in.nextText());
+    }
+  }
+}

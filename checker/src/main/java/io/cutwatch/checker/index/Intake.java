@@ -1,0 +1,106 @@
+package io.cutwatch.checker.index;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Reads confirmed bytes into the index, and says which events are ripe.
+ *
+ * <p>An event is ripe once all that precedes it has been read, or after a short wait. Taking ripe
+ * events in Lamport order lets a key's holders arrive one after the other, which is the cheap case.
+ * No answer depends on it.
+ */
+public final class Intake {
+  private static final int CHUNK_BYTES = 4096;
+  private static final long RIPEN_NANOS = 15_000_000;
+
+  private final RunIndex run;
+  private final byte[] chunk = new byte[CHUNK_BYTES];
+  private final BitSet unread = new BitSet();
+  private final List<Timeline> grown = new ArrayList<>();
+
+  /** Those with more than a chunk to read. The oldest goes first, so that they stay level. */
+  private final PriorityQueue<Timeline> backlog =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Timeline::known).thenComparingInt(Timeline::number));
+
+  private long surveyedVersion = -1;
+  private long newest;
+  private long orderedThrough;
+  private long waitingSinceNanos;
+  private long waitingThrough;
+  private long waitedThrough;
+
+  public Intake(RunIndex run) {
+    this.run = run;
+  }
+
+  public void grew(long history, long confirmedLength, long aliveMicros) {
+    Timeline timeline = run.timeline(history);
+    if (timeline.supply().grew(confirmedLength, aliveMicros)) {
+      run.changed();
+    }
+    if (timeline.supply().unreadBytes() > 0 && !unread.get(timeline.number())) {
+      unread.set(timeline.number());
+      grown.add(timeline);
+    }
+  }
+
+  /** Reads a chunk of each history that was up to date, and so many chunks of the others. */
+  public void read(int backlogChunks, long nowNanos) {
+    grown.forEach(this::readChunk);
+    grown.clear();
+    for (int left = backlogChunks; left > 0 && !backlog.isEmpty(); left--) {
+      readChunk(backlog.remove());
+    }
+    if (surveyedVersion != run.version()) {
+      surveyedVersion = run.version();
+      survey();
+    }
+    if (nowNanos - waitingSinceNanos >= RIPEN_NANOS || nowNanos < waitingSinceNanos) {
+      waitedThrough = waitingThrough;
+      waitingThrough = newest;
+      waitingSinceNanos = nowNanos;
+    }
+  }
+
+  private void readChunk(Timeline timeline) {
+    timeline.readMore(chunk);
+    run.changed();
+    if (timeline.supply().unreadBytes() > 0) {
+      backlog.add(timeline);
+    } else {
+      unread.clear(timeline.number());
+    }
+  }
+
+  private void survey() {
+    long whole = Long.MAX_VALUE;
+    orderedThrough = backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known();
+    for (Timeline timeline : run.all()) {
+      long through = run.frontier().wholeThrough(timeline.number());
+      whole = Math.min(whole, Math.min(through, timeline.breaks().firstHole()));
+      if (through < orderedThrough && !timeline.isSpent()) {
+        orderedThrough = through;
+      }
+      newest = Math.max(newest, timeline.known());
+    }
+    run.setWholeThrough(whole);
+  }
+
+  public boolean hasBacklog() {
+    return !unread.isEmpty();
+  }
+
+  public long ripeThrough() {
+    boolean finished = run.facts().finished();
+    if (backlog.isEmpty()) {
+      return finished ? Long.MAX_VALUE : Math.max(orderedThrough, waitedThrough);
+    }
+    boolean catchingUp = finished || 2 * backlog.size() > run.opened().size();
+    return catchingUp ? backlog.element().known() : Math.max(orderedThrough, waitedThrough);
+  }
+}

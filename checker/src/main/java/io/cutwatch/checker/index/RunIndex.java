@@ -1,0 +1,159 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The timelines of one run, which all of its watches share. */
+public final class RunIndex {
+  private final HistorySource source;
+  private final Scratch scratch;
+  private final BlockCache cache;
+  private final Effort effort;
+  private final FlagNames flagNames = new FlagNames();
+  private final Frontier frontier = new Frontier();
+
+  private final List<Timeline> timelines = new ArrayList<>();
+  private final List<Timeline> opened = new ArrayList<>();
+  private final Long2ObjectHashMap<Timeline> byHistory = new Long2ObjectHashMap<>();
+  private final Map<String, List<Timeline>> byProcess = new HashMap<>();
+
+  private RunFacts facts = RunFacts.NONE;
+  private long version;
+  private long wholeThrough;
+
+  public RunIndex(HistorySource source, Scratch scratch, long cacheBytes) {
+    this.source = source;
+    this.scratch = scratch;
+    cache = new BlockCache(cacheBytes);
+    effort = new Effort(scratch);
+  }
+
+  public Timeline timeline(long history) {
+    Timeline timeline = byHistory.get(history);
+    if (timeline == null) {
+      timeline = new Timeline(this, history, timelines.size());
+      timelines.add(timeline);
+      byHistory.put(history, timeline);
+      frontier.ensure(timelines.size());
+    }
+    return timeline;
+  }
+
+  public Timeline numbered(int number) {
+    return timelines.get(number);
+  }
+
+  public List<Timeline> all() {
+    return timelines;
+  }
+
+  /** Those with a process name, in the order in which they got it. */
+  public List<Timeline> opened() {
+    return opened;
+  }
+
+  void opened(Timeline timeline) {
+    opened.add(timeline);
+    byProcess.computeIfAbsent(timeline.process(), name -> new ArrayList<>(1)).add(timeline);
+  }
+
+  public List<Timeline> named(String process) {
+    return byProcess.getOrDefault(process, List.of());
+  }
+
+  public RunFacts facts() {
+    return facts;
+  }
+
+  public void setFacts(RunFacts newFacts) {
+    facts = newFacts;
+    for (RunFacts.Listed listed : facts.listed()) {
+      timeline(listed.history()).supply().list(listed.length(), listed.aliveMicros());
+    }
+    for (RunFacts.Loss loss : facts.losses()) {
+      Long history = loss.history();
+      if (history != null) {
+        timeline(history).supply().lose(loss.cause());
+      } else if (facts.finished() && facts.unconfirmedHosts().isEmpty()) {
+        // Every other host has spoken, so what none of them has went with this loss.
+        timelines.stream()
+            .filter(timeline -> !timeline.supply().isListed())
+            .filter(timeline -> !timeline.isOpened() || loss.process().equals(Gap.WHOLE_RUN))
+            .forEach(timeline -> timeline.supply().lose(loss.cause()));
+      }
+    }
+    changed();
+  }
+
+  /** Rises whenever an answer that was unknown may have become known. */
+  public long version() {
+    return version;
+  }
+
+  void changed() {
+    version++;
+  }
+
+  /** No point up to this time has unread or lost records in its past. */
+  public long wholeThrough() {
+    return wholeThrough;
+  }
+
+  void setWholeThrough(long time) {
+    wholeThrough = time;
+  }
+
+  public FlagNames flagNames() {
+    return flagNames;
+  }
+
+  public Frontier frontier() {
+    return frontier;
+  }
+
+  public Effort effort() {
+    return effort;
+  }
+
+  public Scratch scratch() {
+    return scratch;
+  }
+
+  HistorySource source() {
+    return source;
+  }
+
+  BlockCache cache() {
+    return cache;
+  }
+
+  public void save(Saver out) {
+    flagNames.save(out);
+    out.put(timelines.size());
+    for (Timeline timeline : timelines) {
+      timeline.save(out.put(timeline.history()));
+    }
+    out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
+    frontier.save(out);
+  }
+
+  public void load(Loader in) {
+    flagNames.load(in);
+    for (int left = in.nextInt(); left > 0; left--) {
+      timeline(in.nextLong()).load(in);
+    }
+    for (int number : in.nextInts()) {
+      opened(numbered(number));
+    }
+    frontier.load(in);
+  }
+}

@@ -1,0 +1,28 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.WatchSpec;
+import java.util.Objects;
+
+/** A watch, and which of so many shares of its instances a checker has. */
+public record Assignment(WatchSpec spec, int share, int shares) {
+  public Assignment {
+    Objects.checkIndex(share, shares);
+  }
+
+  public void save(Saver out) {
+    Long since = spec.sinceMicros();
+    out.put(spec.name()).put(spec.condition()).put(since != null).put(since == null ? 0 : since);
+    out.put(share).put(shares);
+  }
+
+  public static Assignment load(Loader in) {
+    String name = in.nextText();
+    String condition = in.nextText();
+    boolean limited = in.nextBoolean();
+    long since = in.nextLong();
+    WatchSpec spec = new WatchSpec(name, condition, limited ? since : null);
+    return new Assignment(spec, in.nextInt(), in.nextInt());
+  }
+}

@@ -1,0 +1,105 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
+
+import io.cutwatch.checker.index.Timeline;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Values for some of a pattern's variables. Those given since a {@link #mark} can be undone. */
+final class Binding {
+  private final @Nullable String[] texts;
+  private final @Nullable Timeline[] processes;
+
+  /** What was bound, in order: a variable for its text, or its complement for its process. */
+  private final int[] trail;
+
+  private int trailSize;
+
+  Binding(Pattern pattern) {
+    int variables = pattern.variables().size();
+    texts = new String[variables];
+    processes = new Timeline[variables];
+    trail = new int[2 * variables];
+  }
+
+  int mark() {
+    return trailSize;
+  }
+
+  void undo(int mark) {
+    while (trailSize > mark) {
+      int entry = trail[--trailSize];
+      if (entry >= 0) {
+        texts[entry] = null;
+      } else {
+        processes[~entry] = null;
+      }
+    }
+  }
+
+  /** Makes the atom be about this process and key. False if it cannot be; then undo. */
+  boolean bind(Atom atom, Timeline process, String key) {
+    boolean processFits =
+        atom.processVariable() == NO_VARIABLE
+            ? atom.process() == process
+            : bindProcess(atom.processVariable(), process);
+    return processFits
+        && (atom.keyVariable() == NO_VARIABLE
+            ? atom.key().equals(key)
+            : bindText(atom.keyVariable(), key));
+  }
+
+  boolean bindText(int variable, String text) {
+    if (texts[variable] != null) {
+      return text.equals(texts[variable]);
+    }
+    texts[variable] = text;
+    trail[trailSize++] = variable;
+    return true;
+  }
+
+  boolean bindProcess(int variable, Timeline process) {
+    if (processes[variable] != null) {
+      return processes[variable] == process;
+    }
+    for (Timeline taken : processes) {
+      if (taken == process) {
+        return false;
+      }
+    }
+    processes[variable] = process;
+    trail[trailSize++] = ~variable;
+    return bindText(variable, process.process());
+  }
+
+  @Nullable String text(int variable) {
+    return texts[variable];
+  }
+
+  @Nullable Timeline process(int variable) {
+    return processes[variable];
+  }
+
+  @Nullable String keyOf(Atom atom) {
+    return atom.keyVariable() == NO_VARIABLE ? atom.key() : texts[atom.keyVariable()];
+  }
+
+  @Nullable Timeline processOf(Atom atom) {
+    int variable = atom.processVariable();
+    return variable == NO_VARIABLE ? atom.process() : processes[variable];
+  }
+
+  boolean covers(Atom atom) {
+    return processOf(atom) != null && keyOf(atom) != null;
+  }
+
+  Literal ground(Atom atom) {
+    return new Literal(
+        Objects.requireNonNull(processOf(atom)),
+        atom.negated(),
+        atom.flag(),
+        atom.flagName(),
+        Objects.requireNonNull(keyOf(atom)));
+  }
+}

@@ -1,0 +1,116 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Gap;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Chooses histories for the processes that a condition names. There is one cast unless several
+ * histories share a name; then each combination is checked, up to a limit.
+ */
+final class Casting {
+  private static final int MAX_CASTS = 64;
+
+  private final List<List<Timeline>> casts = new ArrayList<>();
+  private final List<Gap> gaps = new ArrayList<>();
+  private final String waitingFor;
+  private final RunIndex run;
+  private final int processCount;
+  private final int flagCount;
+  private final long factsVersion;
+
+  Casting(RunIndex run, Condition condition) {
+    this.run = run;
+    processCount = run.opened().size();
+    flagCount = run.flagNames().all().size();
+    factsVersion = run.facts().version();
+    List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
+    List<Term> terms = condition.terms();
+    List<String> names =
+        terms.stream().flatMap(t -> Pattern.namedBy(t, roster).stream()).distinct().sorted().toList();
+    List<String> undeclared =
+        terms.stream()
+            .map(Term::flag)
+            .distinct()
+            .filter(flag -> run.flagNames().find(flag, false) == FlagNames.NONE)
+            .toList();
+    undeclared.forEach(flag -> addGap("no process has declared the flag " + flag));
+    List<Term> unmatched = terms.stream().filter(term -> matchesNobody(term, roster)).toList();
+    if (run.facts().roster() != null) {
+      unmatched.forEach(term -> addGap("the roster has no process for " + term));
+    }
+    List<String> absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
+    if (!undeclared.isEmpty()) {
+      waitingFor = "a process to declare the flag " + undeclared.get(0);
+    } else if (!absent.isEmpty()) {
+      waitingFor = "process " + absent.get(0) + " to appear";
+    } else if (!unmatched.isEmpty()) {
+      waitingFor = "the roster";
+    } else {
+      waitingFor = "";
+      combine(names);
+    }
+  }
+
+  private boolean matchesNobody(Term term, List<String> roster) {
+    List<String> named = Pattern.namedBy(term, roster);
+    return term.process() instanceof Glob
+        ? named.isEmpty()
+        : named.stream().anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
+  }
+
+  private void combine(List<String> names) {
+    long count = 1;
+    for (String name : names) {
+      count = Math.min(MAX_CASTS + 1, count * run.named(name).size());
+    }
+    for (int number = 0; number < Math.min(count, MAX_CASTS); number++) {
+      List<Timeline> cast = new ArrayList<>();
+      int rest = number;
+      for (String name : names) {
+        List<Timeline> choices = run.named(name);
+        cast.add(choices.get(rest % choices.size()));
+        rest /= choices.size();
+      }
+      casts.add(cast);
+    }
+    if (count > MAX_CASTS) {
+      String reason = "too many separate processes share names to check each combination";
+      names.stream()
+          .filter(name -> run.named(name).size() > 1)
+          .forEach(name -> gaps.add(new Gap(name, reason, true, null, null, null)));
+    }
+  }
+
+  private void addGap(String reason) {
+    gaps.add(Gap.late(Gap.WHOLE_RUN, reason));
+  }
+
+  boolean isOutdated() {
+    return processCount != run.opened().size()
+        || flagCount != run.flagNames().all().size()
+        || factsVersion != run.facts().version();
+  }
+
+  /** None while the watch must wait: for its flags, its processes or the roster. */
+  List<List<Timeline>> casts() {
+    return casts;
+  }
+
+  /** Empty once the watch can be checked. */
+  String waitingFor() {
+    return waitingFor;
+  }
+
+  /** What keeps this watch, though not the run as a whole, from ending never held. */
+  List<Gap> gaps() {
+    return gaps;
+  }
+}

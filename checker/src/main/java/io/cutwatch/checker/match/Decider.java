@@ -1,0 +1,139 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.Elimination.Outcome;
+import io.cutwatch.checker.match.TrackedIntervals.Lack;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the elimination for the instances that are proposed, and keeps those that must wait.
+ *
+ * <p>It starts from the newcomer, not from the start of the run. That still gives the earliest
+ * match: an earlier one was proposed by its own last flag, and if it is still pending, the two
+ * starting places are merged.
+ */
+final class Decider {
+  private static final int INSTANCE_EFFORT = 40;
+
+  private final WatchContext watch;
+  private final Effort effort;
+  private final Pattern pattern;
+  private final KeyIndex index;
+  private final ToLongFunction<Timeline> indexedThrough;
+  private final Prospects prospects;
+  private final Agenda agenda;
+  private final Elimination elimination;
+
+  Decider(
+      WatchContext watch, Pattern pattern, KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
+    this.watch = watch;
+    this.pattern = pattern;
+    this.index = index;
+    this.indexedThrough = indexedThrough;
+    effort = watch.run().effort();
+    prospects = new Prospects(watch.run(), pattern);
+    agenda = new Agenda(watch.run().scratch());
+    elimination = new Elimination(watch);
+  }
+
+  Agenda agenda() {
+    return agenda;
+  }
+
+  @Nullable Timeline awaited() {
+    return agenda.isWaitingForHistory() ? elimination.awaited() : null;
+  }
+
+  void propose(Instance instance, Binding binding) {
+    effort.spend(INSTANCE_EFFORT);
+    if (watch.isDetected(instance)) {
+      return;
+    }
+    long prospect = prospects.find(instance);
+    List<TrackedIntervals> parts = partsOf(instance);
+    for (int i = 0; i < parts.size(); i++) {
+      long from = parts.get(i).lastExcluded(index.newcomer());
+      boolean pending = prospects.isPending(prospect);
+      parts.get(i).moveTo(pending ? Math.min(from, prospects.place(prospect, i)) : from);
+    }
+    agenda.renew(prospect);
+    decide(instance, binding, prospect, parts);
+  }
+
+  /** Tries the prospects that are due, and says whether the effort ran out first. */
+  boolean retry() {
+    while (!effort.exhausted() && watch.hasRoom()) {
+      long prospect = agenda.next();
+      if (prospect == NULL) {
+        return false;
+      }
+      effort.spend(INSTANCE_EFFORT);
+      if (prospects.isPending(prospect)) {
+        Binding binding = prospects.binding(prospect);
+        Instance instance = new Instance(pattern, binding);
+        List<TrackedIntervals> parts = partsOf(instance);
+        for (int i = 0; i < parts.size(); i++) {
+          parts.get(i).moveTo(prospects.place(prospect, i));
+        }
+        decide(instance, binding, prospect, parts);
+      }
+    }
+    return effort.exhausted();
+  }
+
+  private List<TrackedIntervals> partsOf(Instance instance) {
+    List<TrackedIntervals> parts = new ArrayList<>();
+    for (List<Literal> part : instance.parts()) {
+      long through = indexedThrough.applyAsLong(part.get(0).process());
+      parts.add(new TrackedIntervals(part, index.tracks(), through));
+    }
+    return parts;
+  }
+
+  private void decide(
+      Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
+    elimination.reset();
+    Outcome outcome = watch.hasRoom() ? elimination.run(parts, false) : Outcome.INTERRUPTED;
+    // Another cast of the watch can give the same instance.
+    if ((outcome == Outcome.STARVED && needsRise(parts)) || watch.isDetected(instance)) {
+      prospects.close(known);
+      return;
+    }
+    if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
+      prospects.close(known);
+      watch.report(instance, LeastBinding.of(pattern, instance, binding), parts);
+      return;
+    }
+    long prospect = known != NULL ? known : prospects.create(instance, binding, parts.size());
+    prospects.suspend(prospect, parts);
+    if (outcome == Outcome.INTERRUPTED) {
+      agenda.makeReady(prospect);
+    } else if (elimination.starved() instanceof TrackedIntervals part && part.lack() == Lack.FALL) {
+      agenda.hang(prospect, part.blockingTrack());
+    } else {
+      agenda.park(prospect);
+    }
+  }
+
+  private static boolean needsRise(List<TrackedIntervals> parts) {
+    return parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);
+  }
+
+  void save(Saver out) {
+    prospects.save(out);
+    agenda.save(out);
+  }
+
+  void load(Loader in) {
+    prospects.load(in);
+    agenda.load(in);
+  }
+}

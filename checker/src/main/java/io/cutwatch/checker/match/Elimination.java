@@ -1,0 +1,162 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.HiddenCauses;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Garg and Waldecker's elimination: drops each head whose end precedes another head's start, until
+ * none does. Starts only move forward, so a dropped interval is in no match, and the heads that
+ * survive are the earliest one.
+ */
+final class Elimination {
+  enum Outcome {
+    MATCHED,
+    /** Some part has no interval left. */
+    STARVED,
+    /** The heads might match, but history that is yet to arrive could say otherwise. */
+    UNDECIDED,
+    /** The allowed effort was spent. */
+    INTERRUPTED
+  }
+
+  private final WatchContext watch;
+  private final Effort effort;
+  private final WallLimits limits;
+  private final Cone starts;
+  private final HiddenCauses hidden;
+  private long latestStartWall = HistoryFormat.NO_WALL;
+  private boolean changed;
+  private @Nullable Intervals starved;
+  private @Nullable Timeline awaited;
+
+  Elimination(WatchContext watch) {
+    this.watch = watch;
+    effort = watch.run().effort();
+    limits = watch.limits();
+    starts = new Cone(watch.run());
+    hidden = new HiddenCauses(watch.run());
+  }
+
+  /** Call before turning to another instance. */
+  void reset() {
+    starts.clear();
+    latestStartWall = HistoryFormat.NO_WALL;
+  }
+
+  /**
+   * Drops what it can.
+   *
+   * @param streamed whether the parts read their histories as they go. They then go on while some
+   *     part has no head, so that no backlog builds up behind a part that rarely holds
+   */
+  Outcome run(List<? extends Intervals> parts, boolean streamed) {
+    if (starts.isCluttered()) {
+      reset();
+    }
+    while (true) {
+      starved = null;
+      changed = false;
+      parts.forEach(this::findHead);
+      for (int i = 0; i < parts.size() && (streamed || starved == null); i++) {
+        dropEnded(parts.get(i));
+      }
+      if (starved != null && !streamed) {
+        return Outcome.STARVED;
+      }
+      if ((changed || streamed) && effort.exhausted()) {
+        return Outcome.INTERRUPTED;
+      }
+      if (!changed) {
+        boolean proved = starved == null && prove(parts);
+        if (!changed) {
+          return proved ? Outcome.MATCHED : starved == null ? Outcome.UNDECIDED : Outcome.STARVED;
+        }
+      }
+    }
+  }
+
+  /** After STARVED: a part with no interval left. */
+  @Nullable Intervals starved() {
+    return starved;
+  }
+
+  /** After UNDECIDED: a history that would help. */
+  @Nullable Timeline awaited() {
+    return awaited;
+  }
+
+  private boolean findHead(Intervals part) {
+    boolean found = part.findHead();
+    if (!found) {
+      starved = part;
+    }
+    // With no head yet, any that comes will start after all that has been searched.
+    long start = found ? part.start() : part.through();
+    starts.add(part.timeline(), start);
+    latestStartWall = Math.max(latestStartWall, limits.wallAt(part.timeline(), start));
+    return found;
+  }
+
+  private void dropEnded(Intervals part) {
+    boolean hasHead = part.findHead();
+    while (hasHead && !part.isOpen() && isRuledOut(part)) {
+      effort.spend(4);
+      part.drop();
+      changed = true;
+      hasHead = findHead(part) && !effort.exhausted();
+    }
+  }
+
+  private boolean isRuledOut(Intervals part) {
+    return limits.excludesEnd(part.timeline(), part.end(), latestStartWall)
+        || starts.reaches(part.timeline(), part.end());
+  }
+
+  /** Whether nothing missing could order the heads. Drops one for which that can never be shown. */
+  private boolean prove(List<? extends Intervals> parts) {
+    boolean proved = true;
+    for (Intervals part : parts) {
+      if (part.isOpen() && limits.any() && limits.excludesAlive(part.aliveWall(), latestStartWall)) {
+        awaited = part.timeline();
+        proved = false;
+      }
+      if (parts.size() > 1 && mayEnd(part)) {
+        proved &= accept(part, starts.contains(part.timeline(), part.end()));
+      }
+    }
+    if (!proved || parts.size() == 1) {
+      return proved;
+    }
+    hidden.clear();
+    parts.forEach(part -> hidden.addStart(part.timeline(), part.start()));
+    hidden.findDamage();
+    for (Intervals part : parts) {
+      long lastKnown = part.isOpen() ? part.through() : part.end();
+      if (mayEnd(part)) {
+        proved &= accept(part, hidden.mayInclude(part.timeline(), lastKnown));
+      }
+    }
+    return proved;
+  }
+
+  private boolean accept(Intervals part, Answer endPrecedesAStart) {
+    if (endPrecedesAStart == Answer.LOST && !part.isOpen()) {
+      watch.skippedCandidate();
+      part.drop();
+      changed = true;
+    } else if (endPrecedesAStart != Answer.NO) {
+      awaited = endPrecedesAStart == Answer.LATE ? starts.awaited() : part.timeline();
+    }
+    return endPrecedesAStart == Answer.NO;
+  }
+
+  private static boolean mayEnd(Intervals part) {
+    return !(part.isOpen() && part.isSearchedWhole() && part.timeline().isFinal());
+  }
+}

@@ -1,0 +1,97 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.Elimination.Outcome;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.List;
+import java.util.Map;
+
+/** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
+final class FixedMatcher implements Matcher {
+  /** While some part has no interval, no match is possible, and the others move up this often. */
+  private static final long KEEP_UP_NANOS = 100_000_000;
+
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Instance instance;
+  private final List<StreamedIntervals> parts;
+  private final Elimination elimination;
+  private boolean done;
+  private Outcome outcome = Outcome.INTERRUPTED;
+  private long checkedVersion = -1;
+  private long lastRunNanos;
+
+  FixedMatcher(WatchContext watch, Pattern pattern) {
+    this.watch = watch;
+    run = watch.run();
+    instance = new Instance(pattern, new Binding(pattern));
+    parts = instance.parts().stream().map(p -> new StreamedIntervals(p, run.effort())).toList();
+    elimination = new Elimination(watch);
+    done = !watch.owns(instance.idHigh()) || watch.isDetected(instance);
+  }
+
+  @Override
+  public boolean step(long nowNanos, long ripeThrough) {
+    if (isSettled() || !watch.hasRoom()) {
+      return false;
+    }
+    checkedVersion = run.version();
+    if (isStillStarved() && nowNanos - lastRunNanos < KEEP_UP_NANOS) {
+      return false;
+    }
+    lastRunNanos = nowNanos;
+    outcome = elimination.run(parts, true);
+    if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
+      watch.report(instance, Map.of(), parts);
+      done = true;
+    }
+    return outcome == Outcome.INTERRUPTED;
+  }
+
+  private boolean isStillStarved() {
+    Intervals starved = elimination.starved();
+    return outcome == Outcome.STARVED
+        && starved != null
+        && !starved.findHead()
+        && starved.isSearchedWhole();
+  }
+
+  @Override
+  public boolean isSettled() {
+    return done || (checkedVersion == run.version() && outcome != Outcome.INTERRUPTED);
+  }
+
+  @Override
+  public long eventsBehind() {
+    if (done || outcome != Outcome.INTERRUPTED) {
+      return 0;
+    }
+    return parts.stream().mapToLong(part -> part.timeline().eventsAfter(part.through())).sum();
+  }
+
+  @Override
+  public String waitingFor() {
+    Intervals starved = elimination.starved();
+    Timeline awaited = elimination.awaited();
+    if (!done && outcome == Outcome.STARVED && starved != null) {
+      return "its part on " + starved.timeline().process() + " to hold";
+    }
+    return !done && outcome == Outcome.UNDECIDED && awaited != null
+        ? "more history from " + awaited.describe()
+        : "";
+  }
+
+  @Override
+  public void save(Saver out) {
+    out.put(done);
+    parts.forEach(part -> part.save(out));
+  }
+
+  @Override
+  public void load(Loader in) {
+    done = in.nextBoolean();
+    parts.forEach(part -> part.load(in));
+  }
+}

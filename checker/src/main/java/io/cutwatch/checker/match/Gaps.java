@@ -1,0 +1,144 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Names what is missing from a run's histories. */
+public final class Gaps {
+  /** Further stretches of one history are given as one. */
+  private static final int MAX_STRETCHES = 8;
+
+  private static final String UNKNOWN_PROCESS = "?";
+
+  private final Map<Long, String> listedNames = new HashMap<>();
+  private final List<Gap> gaps = new ArrayList<>();
+
+  private Gaps() {}
+
+  /** Empty only if the run is finished and every one of its histories is whole and read. */
+  public static List<Gap> of(RunIndex run) {
+    Gaps found = new Gaps();
+    RunFacts facts = run.facts();
+    found.addRunGaps(facts);
+    facts.listed().forEach(listed -> found.listedNames.put(listed.history(), listed.process()));
+    Set<String> present = new HashSet<>();
+    for (RunFacts.Loss loss : facts.losses()) {
+      if (loss.history() == null) {
+        present.add(loss.process());
+        found.gaps.add(new Gap(loss.process(), loss.cause(), true, null, null, null));
+      } else {
+        found.listedNames.put(loss.history(), loss.process());
+      }
+    }
+    for (Timeline timeline : run.all()) {
+      present.add(found.nameOf(timeline));
+      found.addHoles(timeline, Long.MAX_VALUE);
+      found.addDamage(timeline);
+      found.addTail(timeline, facts.finished());
+    }
+    List<String> roster = facts.roster();
+    if (roster != null) {
+      roster.stream()
+          .filter(process -> !present.contains(process))
+          .forEach(process -> found.gaps.add(Gap.late(process, "process has not appeared")));
+    }
+    return List.copyOf(found.gaps);
+  }
+
+  /** What a history has lost before this time. */
+  static List<Gap> before(Timeline timeline, long time) {
+    if (timeline.breaks().firstHole() >= time) {
+      return List.of();
+    }
+    Gaps found = new Gaps();
+    found.addHoles(timeline, time);
+    return found.gaps;
+  }
+
+  static @Nullable Long wall(long micros) {
+    return micros == HistoryFormat.NO_WALL ? null : micros;
+  }
+
+  private void addRunGaps(RunFacts facts) {
+    if (facts.finished()) {
+      for (String host : facts.unconfirmedHosts()) {
+        gaps.add(Gap.late(Gap.WHOLE_RUN, "host " + host + " has not listed its histories"));
+      }
+    } else {
+      gaps.add(Gap.late(Gap.WHOLE_RUN, "run not finished"));
+    }
+    if (facts.roster() == null) {
+      gaps.add(Gap.late(Gap.WHOLE_RUN, "roster not known"));
+    }
+  }
+
+  private void addDamage(Timeline timeline) {
+    Breaks breaks = timeline.breaks();
+    long damaged = breaks.damageCount();
+    if (damaged > 0) {
+      String stamps = damaged == 1 ? "a stamp" : damaged + " stamps";
+      long last = breaks.damageWall(damaged - 1);
+      add(timeline, stamps + " could not be read", true, breaks.damageWall(0), last);
+    }
+  }
+
+  private void addHoles(Timeline timeline, long beforeTime) {
+    Breaks breaks = timeline.breaks();
+    long count = breaks.holeCount();
+    for (int i = 0; i < Math.min(count, MAX_STRETCHES) && breaks.holeStart(i) < beforeTime; i++) {
+      long resumed = breaks.nextSplit(breaks.holeStart(i == MAX_STRETCHES - 1 ? count - 1 : i));
+      long to = resumed == Breaks.NEVER ? HistoryFormat.NO_WALL : timeline.wallAt(resumed);
+      add(timeline, "spool space ran out", true, timeline.wallAt(breaks.holeStart(i)), to);
+    }
+  }
+
+  private void addTail(Timeline timeline, boolean finished) {
+    String cause = timeline.supply().lossCause();
+    boolean lost = cause != null;
+    if (cause == null && finished && !timeline.isFinal()) {
+      cause = whyLate(timeline);
+    }
+    if (cause != null) {
+      long from = timeline.isOpened() ? timeline.latestWall() : HistoryFormat.NO_WALL;
+      add(timeline, cause, lost, from, HistoryFormat.NO_WALL);
+    }
+  }
+
+  private static String whyLate(Timeline timeline) {
+    if (timeline.supply().isAwaited() || timeline.supply().unreadBytes() > 0) {
+      return "history not yet checked";
+    }
+    if (!timeline.isOpened()) {
+      return "a stamp came from a history that has not arrived";
+    }
+    if (!timeline.hasEnded()) {
+      return "history not finished";
+    }
+    return timeline.supply().isListed()
+        ? "history went on after its host listed it"
+        : "no host has listed this history";
+  }
+
+  private void add(Timeline timeline, String reason, boolean lost, long from, long to) {
+    String history = HistoryIds.format(timeline.history());
+    gaps.add(new Gap(nameOf(timeline), reason, lost, history, wall(from), wall(to)));
+  }
+
+  private String nameOf(Timeline timeline) {
+    return timeline.isOpened()
+        ? timeline.process()
+        : listedNames.getOrDefault(timeline.history(), UNKNOWN_PROCESS);
+  }
+}

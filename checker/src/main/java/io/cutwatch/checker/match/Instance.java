@@ -1,0 +1,74 @@
+package io.cutwatch.checker.match;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The set of terms that one binding gives. Its id is a 128-bit hash of that set. */
+final class Instance {
+  private static final long HIGH_SEED = 0x9e3779b97f4a7c15L;
+  private static final long LOW_SEED = 0x2545f4914f6cdd1dL;
+
+  private final List<Literal> literals;
+  private final long idHigh;
+  private final long idLow;
+
+  Instance(Pattern pattern, Binding binding) {
+    literals = new ArrayList<>(pattern.atoms().size());
+    for (Atom atom : pattern.atoms()) {
+      literals.add(binding.ground(atom));
+    }
+    idHigh = hash(HIGH_SEED);
+    idLow = hash(LOW_SEED) | 1;
+  }
+
+  private long hash(long seed) {
+    long[] hashes = new long[literals.size()];
+    Arrays.setAll(hashes, i -> literals.get(i).hash(seed));
+    Arrays.sort(hashes);
+    long hash = seed;
+    for (int i = 0; i < hashes.length; i++) {
+      if (i == 0 || hashes[i] != hashes[i - 1]) {
+        hash = Hashes.mix(hash + hashes[i]);
+      }
+    }
+    return hash;
+  }
+
+  long idHigh() {
+    return idHigh;
+  }
+
+  /** Never zero. */
+  long idLow() {
+    return idLow;
+  }
+
+  String id() {
+    return HexFormat.of().toHexDigits(idHigh) + HexFormat.of().toHexDigits(idLow);
+  }
+
+  List<Literal> literals() {
+    return literals;
+  }
+
+  /** The local parts, in an order that does not depend on which binding gave the instance. */
+  List<List<Literal>> parts() {
+    List<Literal> sorted = new ArrayList<>(literals);
+    sorted.sort(Comparator.comparingInt(literal -> literal.process().number()));
+    List<List<Literal>> parts = new ArrayList<>();
+    List<Literal> part = List.of();
+    for (Literal literal : sorted) {
+      if (part.isEmpty() || part.get(0).process() != literal.process()) {
+        part = new ArrayList<>(2);
+        parts.add(part);
+      }
+      if (!part.contains(literal)) {
+        part.add(literal);
+      }
+    }
+    return parts;
+  }
+}

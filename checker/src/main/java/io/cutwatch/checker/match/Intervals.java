@@ -1,0 +1,40 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Timeline;
+
+/** The intervals of one local part, oldest first. The first not yet dropped is the head. */
+interface Intervals {
+  Timeline timeline();
+
+  /** Finds the head, and its end if that is known. False if the part has not held again. */
+  boolean findHead();
+
+  /** The time of the head's starting event, or 0 if it held from the start. */
+  long start();
+
+  /** The time of the head's ending event; if it is open, the least that this can be. */
+  long end();
+
+  boolean isOpen();
+
+  /** The head's number, from 1. */
+  long number();
+
+  /** Drops a head that is not open. */
+  void drop();
+
+  /** The timeline has been searched for intervals up to this time. */
+  long through();
+
+  /** Whether the search has seen every event that has been read. */
+  default boolean isSearchedWhole() {
+    return through() == timeline().known();
+  }
+
+  /** The last wall time at which an open head is known to have held. */
+  default long aliveWall() {
+    return isSearchedWhole()
+        ? timeline().lastAliveWall()
+        : timeline().lastAliveBefore(through() + 1);
+  }
+}

@@ -1,0 +1,106 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Finds the bindings that a newcomer could complete: those in which every other flag that must be
+ * up has an interval that may overlap it. Each match is proposed when the last of its flags rises,
+ * in whatever order they are read. A proposal need not match.
+ */
+final class Join {
+  private static final int LOOKUP_EFFORT = 10;
+
+  private final RunIndex run;
+  private final JoinPlan plan;
+  private final KeyIndex index;
+  private final Tracks tracks;
+  private final Newcomer newcomer;
+  private final Binding binding;
+  private final Consumer<Binding> proposals;
+
+  Join(RunIndex run, Pattern pattern, JoinPlan plan, KeyIndex index, Consumer<Binding> proposals) {
+    this.run = run;
+    this.plan = plan;
+    this.index = index;
+    this.proposals = proposals;
+    tracks = index.tracks();
+    newcomer = index.newcomer();
+    binding = new Binding(pattern);
+  }
+
+  /** Tries the newcomer, which is on this process and key, as this atom. */
+  void propose(Atom trigger, Timeline process, String key) {
+    if (binding.bind(trigger, process, key)) {
+      extend(plan.after(trigger), 0);
+    }
+    binding.undo(0);
+  }
+
+  private void extend(Atom[] order, int from) {
+    for (int at = from; at < order.length; at++) {
+      Atom atom = order[at];
+      Timeline process = binding.processOf(atom);
+      String key = binding.keyOf(atom);
+      run.effort().spend(LOOKUP_EFFORT);
+      if (process == null) {
+        chooseProcess(order, at);
+        return;
+      }
+      if (key == null) {
+        chooseKey(order, at, process);
+        return;
+      }
+      if (atom.flag() != Atom.EXISTS
+          && !newcomer.mayOverlap(tracks.find(process, atom.flag(), key))) {
+        return;
+      }
+    }
+    proposals.accept(binding);
+  }
+
+  private void chooseProcess(Atom[] order, int at) {
+    Atom atom = order[at];
+    String key = binding.keyOf(atom);
+    String name = binding.text(atom.processVariable());
+    int mark = binding.mark();
+    if (key == null || name != null || atom.flag() == Atom.EXISTS) {
+      List<Timeline> processes = name == null ? run.opened() : run.named(name);
+      for (Timeline process : processes) {
+        if (binding.bindProcess(atom.processVariable(), process)) {
+          extend(order, at);
+        }
+        binding.undo(mark);
+      }
+      return;
+    }
+    index.forEachRival(
+        atom.flag(),
+        key,
+        track -> {
+          run.effort().spend(LOOKUP_EFFORT);
+          if (binding.bind(atom, tracks.timeline(track), key) && newcomer.mayOverlap(track)) {
+            extend(order, at + 1);
+          }
+          binding.undo(mark);
+        });
+  }
+
+  private void chooseKey(Atom[] order, int at, Timeline process) {
+    Atom atom = order[at];
+    int mark = binding.mark();
+    long[] lists = {tracks.firstUp(process, atom.flag()), tracks.lastLowered(process, atom.flag())};
+    for (long first : lists) {
+      long track = first;
+      for (; track != NULL && newcomer.mayOverlap(track); track = tracks.next(track)) {
+        binding.bindText(atom.keyVariable(), index.keyOf(track));
+        extend(order, at + 1);
+        binding.undo(mark);
+      }
+    }
+  }
+}

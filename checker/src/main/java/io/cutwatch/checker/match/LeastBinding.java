@@ -1,0 +1,72 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Timeline;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
+final class LeastBinding {
+  static final Comparator<Timeline> BY_NAME =
+      Comparator.comparing(Timeline::process).thenComparingLong(Timeline::history);
+
+  /** Many interchangeable variables could make the search long; any binding is still right. */
+  private static final int MAX_TRIES = 20_000;
+
+  private final Pattern pattern;
+  private final Set<Literal> literals;
+  private final List<Timeline> processes;
+  private final List<String> keys;
+  private final Binding binding;
+  private int tries;
+
+  private LeastBinding(Pattern pattern, Instance instance) {
+    this.pattern = pattern;
+    literals = new HashSet<>(instance.literals());
+    processes = literals.stream().map(Literal::process).distinct().sorted(BY_NAME).toList();
+    keys = literals.stream().map(Literal::key).distinct().sorted().toList();
+    binding = new Binding(pattern);
+  }
+
+  static Map<String, String> of(Pattern pattern, Instance instance, Binding known) {
+    Map<String, String> values = new LinkedHashMap<>();
+    LeastBinding search = new LeastBinding(pattern, instance);
+    Binding least = search.extend(0) ? search.binding : known;
+    for (String variable : pattern.variables()) {
+      values.put(variable, Objects.requireNonNull(least.text(values.size())));
+    }
+    return values;
+  }
+
+  private boolean extend(int variable) {
+    Set<Literal> given = new HashSet<>();
+    for (Atom atom : pattern.atoms()) {
+      if (binding.covers(atom)) {
+        given.add(binding.ground(atom));
+      }
+    }
+    if (tries++ > MAX_TRIES || !literals.containsAll(given)) {
+      return false;
+    }
+    if (variable == pattern.variables().size()) {
+      return given.size() == literals.size();
+    }
+    boolean isProcess = pattern.isProcess(variable);
+    int mark = binding.mark();
+    for (int i = 0; i < (isProcess ? processes.size() : keys.size()); i++) {
+      boolean bound =
+          isProcess
+              ? binding.bindProcess(variable, processes.get(i))
+              : binding.bindText(variable, keys.get(i));
+      if (bound && extend(variable + 1)) {
+        return true;
+      }
+      binding.undo(mark);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,135 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The events of all processes that can change some flags, merged in Lamport order. */
+final class MergedEvents {
+  /** A feed rests on an event of no interest after skipping this many, to let others work. */
+  private static final int MAX_SKIPS = 1024;
+
+  /** One process's events. */
+  static final class Feed {
+    final Timeline timeline;
+    final EventCursor cursor;
+    private long nextTime;
+    private boolean queued;
+
+    Feed(Timeline timeline) {
+      this.timeline = timeline;
+      cursor = new EventCursor(timeline);
+    }
+  }
+
+  private static final Comparator<Feed> OLDEST_FIRST =
+      (one, other) -> Long.compare(one.nextTime, other.nextTime);
+
+  private final RunIndex run;
+  private final BitSet flags;
+  private final List<Feed> feeds = new ArrayList<>();
+  private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
+  private final PriorityQueue<Feed> waiting = new PriorityQueue<>(OLDEST_FIRST);
+  private long polledVersion = -1;
+
+  MergedEvents(RunIndex run, BitSet flags) {
+    this.run = run;
+    this.flags = flags;
+  }
+
+  /** Notices what has been read since the last call. */
+  void poll() {
+    if (polledVersion == run.version()) {
+      return;
+    }
+    polledVersion = run.version();
+    addFeeds(run.opened().size());
+    for (Feed feed : feeds) {
+      if (!feed.queued) {
+        if (hasRaisedAny(feed.timeline)) {
+          queue(feed);
+        } else {
+          feed.cursor.skipAll();
+        }
+      }
+    }
+  }
+
+  private void addFeeds(int count) {
+    while (feeds.size() < count) {
+      Feed feed = new Feed(run.opened().get(feeds.size()));
+      feeds.add(feed);
+      byTimeline.put(feed.timeline.number(), feed);
+    }
+  }
+
+  private boolean hasRaisedAny(Timeline timeline) {
+    for (int flag = flags.nextSetBit(0); flag >= 0; flag = flags.nextSetBit(flag + 1)) {
+      if (timeline.changeCount(flag, true) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The feed with the oldest event, if that is at or before this time. Then call {@link #pass}. */
+  @Nullable Feed take(long throughTime) {
+    return waiting.isEmpty() || waiting.element().nextTime > throughTime ? null : waiting.remove();
+  }
+
+  void pass(Feed feed) {
+    feed.cursor.skip();
+    queue(feed);
+  }
+
+  private void queue(Feed feed) {
+    EventCursor cursor = feed.cursor;
+    int skips = 0;
+    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor.flag()); skips++) {
+      cursor.skip();
+    }
+    run.effort().spend(skips);
+    feed.queued = cursor.hasNext();
+    if (feed.queued) {
+      feed.nextTime = cursor.time();
+      waiting.add(feed);
+    }
+  }
+
+  private boolean isOfInterest(int flag) {
+    return flag == FlagNames.NONE || flags.get(flag);
+  }
+
+  long through(Timeline timeline) {
+    return Objects.requireNonNull(byTimeline.get(timeline.number())).cursor.through();
+  }
+
+  boolean isDrained() {
+    return waiting.isEmpty() && polledVersion == run.version();
+  }
+
+  long eventsBehind() {
+    return waiting.stream().mapToLong(feed -> feed.timeline.eventsAfter(feed.nextTime - 1)).sum();
+  }
+
+  void save(Saver out) {
+    out.put(feeds.size());
+    feeds.forEach(feed -> feed.cursor.save(out));
+  }
+
+  void load(Loader in) {
+    addFeeds(in.nextInt());
+    feeds.forEach(feed -> feed.cursor.load(in));
+  }
+}

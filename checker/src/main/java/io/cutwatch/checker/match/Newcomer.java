@@ -1,0 +1,39 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.Timeline;
+
+/** The rise of a flag that a matcher is looking at, and what it rules out. */
+final class Newcomer {
+  private final WallLimits limits;
+  private final Tracks tracks;
+  private final Cone past;
+  private long wall;
+
+  Newcomer(WatchContext watch, Tracks tracks) {
+    this.tracks = tracks;
+    limits = watch.limits();
+    past = new Cone(watch.run());
+  }
+
+  void arrive(Timeline timeline, long time) {
+    past.clear();
+    past.add(timeline, time);
+    wall = limits.wallAt(timeline, time);
+  }
+
+  boolean follows(Timeline timeline, long time) {
+    return past.reaches(timeline, time);
+  }
+
+  /** Whether no interval that ends with this event, or before, can be in a match with it. */
+  boolean excludes(Timeline timeline, long time) {
+    return limits.excludesEnd(timeline, time, wall) || follows(timeline, time);
+  }
+
+  /** False only if none of the track's intervals so far can be in a match with it. */
+  boolean mayOverlap(long track) {
+    return tracks.count(track) > 0
+        && (tracks.isUp(track) || !excludes(tracks.timeline(track), tracks.lastTime(track)));
+  }
+}

@@ -1,0 +1,151 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes out matching heads with their vector clocks, in positions instead of Lamport times. */
+final class Proof {
+  /** A wider cut gets the join of its clocks, since the clocks grow with the square. */
+  private static final int MAX_FULL_CLOCKS = 1000;
+
+  private record Member(Intervals head, String label, long until) {}
+
+  private final Cone past;
+  private final List<Member> members = new ArrayList<>();
+  private boolean bound;
+
+  /** {@code past} is spare room for the searches. */
+  Proof(Cone past, List<? extends Intervals> heads) {
+    this.past = past;
+    List<Intervals> sorted = new ArrayList<>(heads);
+    sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
+    for (int i = 0; i < sorted.size(); i++) {
+      Timeline timeline = sorted.get(i).timeline();
+      String label = timeline.process();
+      if (hasName(sorted, i - 1, label) || hasName(sorted, i + 1, label)) {
+        label += "#" + HistoryIds.format(timeline.history());
+      }
+      long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
+      members.add(new Member(sorted.get(i), label, until));
+    }
+  }
+
+  private static boolean hasName(List<Intervals> heads, int index, String name) {
+    return index >= 0 && index < heads.size() && heads.get(index).timeline().process().equals(name);
+  }
+
+  @Nullable Map<String, Long> join() {
+    return members.size() > MAX_FULL_CLOCKS ? clockOf(members) : null;
+  }
+
+  /** Call after {@link #join}. */
+  List<CutEntry> cut() {
+    return members.stream().map(this::entry).toList();
+  }
+
+  private CutEntry entry(Member member) {
+    Intervals head = member.head;
+    Timeline timeline = head.timeline();
+    Map<String, Long> clock =
+        members.size() > MAX_FULL_CLOCKS ? Map.of() : clockOf(List.of(member));
+    boolean started = head.start() > 0;
+    return new CutEntry(
+        member.label,
+        HistoryIds.format(timeline.history()),
+        head.number(),
+        timeline.positionAt(head.start()),
+        member.until,
+        clock,
+        bound,
+        head.isOpen(),
+        hadExited(head),
+        started ? Gaps.wall(timeline.wallAt(head.start())) : null,
+        Gaps.wall(head.isOpen() ? head.aliveWall() : timeline.wallAt(head.end())),
+        started ? timeline.noteAt(head.start()) : null,
+        timeline.unstamped());
+  }
+
+  private static boolean hadExited(Intervals head) {
+    return head.isOpen()
+        ? head.timeline().hasEnded() && head.isSearchedWhole()
+        : head.timeline().breaks().isRestart(head.end());
+  }
+
+  /** The join of these members' clocks. Sets {@link #bound}. */
+  private Map<String, Long> clockOf(List<Member> starts) {
+    past.clear();
+    boolean tainted = false;
+    for (Member start : starts) {
+      past.add(start.head.timeline(), start.head.start());
+      tainted |= start.head.timeline().breaks().isTainted(start.head.start());
+    }
+    bound = false;
+    Map<String, Long> clock = new LinkedHashMap<>();
+    for (Member member : members) {
+      long position;
+      if (starts.size() == 1 && starts.get(0).head == member.head) {
+        position = member.head.timeline().positionAt(member.head.start());
+      } else {
+        position = tainted ? upperBound(member) : lastPositionInPast(member);
+      }
+      if (position > 0) {
+        clock.put(member.label, position);
+      }
+    }
+    return clock;
+  }
+
+  private long lastPositionInPast(Member member) {
+    Timeline timeline = member.head.timeline();
+    while (true) {
+      long seen = past.reached(timeline);
+      long position = timeline.positionAt(seen);
+      if (position == member.until - 1) {
+        return position;
+      }
+      Answer further = past.contains(timeline, Math.max(seen + 1, timeline.timeAfter(position)));
+      if (further != Answer.YES) {
+        boolean inGap = seen > 0 && timeline.breaks().lastMissing(seen) == seen;
+        return further == Answer.NO && !inGap ? position : upperBound(member);
+      }
+    }
+  }
+
+  /** The match itself shows that no start follows the member's end. */
+  private long upperBound(Member member) {
+    bound = true;
+    return member.until - 1;
+  }
+
+  /** Null if a time is missing, or if an interval that is still open may yet reach the others. */
+  static @Nullable Boolean overlapOnWallClock(List<CutEntry> cut) {
+    long latestStart = Long.MIN_VALUE;
+    for (CutEntry entry : cut) {
+      Long start = entry.startMicros();
+      if (entry.endMicros() == null || (start == null && entry.from() > 0)) {
+        return null;
+      }
+      latestStart = start == null ? latestStart : Math.max(latestStart, start);
+    }
+    Boolean overlap = true;
+    for (CutEntry entry : cut) {
+      Long end = entry.endMicros();
+      if (end != null && end < latestStart) {
+        if (!entry.open() || entry.exited()) {
+          return false;
+        }
+        overlap = null;
+      }
+    }
+    return overlap;
+  }
+}

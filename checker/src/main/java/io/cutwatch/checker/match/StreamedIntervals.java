@@ -1,0 +1,139 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads intervals straight from a history, never past the head: the history is the queue. */
+final class StreamedIntervals implements Intervals {
+  private static final long NONE = -1;
+
+  private final Timeline timeline;
+  private final Literal[] literals;
+  private final EventCursor cursor;
+  private final Effort effort;
+
+  private final boolean[] raised;
+  private boolean inGap;
+  private long number;
+  private long start = NONE;
+  private long end = NONE;
+
+  StreamedIntervals(List<Literal> part, Effort effort) {
+    this.effort = effort;
+    literals = part.toArray(Literal[]::new);
+    timeline = literals[0].process();
+    cursor = new EventCursor(timeline);
+    raised = new boolean[literals.length];
+    startIfHolding(0);
+  }
+
+  @Override
+  public boolean findHead() {
+    while (end == NONE && !effort.exhausted() && cursor.hasNext()) {
+      effort.spend(1);
+      if (apply()) {
+        if (start == NONE) {
+          startIfHolding(cursor.time());
+        } else {
+          end = cursor.time();
+        }
+      }
+      cursor.skip();
+    }
+    return start != NONE;
+  }
+
+  /** Takes the next event, and says whether it could start or end an interval. */
+  private boolean apply() {
+    if (cursor.splits()) {
+      inGap = cursor.opensGap();
+      if (cursor.clearsFlags()) {
+        Arrays.fill(raised, false);
+      }
+      return true;
+    }
+    boolean changed = false;
+    for (int i = 0; i < literals.length; i++) {
+      if (literals[i].flag() == cursor.flag()
+          && raised[i] != cursor.raises()
+          && literals[i].key().equals(cursor.key())) {
+        raised[i] = !raised[i];
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
+  private void startIfHolding(long time) {
+    boolean holds = !inGap;
+    for (int i = 0; i < literals.length; i++) {
+      holds &= raised[i] != literals[i].negated();
+    }
+    if (holds) {
+      start = time;
+      number++;
+    }
+  }
+
+  @Override
+  public void drop() {
+    long ended = end;
+    start = NONE;
+    end = NONE;
+    // A restart can end one interval and start the next.
+    startIfHolding(ended);
+  }
+
+  @Override
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public long end() {
+    return isOpen() ? through() + 1 : end;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return end == NONE;
+  }
+
+  @Override
+  public long number() {
+    return number;
+  }
+
+  @Override
+  public long through() {
+    return cursor.through();
+  }
+
+  void save(Saver out) {
+    cursor.save(out.put(inGap).put(number).put(start).put(end));
+    for (boolean value : raised) {
+      out.put(value);
+    }
+  }
+
+  void load(Loader in) {
+    inGap = in.nextBoolean();
+    number = in.nextLong();
+    start = in.nextLong();
+    end = in.nextLong();
+    cursor.load(in);
+    for (int i = 0; i < raised.length; i++) {
+      raised[i] = in.nextBoolean();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Scratch;
+import java.util.function.LongConsumer;
+
+/**
+ * Spares a newcomer from comparing itself with every earlier holder of a key.
+ *
+ * <p>Each group has a <em>barrier</em>, the start of one of its intervals, and a list of
+ * <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
+ * follows the barrier can overlap only the active ones: just one, while holders take turns.
+ */
+final class Succession {
+  private static final int BARRIER_TRACK = Groups.SUCCESSION;
+  private static final int BARRIER_TIME = Groups.SUCCESSION + 1;
+  private static final int FIRST_ACTIVE = Groups.SUCCESSION + 2;
+
+  /** Set once a newcomer has had to visit every holder, so that a new barrier is worth making. */
+  private static final int STALE = Groups.SUCCESSION + 3;
+
+  /** Ends the active list. A track's link is NULL when it is not on the list. */
+  private static final long END = -1;
+
+  private final Scratch scratch;
+  private final Groups groups;
+  private final Tracks tracks;
+  private final Newcomer newcomer;
+
+  Succession(Scratch scratch, Groups groups, Tracks tracks, Newcomer newcomer) {
+    this.scratch = scratch;
+    this.groups = groups;
+    this.tracks = tracks;
+    this.newcomer = newcomer;
+  }
+
+  /** The newcomer is the rise of this track. */
+  void admit(long track) {
+    long group = tracks.group(track);
+    activate(group, track);
+    if (!followsBarrier(group)) {
+      if (scratch.get(group + STALE) == 0) {
+        return;
+      }
+      groups.forEachTrack(group, holder -> activate(group, holder));
+    }
+    long link = group + FIRST_ACTIVE;
+    for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
+      if (!tracks.isUp(active)
+          && newcomer.follows(tracks.timeline(active), tracks.lastTime(active))) {
+        scratch.set(link, scratch.get(active + Tracks.SUCCESSION));
+        scratch.set(active + Tracks.SUCCESSION, NULL);
+      } else {
+        link = active + Tracks.SUCCESSION;
+      }
+    }
+    scratch.set(group + BARRIER_TRACK, track);
+    scratch.set(group + BARRIER_TIME, tracks.lastTime(track));
+    scratch.set(group + STALE, 0);
+  }
+
+  /** Visits at least the group's tracks that may overlap the newcomer. */
+  void forEachRival(long group, LongConsumer action) {
+    if (!followsBarrier(group)) {
+      scratch.set(group + STALE, 1);
+      groups.forEachTrack(group, action);
+      return;
+    }
+    long active = scratch.get(group + FIRST_ACTIVE);
+    for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      action.accept(active);
+    }
+  }
+
+  private boolean followsBarrier(long group) {
+    long track = scratch.get(group + BARRIER_TRACK);
+    if (track == NULL) {
+      return true;
+    }
+    // Its end comes first: that question is needed anyway, and a yes settles both.
+    Timeline holder = tracks.timeline(track);
+    return newcomer.follows(holder, tracks.lastTime(track))
+        || newcomer.follows(holder, scratch.get(group + BARRIER_TIME));
+  }
+
+  private void activate(long group, long track) {
+    if (scratch.get(track + Tracks.SUCCESSION) == NULL) {
+      long first = scratch.get(group + FIRST_ACTIVE);
+      scratch.set(track + Tracks.SUCCESSION, first == NULL ? END : first);
+      scratch.set(group + FIRST_ACTIVE, track);
+    }
+  }
+}

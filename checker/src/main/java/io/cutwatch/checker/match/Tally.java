@@ -1,0 +1,118 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.NearestName;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts how often one term came to hold. Only a term with a literal key needs its own scan. */
+final class Tally {
+  private final RunIndex run;
+  private final Term term;
+  private final List<Timeline> processes = new ArrayList<>();
+  private final List<EventCursor> cursors = new ArrayList<>();
+  private int processesSeen;
+  private long keyChanges;
+
+  Tally(RunIndex run, Term term) {
+    this.run = run;
+    this.term = term;
+  }
+
+  /** Returns whether the effort ran out before the count was up to date. */
+  boolean step() {
+    if (!(term.key() instanceof Name key)) {
+      return false;
+    }
+    admit(run.opened().size());
+    int flag = flag();
+    for (int i = 0; i < cursors.size(); i++) {
+      EventCursor cursor = cursors.get(i);
+      if (flag == FlagNames.NONE || processes.get(i).changeCount(flag, true) == 0) {
+        cursor.skipAll();
+      }
+      for (; cursor.hasNext(); cursor.skip()) {
+        if (run.effort().exhausted()) {
+          return true;
+        }
+        run.effort().spend(1);
+        if (cursor.flag() == flag
+            && cursor.raises() != term.negated()
+            && cursor.key().equals(key.text())) {
+          keyChanges++;
+        }
+      }
+    }
+    return false;
+  }
+
+  TermCount count() {
+    admit(run.opened().size());
+    long held = keyChanges;
+    for (Timeline process : processes) {
+      held += term.key() instanceof Name ? 0 : process.changeCount(flag(), !term.negated());
+      held += term.negated() ? 1 + process.breaks().splitCount() : 0;
+    }
+    return new TermCount(term.toString(), held, suggestion());
+  }
+
+  /** For a flag that no process ever raised, the nearest name that some process did. */
+  private @Nullable String suggestion() {
+    if (wasRaised(term.flag())) {
+      return null;
+    }
+    return NearestName.of(
+        term.flag(), run.flagNames().all().stream().filter(this::wasRaised).sorted().toList());
+  }
+
+  private boolean wasRaised(String name) {
+    int plain = run.flagNames().find(name, false);
+    int keyed = run.flagNames().find(name, true);
+    return run.opened().stream()
+        .anyMatch(process -> process.changeCount(plain, true) + process.changeCount(keyed, true) > 0);
+  }
+
+  private int flag() {
+    return run.flagNames().find(term.flag(), term.key() != null);
+  }
+
+  private void admit(int count) {
+    for (; processesSeen < count; processesSeen++) {
+      Timeline process = run.opened().get(processesSeen);
+      if (covers(process.process())) {
+        processes.add(process);
+        if (term.key() instanceof Name) {
+          cursors.add(new EventCursor(process));
+        }
+      }
+    }
+  }
+
+  private boolean covers(String process) {
+    if (term.process() instanceof Glob glob) {
+      return glob.matches(process);
+    }
+    return !(term.process() instanceof Name name) || name.text().equals(process);
+  }
+
+  void save(Saver out) {
+    out.put(processesSeen).put(keyChanges);
+    cursors.forEach(cursor -> cursor.save(out));
+  }
+
+  void load(Loader in) {
+    admit(in.nextInt());
+    keyChanges = in.nextLong();
+    cursors.forEach(cursor -> cursor.load(in));
+  }
+}

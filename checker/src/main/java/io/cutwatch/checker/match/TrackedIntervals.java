@@ -1,0 +1,166 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Scratch;
+import java.util.List;
+
+/** The intervals of a local part, worked out from its flags' tracks, from any time on. */
+final class TrackedIntervals implements Intervals {
+  /** Why there is no head. */
+  enum Lack {
+    /** A flag that must be up is down. Its rise will propose the instance again. */
+    RISE,
+    /** A flag that must be down is up: see {@link #blockingTrack}. */
+    FALL,
+    /** The history is in a gap. */
+    KNOWLEDGE
+  }
+
+  private final Timeline timeline;
+  private final Breaks breaks;
+  private final Tracks tracks;
+  private final List<Literal> literals;
+  private final long[] trackOf;
+  private final long through;
+
+  private long from;
+  private boolean searched;
+  private boolean found;
+  private long start;
+  private long end;
+  private Lack lack = Lack.RISE;
+  private long blockingTrack = Scratch.NULL;
+
+  /** The tracks have every change up to {@code through}. */
+  TrackedIntervals(List<Literal> literals, Tracks tracks, long through) {
+    this.literals = literals;
+    this.tracks = tracks;
+    this.through = through;
+    timeline = literals.get(0).process();
+    breaks = timeline.breaks();
+    trackOf = new long[literals.size()];
+    for (int i = 0; i < trackOf.length; i++) {
+      trackOf[i] = tracks.find(timeline, literals.get(i).flag(), literals.get(i).key());
+    }
+  }
+
+  /** Intervals that end at or before this time have been dropped. */
+  long from() {
+    return from;
+  }
+
+  void moveTo(long time) {
+    from = time;
+    searched = false;
+  }
+
+  /** A time such that no interval that has ended by then can be in a match with the newcomer. */
+  long lastExcluded(Newcomer newcomer) {
+    long last = 0;
+    for (long track : trackOf) {
+      long count = tracks.countWhile(track, time -> newcomer.excludes(timeline, time));
+      last = count == 0 ? last : Math.max(last, tracks.time(track, count - 1));
+    }
+    return last;
+  }
+
+  @Override
+  public boolean findHead() {
+    if (!searched) {
+      searched = true;
+      long held = from;
+      do {
+        from = held;
+        held = notBefore(from);
+      } while (held != from && held != Breaks.NEVER);
+      found = held == from;
+    }
+    return found;
+  }
+
+  /**
+   * A time, from this one, before which the part cannot hold. If that is the time itself, the part
+   * holds there, and the interval's start and end have been set.
+   */
+  private long notBefore(long time) {
+    start = breaks.lastSplit(time);
+    end = breaks.nextSplit(time);
+    long earliest = time;
+    if (breaks.isInGap(time)) {
+      earliest = end <= through ? end : Breaks.NEVER;
+      lack = Lack.KNOWLEDGE;
+    }
+    for (int i = 0; i < trackOf.length; i++) {
+      long track = trackOf[i];
+      long passed = tracks.countWhile(track, toggled -> toggled <= time);
+      long next = passed < tracks.count(track) ? tracks.time(track, passed) : Breaks.NEVER;
+      boolean negated = literals.get(i).negated();
+      if ((passed % 2 == 1) != negated) {
+        start = passed == 0 ? start : Math.max(start, tracks.time(track, passed - 1));
+        end = Math.min(end, next);
+      } else if (next != Breaks.NEVER) {
+        earliest = Math.max(earliest, next);
+      } else if (negated) {
+        earliest = next;
+        lack = Lack.FALL;
+        blockingTrack = track;
+      } else {
+        lack = Lack.RISE;
+        return next;
+      }
+    }
+    return earliest;
+  }
+
+  Lack lack() {
+    return lack;
+  }
+
+  long blockingTrack() {
+    return blockingTrack;
+  }
+
+  @Override
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public long end() {
+    return isOpen() ? through + 1 : end;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return end > through;
+  }
+
+  @Override
+  public void drop() {
+    moveTo(end);
+  }
+
+  @Override
+  public long through() {
+    return through;
+  }
+
+  @Override
+  public long number() {
+    if (trackOf.length == 1 && !literals.get(0).negated() && breaks.firstHole() > start) {
+      return (tracks.countWhile(trackOf[0], time -> time <= start) + 1) / 2;
+    }
+    TrackedIntervals earlier = new TrackedIntervals(literals, tracks, through);
+    long number = 1;
+    for (; earlier.findHead() && earlier.start < start; earlier.drop()) {
+      number++;
+    }
+    return number;
+  }
+}

@@ -1,0 +1,160 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.HashIndex;
+import io.cutwatch.checker.scratch.Lists;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.function.LongPredicate;
+
+/**
+ * For each process, flag and key, a <em>track</em> in scratch: the times at which it went up and
+ * down, by turns. NULL stands for the track of a flag that was never raised.
+ *
+ * <p>A process's tracks of one flag are on a <em>shelf</em> of two linked lists: those that are up,
+ * and (if asked for) those that are down, the last lowered first.
+ */
+final class Tracks {
+  private static final int LAST = Lists.HEADER_WORDS;
+  private static final int TIMELINE = LAST + 1;
+  private static final int GROUP = LAST + 2;
+  private static final int NEXT = LAST + 3;
+
+  /** The word that points to this track: a shelf's, or a neighbour's NEXT. */
+  private static final int LINK = LAST + 4;
+
+  static final int SUCCESSION = LAST + 5;
+  static final int WAITERS = LAST + 6;
+  private static final int TRACK_WORDS = LAST + 7;
+
+  private static final int UP = 0;
+  private static final int DOWN = 1;
+
+  private final RunIndex run;
+  private final Scratch scratch;
+  private final Groups groups;
+  private final Lists times;
+  private final HashIndex shelves;
+  private final boolean shelveLowered;
+
+  Tracks(RunIndex run, Groups groups, boolean shelveLowered) {
+    this.run = run;
+    this.groups = groups;
+    this.shelveLowered = shelveLowered;
+    scratch = run.scratch();
+    times = new Lists(scratch, Arena.TRACKS, 1);
+    shelves = new HashIndex(scratch);
+  }
+
+  long find(Timeline timeline, int flag, String key) {
+    return groups.track(groups.find(flag, key), timeline.number());
+  }
+
+  long findOrCreate(Timeline timeline, int flag, String key) {
+    long group = groups.find(flag, key);
+    long track = groups.track(group, timeline.number());
+    if (track == NULL) {
+      group = group == NULL ? groups.create(flag, key) : group;
+      track = scratch.allocate(Arena.TRACKS, TRACK_WORDS);
+      scratch.set(track + TIMELINE, timeline.number());
+      scratch.set(track + GROUP, group);
+      groups.addHolder(group, timeline.number(), track);
+    }
+    return track;
+  }
+
+  void toggle(long track, long time) {
+    times.append(track, time);
+    scratch.set(track + LAST, time);
+    unlink(track);
+    if (isUp(track) || shelveLowered) {
+      long shelf = shelf(timeline(track), groups.flag(group(track)));
+      link(shelf + (isUp(track) ? UP : DOWN), track);
+    }
+  }
+
+  private void unlink(long track) {
+    long link = scratch.get(track + LINK);
+    if (link != NULL) {
+      point(link, next(track));
+      scratch.set(track + LINK, NULL);
+    }
+  }
+
+  private void link(long list, long track) {
+    point(track + NEXT, scratch.get(list));
+    point(list, track);
+  }
+
+  private void point(long link, long track) {
+    scratch.set(link, track);
+    if (track != NULL) {
+      scratch.set(track + LINK, link);
+    }
+  }
+
+  private long shelf(Timeline timeline, int flag) {
+    // The mix is one to one, so equal hashes mean the same shelf.
+    long hash = Hashes.mix((long) timeline.number() << Integer.SIZE | flag);
+    long shelf = shelves.find(hash, any -> true);
+    if (shelf == NULL) {
+      shelf = scratch.allocate(Arena.INDEX, 2);
+      shelves.add(hash, shelf);
+    }
+    return shelf;
+  }
+
+  long firstUp(Timeline timeline, int flag) {
+    return scratch.get(shelf(timeline, flag) + UP);
+  }
+
+  long lastLowered(Timeline timeline, int flag) {
+    return scratch.get(shelf(timeline, flag) + DOWN);
+  }
+
+  long next(long track) {
+    return scratch.get(track + NEXT);
+  }
+
+  Timeline timeline(long track) {
+    return run.numbered((int) scratch.get(track + TIMELINE));
+  }
+
+  long group(long track) {
+    return scratch.get(track + GROUP);
+  }
+
+  boolean isUp(long track) {
+    return count(track) % 2 == 1;
+  }
+
+  long lastTime(long track) {
+    return scratch.get(track + LAST);
+  }
+
+  long count(long track) {
+    return track == NULL ? 0 : times.size(track);
+  }
+
+  long time(long track, long index) {
+    return times.get(track, index, 0);
+  }
+
+  /** How many of its first times pass a test that, once failed, no later time passes. */
+  long countWhile(long track, LongPredicate test) {
+    return track == NULL ? 0 : times.countWhile(track, 0, test);
+  }
+
+  void save(Saver out) {
+    shelves.save(out);
+  }
+
+  void load(Loader in) {
+    shelves.load(in);
+  }
+}

@@ -1,0 +1,200 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.MergedEvents.Feed;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Checks a pattern with variables without listing its instances. Each change of a flag goes into
+ * the {@link KeyIndex}; each rise is joined with what it may overlap; and only the instances that
+ * this proposes are checked.
+ */
+final class VariableMatcher implements Matcher {
+  private static final int EVENT_EFFORT = 30;
+
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Pattern pattern;
+  private final BitSet flags = new BitSet();
+  private final BitSet contested = new BitSet();
+
+  /** The flags whose key is always the variable by which instances are shared out. */
+  private final BitSet sharedOut = new BitSet();
+
+  private final int shareVariable;
+  private final Int2ObjectHashMap<List<Atom>> triggers = new Int2ObjectHashMap<>();
+  private final MergedEvents events;
+  private final KeyIndex index;
+  private final Tracks tracks;
+  private final Decider decider;
+  private final Join join;
+  private int processesSeen;
+  private long eventsSeen;
+
+  VariableMatcher(WatchContext watch, Pattern pattern) {
+    this.watch = watch;
+    this.pattern = pattern;
+    run = watch.run();
+    JoinPlan plan = new JoinPlan(pattern);
+    shareVariable =
+        pattern.atoms().stream()
+            .mapToInt(Atom::keyVariable)
+            .filter(variable -> variable != NO_VARIABLE)
+            .findFirst()
+            .orElse(NO_VARIABLE);
+    pattern.atoms().forEach(atom -> flags.set(atom.flag()));
+    flags.stream().filter(plan::choosesHolders).forEach(contested::set);
+    sharedOut.or(flags);
+    pattern.atoms().stream()
+        .filter(atom -> shareVariable == NO_VARIABLE || atom.keyVariable() != shareVariable)
+        .forEach(atom -> sharedOut.clear(atom.flag()));
+    for (Atom atom : pattern.triggers()) {
+      triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
+    }
+    events = new MergedEvents(run, flags);
+    index = new KeyIndex(watch, plan);
+    tracks = index.tracks();
+    decider = new Decider(watch, pattern, index, events::through);
+    join = new Join(run, pattern, plan, index, this::propose);
+  }
+
+  @Override
+  public boolean step(long nowNanos, long ripeThrough) {
+    events.poll();
+    while (processesSeen < run.opened().size()) {
+      Timeline process = run.opened().get(processesSeen++);
+      index.newcomer().arrive(process, 0);
+      proposeAs(Atom.EXISTS, process, "");
+    }
+    if (decider.retry()) {
+      return true;
+    }
+    while (!run.effort().exhausted() && watch.hasRoom()) {
+      Feed feed = events.take(ripeThrough);
+      if (feed == null) {
+        break;
+      }
+      take(feed);
+    }
+    boolean finished = run.facts().finished();
+    boolean allSeen = ripeThrough == Long.MAX_VALUE && events.isDrained();
+    if (!finished || allSeen) {
+      decider.agenda().startRounds(version(), finished);
+    }
+    return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
+  }
+
+  private void take(Feed feed) {
+    run.effort().spend(EVENT_EFFORT);
+    eventsSeen++;
+    EventCursor event = feed.cursor;
+    Timeline process = feed.timeline;
+    long time = event.time();
+    int flag = event.flag();
+    boolean raises = event.raises();
+    boolean clears = event.clearsFlags();
+    String key = event.key();
+    events.pass(feed);
+    if (clears) {
+      flags.stream().forEach(cleared -> lowerAll(process, cleared, time));
+    } else if (flags.get(flag) && (!sharedOut.get(flag) || ownsKey(key))) {
+      if (raises) {
+        raise(process, flag, key, time);
+      } else {
+        lower(tracks.find(process, flag, key), time);
+      }
+    }
+  }
+
+  private void raise(Timeline process, int flag, String key, long time) {
+    long track = tracks.findOrCreate(process, flag, key);
+    if (!tracks.isUp(track)) {
+      tracks.toggle(track, time);
+      index.newcomer().arrive(process, time);
+      if (contested.get(flag)) {
+        index.succession().admit(track);
+      }
+      proposeAs(flag, process, key);
+    }
+  }
+
+  private void lower(long track, long time) {
+    if (tracks.isUp(track)) {
+      tracks.toggle(track, time);
+      decider.agenda().fell(track);
+    }
+  }
+
+  private void lowerAll(Timeline process, int flag, long time) {
+    for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.firstUp(process, flag)) {
+      lower(up, time);
+    }
+  }
+
+  private void proposeAs(int flag, Timeline process, String key) {
+    for (Atom trigger : triggers.getOrDefault(flag, List.of())) {
+      join.propose(trigger, process, key);
+    }
+  }
+
+  private void propose(Binding binding) {
+    Instance instance = new Instance(pattern, binding);
+    boolean owned =
+        shareVariable == NO_VARIABLE
+            ? watch.owns(instance.idHigh())
+            : ownsKey(Objects.requireNonNull(binding.text(shareVariable)));
+    if (owned) {
+      decider.propose(instance, binding);
+    }
+  }
+
+  private boolean ownsKey(String key) {
+    return watch.owns(Hashes.of(0, key));
+  }
+
+  private long version() {
+    return run.version() + eventsSeen;
+  }
+
+  @Override
+  public boolean isSettled() {
+    return events.isDrained() && decider.agenda().isSettled(version());
+  }
+
+  @Override
+  public long eventsBehind() {
+    return events.eventsBehind();
+  }
+
+  @Override
+  public String waitingFor() {
+    Timeline awaited = decider.awaited();
+    return awaited == null ? "" : "more history from " + awaited.describe();
+  }
+
+  @Override
+  public void save(Saver out) {
+    events.save(out.put(processesSeen));
+    index.save(out);
+    decider.save(out);
+  }
+
+  @Override
+  public void load(Loader in) {
+    processesSeen = in.nextInt();
+    events.load(in);
+    index.load(in);
+    decider.load(in);
+  }
+}

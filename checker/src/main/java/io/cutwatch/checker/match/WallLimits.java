@@ -1,0 +1,33 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.probe.internal.HistoryFormat;
+import org.jspecify.annotations.Nullable;
+
+/** What a watch asks of the wall clocks: WITHIN, and a time by which nothing may have ended. */
+record WallLimits(@Nullable Long withinMicros, @Nullable Long sinceMicros) {
+  boolean any() {
+    return withinMicros != null || sinceMicros != null;
+  }
+
+  /** The wall time of a point, if it matters to these limits. */
+  long wallAt(Timeline timeline, long time) {
+    return withinMicros == null || time == 0 ? HistoryFormat.NO_WALL : timeline.wallAt(time);
+  }
+
+  /** Whether an interval that ends with this event is out, given a start at that wall time. */
+  boolean excludesEnd(Timeline timeline, long end, long startWall) {
+    return (withinMicros != null && timeline.wallAt(end) < earliestEnd(startWall, withinMicros))
+        || (sinceMicros != null && timeline.lastAliveBefore(end) < sinceMicros);
+  }
+
+  /** Whether an open interval is yet to be seen lasting long enough. */
+  boolean excludesAlive(long aliveWall, long startWall) {
+    return (withinMicros != null && aliveWall < earliestEnd(startWall, withinMicros))
+        || (sinceMicros != null && aliveWall < sinceMicros);
+  }
+
+  private static long earliestEnd(long startWall, long withinMicros) {
+    return startWall - Math.min(withinMicros, -HistoryFormat.NO_WALL);
+  }
+}

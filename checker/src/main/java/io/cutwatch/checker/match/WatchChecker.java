@@ -1,0 +1,149 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one watch, from the start of the run to its conclusion. */
+public final class WatchChecker {
+  /** About a millisecond. */
+  private static final long EFFORT_PER_STEP = 200_000;
+
+  /** An event with the receives around it, as a guess for the lag. */
+  private static final int BYTES_PER_EVENT = 32;
+
+  private final RunIndex run;
+  private final Assignment assignment;
+  private final Condition condition;
+  private final Findings findings;
+  private final WatchContext context;
+  private final List<Tally> tallies;
+  private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
+  private @Nullable Casting casting;
+  private boolean counting;
+  private @Nullable Conclusion conclusion;
+
+  public WatchChecker(RunIndex run, Assignment assignment, Findings findings) {
+    this.run = run;
+    this.assignment = assignment;
+    this.findings = findings;
+    condition = ConditionParser.parse(assignment.spec().condition());
+    WallLimits limits = new WallLimits(condition.withinMicros(), assignment.spec().sinceMicros());
+    context = new WatchContext(run, assignment, limits, findings);
+    tallies = condition.terms().stream().map(term -> new Tally(run, term)).toList();
+  }
+
+  public Assignment assignment() {
+    return assignment;
+  }
+
+  /** Does a slice of work, and returns whether it has more to do at once. */
+  public boolean step(long nowNanos, long ripeThrough) {
+    recast();
+    boolean busy = false;
+    for (Matcher matcher : matchers.values()) {
+      run.effort().allow(EFFORT_PER_STEP);
+      busy |= matcher.step(nowNanos, ripeThrough);
+    }
+    run.effort().allow(EFFORT_PER_STEP);
+    counting = false;
+    for (Tally tally : tallies) {
+      counting |= tally.step();
+    }
+    return busy || counting;
+  }
+
+  private Casting recast() {
+    if (casting == null || casting.isOutdated()) {
+      casting = new Casting(run, condition);
+      if (!casting.casts().isEmpty()) {
+        // Past the limit, which combinations come first changes as histories appear.
+        matchers.keySet().retainAll(casting.casts());
+        casting.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
+      }
+    }
+    return casting;
+  }
+
+  private Matcher newMatcher(List<Timeline> cast) {
+    Map<String, Timeline> byName = new LinkedHashMap<>();
+    cast.forEach(process -> byName.put(process.process(), process));
+    Pattern pattern = new Pattern(condition, byName, run.flagNames());
+    return pattern.variables().isEmpty()
+        ? new FixedMatcher(context, pattern)
+        : new VariableMatcher(context, pattern);
+  }
+
+  public boolean isSettled() {
+    return !counting && matchers.values().stream().allMatch(Matcher::isSettled);
+  }
+
+  /** Call when it is settled, and all that a finished run has was read. */
+  public void conclude(List<Gap> runGaps) {
+    List<Gap> gaps = gaps(runGaps);
+    if (gaps.isEmpty() && (context.hasSkipped() || matchers.isEmpty())) {
+      gaps.add(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
+    }
+    Conclusion latest = new Conclusion(name(), run.facts().version(), gaps, counts());
+    if (!latest.equals(conclusion)) {
+      conclusion = latest;
+      findings.concluded(latest);
+    }
+  }
+
+  public WatchProgress progress(long unreadBytes, List<Gap> runGaps) {
+    long lag = unreadBytes;
+    String waitingFor = recast().waitingFor();
+    for (Matcher matcher : matchers.values()) {
+      lag += BYTES_PER_EVENT * matcher.eventsBehind();
+      waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
+    }
+    return new WatchProgress(name(), lag, waitingFor, gaps(runGaps), counts());
+  }
+
+  private List<Gap> gaps(List<Gap> runGaps) {
+    List<Gap> gaps = new ArrayList<>(runGaps);
+    gaps.addAll(recast().gaps());
+    return gaps;
+  }
+
+  private List<TermCount> counts() {
+    return tallies.stream().map(Tally::count).toList();
+  }
+
+  private String name() {
+    return assignment.spec().name();
+  }
+
+  public void save(Saver out) {
+    context.save(out);
+    tallies.forEach(tally -> tally.save(out));
+    out.put(matchers.size());
+    matchers.forEach(
+        (cast, matcher) ->
+            matcher.save(out.put(cast.stream().mapToInt(Timeline::number).toArray(), cast.size())));
+  }
+
+  public void load(Loader in) {
+    context.load(in);
+    tallies.forEach(tally -> tally.load(in));
+    for (int left = in.nextInt(); left > 0; left--) {
+      List<Timeline> cast = Arrays.stream(in.nextInts()).mapToObj(run::numbered).toList();
+      matchers.computeIfAbsent(cast, this::newMatcher).load(in);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.scratch.HashIndex;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What the matchers of one watch share: its limits, and the instances that it has reported. */
+final class WatchContext {
+  private static final int MAX_GAPS_NAMED = 16;
+  private static final int DETECTION_EFFORT = 500;
+
+  private final RunIndex run;
+  private final Assignment assignment;
+  private final WallLimits limits;
+  private final Findings findings;
+  private final Cone past;
+  private final HashIndex detected;
+  private boolean skipped;
+  private List<Gap> lost = List.of();
+  private long lostVersion = -1;
+
+  WatchContext(RunIndex run, Assignment assignment, WallLimits limits, Findings findings) {
+    this.run = run;
+    this.assignment = assignment;
+    this.limits = limits;
+    this.findings = findings;
+    past = new Cone(run);
+    detected = new HashIndex(run.scratch());
+  }
+
+  RunIndex run() {
+    return run;
+  }
+
+  WallLimits limits() {
+    return limits;
+  }
+
+  /** Whether this checker has the instances with this hash. */
+  boolean owns(long hash) {
+    return Math.floorMod(hash, assignment.shares()) == assignment.share();
+  }
+
+  boolean isDetected(Instance instance) {
+    return detected.find(instance.idHigh(), low -> low == instance.idLow()) != Scratch.NULL;
+  }
+
+  boolean hasRoom() {
+    return findings.hasRoom(assignment.spec().name());
+  }
+
+  /** An interval was passed over because lost history hides whether it matches. */
+  void skippedCandidate() {
+    skipped = true;
+  }
+
+  boolean hasSkipped() {
+    return skipped;
+  }
+
+  /** In a finished run nobody is in a hurry, and a head should be shown with its real end. */
+  boolean shouldAwaitEnds(List<? extends Intervals> heads) {
+    return run.facts().finished() && heads.stream().anyMatch(WatchContext::mayHaveUnseenEnd);
+  }
+
+  private static boolean mayHaveUnseenEnd(Intervals head) {
+    return head.isOpen() && (!head.isSearchedWhole() || head.timeline().supply().unreadBytes() > 0);
+  }
+
+  void report(Instance instance, Map<String, String> bindings, List<? extends Intervals> heads) {
+    run.effort().spend(DETECTION_EFFORT);
+    Proof proof = new Proof(past, heads);
+    Map<String, Long> join = proof.join();
+    List<CutEntry> cut = proof.cut();
+    detected.add(instance.idHigh(), instance.idLow());
+    findings.detected(
+        new Detection(
+            assignment.spec().name(),
+            instance.id(),
+            bindings,
+            cut,
+            join,
+            Proof.overlapOnWallClock(cut),
+            gapsBefore(heads)));
+  }
+
+  private List<Gap> gapsBefore(List<? extends Intervals> heads) {
+    Set<Gap> gaps = new LinkedHashSet<>();
+    heads.forEach(head -> gaps.addAll(Gaps.before(head.timeline(), head.start())));
+    if (skipped) {
+      if (lostVersion != run.version()) {
+        lostVersion = run.version();
+        List<Gap> all = Gaps.of(run);
+        lost = all.stream().anyMatch(Gap::lost) ? all.stream().filter(Gap::lost).toList() : all;
+      }
+      gaps.addAll(lost);
+    }
+    return gaps.stream().limit(MAX_GAPS_NAMED).toList();
+  }
+
+  void save(Saver out) {
+    detected.save(out.put(skipped));
+  }
+
+  void load(Loader in) {
+    skipped = in.nextBoolean();
+    detected.load(in);
+  }
+}

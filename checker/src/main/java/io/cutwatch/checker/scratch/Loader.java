@@ -1,0 +1,49 @@
+package io.cutwatch.checker.scratch;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Reads what a {@link Saver} wrote. */
+public final class Loader {
+  private final ByteBuffer bytes;
+
+  public Loader(byte[] checkpoint) {
+    bytes = ByteBuffer.wrap(checkpoint);
+    int body = checkpoint.length - Integer.BYTES;
+    if (body < Integer.BYTES || bytes.getInt(body) != Saver.checksum(checkpoint, body)) {
+      throw new IllegalStateException("the checkpoint is damaged");
+    }
+    if (bytes.getInt() != Saver.VERSION) {
+      throw new IllegalStateException("the checkpoint is of another version");
+    }
+  }
+
+  public long nextLong() {
+    return bytes.getLong();
+  }
+
+  public int nextInt() {
+    return Math.toIntExact(nextLong());
+  }
+
+  public boolean nextBoolean() {
+    return nextLong() != 0;
+  }
+
+  public String nextText() {
+    int[] chars = nextInts();
+    return new String(chars, 0, chars.length);
+  }
+
+  public int[] nextInts() {
+    int[] values = new int[nextInt()];
+    Arrays.setAll(values, i -> bytes.getInt());
+    return values;
+  }
+
+  public long[] nextLongs() {
+    long[] values = new long[nextInt()];
+    Arrays.setAll(values, i -> bytes.getLong());
+    return values;
+  }
+}

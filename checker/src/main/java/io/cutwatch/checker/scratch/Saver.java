@@ -1,0 +1,61 @@
+package io.cutwatch.checker.scratch;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** Writes the heap's part of a checkpoint, for a {@link Loader} to read in the same order. */
+public final class Saver {
+  /** A checkpoint is a cache: one of another version is dropped, and the run checked again. */
+  static final int VERSION = 1;
+
+  private ByteBuffer bytes = ByteBuffer.allocate(1 << 12).putInt(VERSION);
+
+  public Saver put(long value) {
+    room(Long.BYTES).putLong(value);
+    return this;
+  }
+
+  public Saver put(boolean value) {
+    return put(value ? 1 : 0);
+  }
+
+  public Saver put(String text) {
+    return put(text.chars().toArray(), text.length());
+  }
+
+  public Saver put(int[] values, int count) {
+    put(count);
+    for (int i = 0; i < count; i++) {
+      room(Integer.BYTES).putInt(values[i]);
+    }
+    return this;
+  }
+
+  public Saver put(long[] values, int count) {
+    put(count);
+    for (int i = 0; i < count; i++) {
+      put(values[i]);
+    }
+    return this;
+  }
+
+  public byte[] finish() {
+    int checksum = checksum(bytes.array(), bytes.position());
+    room(Integer.BYTES).putInt(checksum);
+    return Arrays.copyOf(bytes.array(), bytes.position());
+  }
+
+  static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+
+  private ByteBuffer room(int needed) {
+    if (bytes.remaining() < needed) {
+      bytes = ByteBuffer.allocate(2 * bytes.capacity()).put(bytes.flip());
+    }
+    return bytes;
+  }
+}

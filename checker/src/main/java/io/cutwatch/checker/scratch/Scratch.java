@@ -1,0 +1,187 @@
+package io.cutwatch.checker.scratch;
+
+import io.cutwatch.checker.PageFile;
+import java.util.Arrays;
+
+/**
+ * An unbounded array of 64-bit words, of which a bounded part is in memory. Whatever grows with a
+ * run lives here. New words are zero, and no allocation has address {@link #NULL}.
+ */
+public final class Scratch {
+  public static final long NULL = 0;
+
+  /** Records of one kind share pages, so that the hot kinds stay in memory. */
+  public enum Arena {
+    INDEX,
+    GROUPS,
+    HOLDERS,
+    TRACKS,
+    INSTANCES
+  }
+
+  private static final int PAGE_SHIFT = 9;
+  static final int PAGE_WORDS = 1 << PAGE_SHIFT;
+  private static final int MIN_FRAMES = 4;
+  private static final int CHARS_PER_WORD = 4;
+
+  private static final class Frame {
+    final long[] words = new long[PAGE_WORDS];
+    int page;
+    boolean used;
+    boolean dirty;
+  }
+
+  private final ShadowedFile file;
+  private final Frame[] frames;
+  private int frameCount;
+  private int hand;
+
+  /** For each page, 1 + the index of its frame, or 0. */
+  private int[] frameOf = new int[1];
+
+  private int pageCount = 1;
+  private long[] arenaNext = new long[Arena.values().length];
+  private long misses;
+
+  public Scratch(PageFile file, long memoryBytes) {
+    this.file = new ShadowedFile(file);
+    frames = new Frame[(int) Math.max(MIN_FRAMES, memoryBytes / (PAGE_WORDS * Long.BYTES))];
+  }
+
+  public long get(long address) {
+    return frameAt(address).words[(int) address & (PAGE_WORDS - 1)];
+  }
+
+  public void set(long address, long value) {
+    Frame frame = frameAt(address);
+    frame.dirty = true;
+    frame.words[(int) address & (PAGE_WORDS - 1)] = value;
+  }
+
+  public long allocate(Arena arena, long words) {
+    if (words >= PAGE_WORDS) {
+      return newPages((words + PAGE_WORDS - 1) >> PAGE_SHIFT);
+    }
+    long address = arenaNext[arena.ordinal()];
+    if ((-address & (PAGE_WORDS - 1)) < words) {
+      address = newPages(1);
+    }
+    arenaNext[arena.ordinal()] = address + words;
+    return address;
+  }
+
+  public static int wordsFor(String text) {
+    return 1 + (text.length() + CHARS_PER_WORD - 1) / CHARS_PER_WORD;
+  }
+
+  /** Fills {@link #wordsFor} words. */
+  public void setText(long address, String text) {
+    set(address, text.length());
+    for (int word = 1; word < wordsFor(text); word++) {
+      set(address + word, pack(text, word));
+    }
+  }
+
+  public boolean hasText(long address, String text) {
+    boolean same = get(address) == text.length();
+    for (int word = 1; same && word < wordsFor(text); word++) {
+      same = get(address + word) == pack(text, word);
+    }
+    return same;
+  }
+
+  public String getText(long address) {
+    char[] chars = new char[(int) get(address)];
+    for (int i = 0; i < chars.length; i++) {
+      long word = get(address + 1 + i / CHARS_PER_WORD);
+      chars[i] = (char) (word >>> (Character.SIZE * (i % CHARS_PER_WORD)));
+    }
+    return new String(chars);
+  }
+
+  /** How many times a page had to be brought into memory. */
+  public long misses() {
+    return misses;
+  }
+
+  public void save(Saver out) {
+    for (int i = 0; i < frameCount; i++) {
+      writeBack(frames[i]);
+    }
+    file.save(out);
+    out.put(pageCount).put(arenaNext, arenaNext.length);
+  }
+
+  public void load(Loader in) {
+    file.load(in);
+    pageCount = in.nextInt();
+    frameOf = new int[pageCount];
+    arenaNext = in.nextLongs();
+  }
+
+  public void checkpointStored() {
+    file.checkpointStored();
+  }
+
+  private static long pack(String text, int word) {
+    long packed = 0;
+    int first = (word - 1) * CHARS_PER_WORD;
+    for (int i = Math.min(text.length(), first + CHARS_PER_WORD) - 1; i >= first; i--) {
+      packed = packed << Character.SIZE | text.charAt(i);
+    }
+    return packed;
+  }
+
+  private long newPages(long count) {
+    long address = (long) pageCount << PAGE_SHIFT;
+    pageCount = Math.toIntExact(pageCount + count);
+    if (pageCount > frameOf.length) {
+      frameOf = Arrays.copyOf(frameOf, pageCount + pageCount / 2);
+    }
+    return address;
+  }
+
+  private Frame frameAt(long address) {
+    int page = (int) (address >>> PAGE_SHIFT);
+    int index = frameOf[page];
+    Frame frame = index == 0 ? bringIn(page) : frames[index - 1];
+    frame.used = true;
+    return frame;
+  }
+
+  private Frame bringIn(int page) {
+    misses++;
+    int index = frameCount < frames.length ? newFrame() : evict();
+    Frame frame = frames[index];
+    file.read(page, frame.words);
+    frame.page = page;
+    frameOf[page] = index + 1;
+    return frame;
+  }
+
+  private int newFrame() {
+    frames[frameCount] = new Frame();
+    return frameCount++;
+  }
+
+  /** The clock algorithm: takes the first frame not used since the hand last passed it. */
+  private int evict() {
+    while (true) {
+      hand = (hand + 1) % frames.length;
+      Frame frame = frames[hand];
+      if (!frame.used) {
+        writeBack(frame);
+        frameOf[frame.page] = 0;
+        return hand;
+      }
+      frame.used = false;
+    }
+  }
+
+  private void writeBack(Frame frame) {
+    if (frame.dirty) {
+      file.write(frame.page, frame.words);
+      frame.dirty = false;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.cutwatch.checker.scratch;
+
+import io.cutwatch.checker.PageFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.zip.CRC32C;
+
+/**
+ * Keeps pages in a file without overwriting any that a checkpoint needs, so that a crash at any
+ * moment leaves the last stored checkpoint whole. Every page is checked as it is read.
+ */
+final class ShadowedFile {
+  private static final int PAGE_BYTES = Scratch.PAGE_WORDS * Long.BYTES;
+
+  /** Slots count from 1, so that a zeroed table means "never written". */
+  private static final int NO_SLOT = 0;
+
+  private final PageFile file;
+  private final ByteBuffer bytes =
+      ByteBuffer.allocateDirect(PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final LongBuffer words = bytes.asLongBuffer();
+  private final CRC32C crc = new CRC32C();
+
+  private int[] slots = {};
+  private int[] checksums = {};
+  private BitSet taken = new BitSet();
+  private BitSet frozen = new BitSet();
+  private BitSet latestCheckpoint = new BitSet();
+  private int firstFree = 1;
+
+  ShadowedFile(PageFile file) {
+    this.file = file;
+  }
+
+  void read(int page, long[] into) {
+    if (page >= slots.length || slots[page] == NO_SLOT) {
+      Arrays.fill(into, 0);
+      return;
+    }
+    file.read(offsetOf(slots[page]), bytes.clear());
+    if (checksum() != checksums[page]) {
+      throw new IllegalStateException("the checker's scratch file is damaged");
+    }
+    words.get(0, into);
+  }
+
+  void write(int page, long[] from) {
+    if (page >= slots.length) {
+      slots = Arrays.copyOf(slots, page + page / 2 + 1);
+      checksums = Arrays.copyOf(checksums, slots.length);
+    }
+    if (slots[page] == NO_SLOT || frozen.get(slots[page])) {
+      firstFree = taken.nextClearBit(firstFree);
+      taken.set(firstFree);
+      slots[page] = firstFree;
+    }
+    words.put(0, from);
+    checksums[page] = checksum();
+    file.write(offsetOf(slots[page]), bytes.clear());
+  }
+
+  void save(Saver out) {
+    file.sync();
+    latestCheckpoint = slotsInUse();
+    frozen.or(latestCheckpoint);
+    out.put(slots, slots.length).put(checksums, checksums.length);
+  }
+
+  void load(Loader in) {
+    slots = in.nextInts();
+    checksums = in.nextInts();
+    latestCheckpoint = slotsInUse();
+    checkpointStored();
+  }
+
+  /** Frees the slots that only older checkpoints needed. */
+  void checkpointStored() {
+    frozen = (BitSet) latestCheckpoint.clone();
+    taken = slotsInUse();
+    taken.or(frozen);
+    firstFree = 1;
+  }
+
+  private BitSet slotsInUse() {
+    BitSet used = new BitSet();
+    for (int slot : slots) {
+      used.set(slot);
+    }
+    return used;
+  }
+
+  private int checksum() {
+    crc.reset();
+    crc.update(bytes.clear());
+    return (int) crc.getValue();
+  }
+
+  private static long offsetOf(int slot) {
+    return (slot - 1L) * PAGE_BYTES;
+  }
+}
