@@ -34,7 +34,11 @@ final class Casting {
     List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
     List<Term> terms = condition.terms();
     List<String> names =
-        terms.stream().flatMap(t -> Pattern.namedBy(t, roster).stream()).distinct().sorted().toList();
+        terms.stream()
+            .flatMap(t -> Pattern.namedBy(t, roster).stream())
+            .distinct()
+            .sorted()
+            .toList();
     List<String> undeclared =
         terms.stream()
             .map(Term::flag)

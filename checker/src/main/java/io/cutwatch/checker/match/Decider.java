@@ -33,7 +33,10 @@ final class Decider {
   private final Elimination elimination;
 
   Decider(
-      WatchContext watch, Pattern pattern, KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
+      WatchContext watch,
+      Pattern pattern,
+      KeyIndex index,
+      ToLongFunction<Timeline> indexedThrough) {
     this.watch = watch;
     this.pattern = pattern;
     this.index = index;

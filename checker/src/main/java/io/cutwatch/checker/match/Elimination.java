@@ -122,7 +122,9 @@ final class Elimination {
   private boolean prove(List<? extends Intervals> parts) {
     boolean proved = true;
     for (Intervals part : parts) {
-      if (part.isOpen() && limits.any() && limits.excludesAlive(part.aliveWall(), latestStartWall)) {
+      if (part.isOpen()
+          && limits.any()
+          && limits.excludesAlive(part.aliveWall(), latestStartWall)) {
         awaited = part.timeline();
         proved = false;
       }

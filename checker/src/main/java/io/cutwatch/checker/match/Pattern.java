@@ -61,7 +61,14 @@ final class Pattern {
     for (Timeline process : processes) {
       atoms.add(
           new Atom(
-              index, term.negated(), flag, term.flag(), key, keyVariable, process, processVariable));
+              index,
+              term.negated(),
+              flag,
+              term.flag(),
+              key,
+              keyVariable,
+              process,
+              processVariable));
     }
   }
 

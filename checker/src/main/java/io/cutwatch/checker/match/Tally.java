@@ -79,7 +79,8 @@ final class Tally {
     int plain = run.flagNames().find(name, false);
     int keyed = run.flagNames().find(name, true);
     return run.opened().stream()
-        .anyMatch(process -> process.changeCount(plain, true) + process.changeCount(keyed, true) > 0);
+        .anyMatch(
+            process -> process.changeCount(plain, true) + process.changeCount(keyed, true) > 0);
   }
 
   private int flag() {

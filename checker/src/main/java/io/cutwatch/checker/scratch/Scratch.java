@@ -58,6 +58,7 @@ public final class Scratch {
     frame.words[(int) address & (PAGE_WORDS - 1)] = value;
   }
 
+  @SuppressWarnings("EnumOrdinal") // An array beats a map here, and the checkpoint has a version.
   public long allocate(Arena arena, long words) {
     if (words >= PAGE_WORDS) {
       return newPages((words + PAGE_WORDS - 1) >> PAGE_SHIFT);
