@@ -22,6 +22,7 @@
     <module>launch</module>
     <module>ledger</module>
     <module>api</module>
+    <module>node</module>
     <module>verify</module>
     <module>load</module>
     <module>oracle</module>

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +49,20 @@ public final class EmbeddedNode extends LocalDebugger {
 
   /** A node with a store, and a shipper for one run's spools. It listens on a loopback port. */
   public static EmbeddedNode shipping(Path directory, Path spoolRoot, String run) {
+    return shipping(directory, spoolRoot, run, LocalLedger::spillingTo);
+  }
+
+  /** Like {@link #shipping}, but all detections stay in the heap, so it needs no RocksDB. */
+  public static EmbeddedNode shippingInMemory(Path directory, Path spoolRoot, String run) {
+    return shipping(directory, spoolRoot, run, unused -> LocalLedger.inMemory());
+  }
+
+  private static EmbeddedNode shipping(
+      Path directory, Path spoolRoot, String run, Function<Path, Ledger> ledgerIn) {
     return Resources.build(
         resources -> {
           DataDirectory data = resources.add(DataDirectory.open(directory));
-          Ledger ledger = resources.add(LocalLedger.spillingTo(data.ledger()));
+          Ledger ledger = resources.add(ledgerIn.apply(data.ledger()));
           var checkers = new Checkers();
           var config = new StoreConfig(HOST, data.store(), new Address(Address.LOOPBACK, 0), null);
           StoredHistories store =
@@ -86,7 +97,7 @@ public final class EmbeddedNode extends LocalDebugger {
         });
   }
 
-  private static EmbeddedNode assemble(
+  static EmbeddedNode assemble(
       Resources resources,
       DataDirectory data,
       Ledger ledger,

@@ -1,9 +1,9 @@
 package io.cutwatch.node;
 
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.ledger.raft.LedgerStatus;
 import io.cutwatch.ledger.raft.RaftLedger;
 import io.cutwatch.ledger.raft.RaftLedgerConfig;
-import io.cutwatch.api.DebuggerException;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.wire.Address;

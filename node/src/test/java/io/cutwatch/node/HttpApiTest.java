@@ -1,6 +1,5 @@
 package io.cutwatch.node;
 
-import io.cutwatch.launch.FreePorts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
@@ -122,7 +122,8 @@ class HttpApiTest {
   @Test
   void anEmptyDirectoryDoesNotPassForARestart(@TempDir Path empty) {
     var config =
-        new NodeConfig(FreePorts.forNodes(1).get(0), empty, NodeConfig.Start.RESTART, List.of(), null);
+        new NodeConfig(
+            FreePorts.forNodes(1).get(0), empty, NodeConfig.Start.RESTART, List.of(), null);
     assertThatThrownBy(() -> Node.start(config)).hasMessageContaining("holds no node");
   }
 

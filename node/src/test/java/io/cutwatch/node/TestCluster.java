@@ -1,29 +1,24 @@
 package io.cutwatch.node;
 
-import io.cutwatch.launch.FreePorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
+import io.cutwatch.launch.FreePorts;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
-import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes in this process, on loopback, with one host's shipper. */

@@ -1,0 +1,140 @@
+package io.cutwatch.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client's failover, against servers that fail in scripted ways. */
+@Timeout(60)
+class ClusterClientTest {
+  private final List<AutoCloseable> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() throws Exception {
+    for (AutoCloseable server : servers) {
+      server.close();
+    }
+  }
+
+  @Test
+  void repeatsAChangeUnderOneKeyAndSendsNoneToANodeThatIsNotReady() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    Address flaky =
+        node(
+            request -> {
+              if (!request.getRequestURI().getPath().equals("/api/ready")) {
+                keys.add(request.getRequestHeaders().getFirst(HttpNode.IDEMPOTENCY_KEY));
+              }
+              answer(
+                  request,
+                  keys.size() == 1 && request.getRequestMethod().equals("DELETE") ? 503 : 200,
+                  "{}");
+            });
+    Address cutOff = node(request -> answer(request, 503, "{\"error\":\"no majority\"}"));
+    try (var client = new ClusterClient(List.of(pausedNode(), cutOff, flaky))) {
+      client.deleteRun("r");
+    }
+    assertThat(keys).hasSize(2).containsOnly(keys.get(0));
+  }
+
+  @Test
+  void saysWhyNoNodeCouldAnswer() throws IOException {
+    Address cutOff = node(request -> answer(request, 503, "{\"error\":\"no majority\"}"));
+    try (var client = new ClusterClient(List.of(cutOff), null, Duration.ZERO)) {
+      assertThatThrownBy(client::runs)
+          .isInstanceOf(DebuggerException.class)
+          .hasMessageContaining(cutOff + ": no majority");
+    }
+  }
+
+  @Test
+  void deliversEachDetectionOnceAndInOrderFromStreamsThatBreak() throws Exception {
+    int count = 20;
+    HttpHandler breaksInTheFourthEvent =
+        request -> {
+          int after =
+              Integer.parseInt(request.getRequestURI().getQuery().replaceAll(".*after=", ""));
+          var events = new StringBuilder();
+          for (int id = after + 1; id <= Math.min(count, after + 3); id++) {
+            events.append(
+                "id: " + id + "\ndata: " + Json.MAPPER.writeValueAsString(reported(id)) + "\n\n");
+          }
+          answer(request, 200, events + "id: " + (after + 4) + "\ndata: {\"seq");
+        };
+    var nodes = List.of(pausedNode(), node(breaksInTheFourthEvent), node(breaksInTheFourthEvent));
+    BlockingQueue<Reported> seen = new LinkedBlockingQueue<>();
+    try (var client = new ClusterClient(nodes)) {
+      client.follow("r", 2, seen::add);
+      for (int sequence = 3; sequence <= count; sequence++) {
+        assertThat(seen.take()).isEqualTo(reported(sequence));
+      }
+    }
+    assertThat(seen).isEmpty();
+  }
+
+  private static Reported reported(long sequence) {
+    var entry =
+        new CutEntry(
+            "a",
+            "00000000000a",
+            1,
+            1,
+            2,
+            Map.of("a", 1L),
+            false,
+            true,
+            false,
+            5L,
+            null,
+            "two\nlines",
+            0);
+    return new Reported(
+        sequence, new Detection("w", "i", Map.of("k", "é"), List.of(entry), null, true, List.of()));
+  }
+
+  private Address node(HttpHandler handler) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(Address.LOOPBACK, 0), 0);
+    server.createContext("/", handler);
+    server.start();
+    servers.add(() -> server.stop(0));
+    return new Address(Address.LOOPBACK, server.getAddress().getPort());
+  }
+
+  /** The kernel takes its connections, but nothing ever answers. */
+  private Address pausedNode() throws IOException {
+    var socket = new ServerSocket(0, 50, InetAddress.getByName(Address.LOOPBACK));
+    servers.add(socket);
+    return new Address(Address.LOOPBACK, socket.getLocalPort());
+  }
+
+  private static void answer(HttpExchange request, int status, String body) throws IOException {
+    byte[] bytes = body.getBytes(UTF_8);
+    request.getResponseHeaders().add("Content-Type", "application/json");
+    request.sendResponseHeaders(status, bytes.length);
+    try (OutputStream out = request.getResponseBody()) {
+      out.write(bytes);
+    }
+  }
+}
