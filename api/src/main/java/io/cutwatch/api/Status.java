@@ -47,6 +47,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    * @param lagMillis how long ago the process was last known to have no more history than is
    *     confirmed; null if that is not known
    */
+  @SuppressWarnings("JavaLangClash") // Always written Status.Process.
   public record Process(
       String name, String history, long confirmedBytes, @Nullable Long lagMillis) {}
 }

@@ -75,7 +75,7 @@ final class Workspace {
 
   private static int crc(ByteBuffer file, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(file.array(), 0, length);
+    crc.update(file.slice(0, length));
     return (int) crc.getValue();
   }
 }
