@@ -68,7 +68,7 @@ final class CheckSession implements AutoCloseable {
         };
     checker = restoreOrStart(source, memoryBytes);
     histories.list(run, inbox);
-    inbox.runChanged();
+    inbox.repeatRun();
   }
 
   private Checker restoreOrStart(HistorySource source, long memoryBytes) throws IOException {
@@ -91,8 +91,9 @@ final class CheckSession implements AutoCloseable {
   /** Does a slice of work. Returns false if there is none until the inbox is woken. */
   boolean work() throws IOException {
     inbox.drainInto(checker);
-    if (inbox.takeRunChanged()) {
-      ledger.view().findRun(run).ifPresent(this::follow);
+    Run changed = inbox.takeRun();
+    if (changed != null) {
+      follow(changed);
     }
     long nowNanos = System.nanoTime();
     boolean more = checker.step(nowNanos);

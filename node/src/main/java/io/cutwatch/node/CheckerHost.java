@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -32,6 +33,7 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
   private final Map<String, RunChecker> ending = new HashMap<>();
 
   private final Set<String> erased = new HashSet<>();
+  private long newestVersion;
 
   CheckerHost(Checkers checkers, RunChecker.Setting setting, Predicate<Run> placedHere) {
     this.checkers = checkers;
@@ -50,7 +52,7 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
 
   @Override
   public void runChanged(String run) {
-    checkers.runChanged(run);
+
     clusterChanged();
   }
 
@@ -65,8 +67,15 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
     reconcileQueued.set(false);
     try {
       LedgerView view = setting.ledger().view();
+      List<Run> runs = view.runs();
+      long version = view.version();
+      if (version < newestVersion) {
+        // The ledger is refilling after a failure of its disk. Checkers must not go back with it.
+        return;
+      }
+      newestVersion = version;
       Set<String> wanted =
-          view.runs().stream()
+          runs.stream()
               .filter(run -> Placement.needsChecking(run) && placedHere.test(run))
               .map(Run::name)
               .collect(Collectors.toSet());
@@ -75,6 +84,7 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
       wanted.removeAll(checkers.runs());
       wanted.removeAll(ending.keySet());
       wanted.forEach(this::startChecking);
+      runs.forEach(checkers::runIsNow);
       for (String run : view.deletedRuns()) {
         if (!ending.containsKey(run) && !checkers.runs().contains(run) && erased.add(run)) {
           new Workspace(setting.directory(), run).erase();

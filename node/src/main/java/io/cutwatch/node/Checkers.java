@@ -1,5 +1,6 @@
 package io.cutwatch.node;
 
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.store.GrowthListener;
 import java.time.Duration;
@@ -23,10 +24,10 @@ final class Checkers implements GrowthListener {
     }
   }
 
-  void runChanged(String run) {
-    RunChecker checker = byRun.get(run);
+  void runIsNow(Run run) {
+    RunChecker checker = byRun.get(run.name());
     if (checker != null) {
-      checker.runChanged();
+      checker.runIsNow(run);
     }
   }
 
@@ -36,7 +37,6 @@ final class Checkers implements GrowthListener {
 
   void add(String run, RunChecker checker) {
     byRun.put(run, checker);
-    checker.runChanged();
   }
 
   RunChecker remove(String run) {

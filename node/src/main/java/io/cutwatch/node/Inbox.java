@@ -1,9 +1,10 @@
 package io.cutwatch.node;
 
 import io.cutwatch.checker.Checker;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.store.GrowthListener;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What other threads leave for a checker's thread. Offering never waits for the checker. */
 final class Inbox implements GrowthListener {
@@ -11,7 +12,8 @@ final class Inbox implements GrowthListener {
   private Growth spare = new Growth();
   private boolean woken;
   private long lastInputNanos = System.nanoTime();
-  private final AtomicBoolean runChanged = new AtomicBoolean();
+  private @Nullable Run run;
+  private boolean runChanged;
 
   /** The latest state of each history that has grown. */
   private static final class Growth {
@@ -27,8 +29,17 @@ final class Inbox implements GrowthListener {
     wake();
   }
 
-  void runChanged() {
-    runChanged.set(true);
+  synchronized void runIsNow(Run latest) {
+    if (!latest.equals(run)) {
+      run = latest;
+      repeatRun();
+    }
+  }
+
+  /** For a checker that starts again. */
+  synchronized void repeatRun() {
+    runChanged = true;
+    lastInputNanos = System.nanoTime();
     wake();
   }
 
@@ -62,16 +73,15 @@ final class Inbox implements GrowthListener {
     }
   }
 
-  synchronized boolean takeRunChanged() {
-    boolean changed = runChanged.getAndSet(false);
-    if (changed) {
-      lastInputNanos = System.nanoTime();
-    }
+  /** The run as the ledger has it, or null if it has not changed since the last call. */
+  synchronized @Nullable Run takeRun() {
+    Run changed = runChanged ? run : null;
+    runChanged = false;
     return changed;
   }
 
   synchronized boolean hasInput() {
-    return runChanged.get() || !filling.lengths.isEmpty();
+    return runChanged || !filling.lengths.isEmpty();
   }
 
   synchronized long quietNanos() {

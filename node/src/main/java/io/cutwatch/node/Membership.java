@@ -9,13 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** This node's place in the cluster: it gets in, keeps in touch, and notices being taken out. */
+/** This node's place in the cluster: it gets in, and notices being taken out. */
 final class Membership {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final NodeConfig config;
   private final Ledger ledger;
-  private volatile long heardNanos = System.nanoTime() - PATIENCE.toNanos();
 
   Membership(NodeConfig config, Ledger ledger) {
     this.config = config;
@@ -26,19 +25,22 @@ final class Membership {
     return ledger.view().members().stream().map(member -> Address.parse(member.name())).toList();
   }
 
-  boolean isMember() {
+  /** Asks a majority before it says yes: a ledger that is refilling lacks members too. */
+  boolean wasRemoved() {
+    if (isMember()) {
+      return false;
+    }
+    catchUp();
+    return !isMember();
+  }
+
+  private boolean isMember() {
     return members().contains(config.listen());
   }
 
-  /** Whether the ledger has lately caught up with a majority. */
-  boolean inTouch() {
-    return System.nanoTime() - heardNanos < PATIENCE.toNanos();
-  }
-
   /** Throws an {@link UnavailableException} if no majority answers. */
-  void catchUp() {
+  private void catchUp() {
     Threads.await(ledger.barrier(), PATIENCE);
-    heardNanos = System.nanoTime();
   }
 
   /**

@@ -47,7 +47,8 @@ public final class Node implements AutoCloseable {
         new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
-    var local = new LocalPeer(data.root(), store, checkers, () -> ledgerHealth(ledger, cluster));
+    var local =
+        new LocalPeer(data.root(), store, checkers, () -> quorum(ledger.status(), serving.get()));
     Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     standby =
@@ -99,10 +100,11 @@ public final class Node implements AutoCloseable {
         .toList();
   }
 
-  private static NodeHealth.Quorum ledgerHealth(RaftLedger ledger, Membership cluster) {
-    LedgerStatus status = ledger.status();
+  private static NodeHealth.Quorum quorum(LedgerStatus status, boolean serving) {
     return new NodeHealth.Quorum(
-        cluster.inTouch(), status.role() == LedgerStatus.Role.LEADER, status.waitingFor());
+        serving && status.leader() != null,
+        status.role() == LedgerStatus.Role.LEADER,
+        status.waitingFor());
   }
 
   private void run() {
@@ -118,16 +120,14 @@ public final class Node implements AutoCloseable {
 
   private void round() {
     try {
-      if (serving.get()) {
-        membership.catchUp();
-      } else {
+      if (!serving.get()) {
         membership.enter();
         store.followLedger();
         host.start();
         serving.set(true);
         LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
       }
-      if (membership.isMember()) {
+      if (!membership.wasRemoved()) {
         standby.review(System.nanoTime());
         host.clusterChanged();
       } else {

@@ -15,7 +15,7 @@ record NodeHealth(
   /**
    * Its part in the ledger.
    *
-   * @param inTouch it has lately caught up with a majority of the nodes
+   * @param inTouch it has caught up since it started, and knows a leader
    * @param waitingFor in plain words; empty if all is well
    */
   record Quorum(boolean inTouch, boolean leader, String waitingFor) {}

@@ -1,6 +1,7 @@
 package io.cutwatch.node;
 
 import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.store.GrowthListener;
 import java.io.IOException;
@@ -72,9 +73,11 @@ final class RunChecker implements GrowthListener {
     ensureThread();
   }
 
-  void runChanged() {
-    inbox.runChanged();
-    ensureThread();
+  void runIsNow(Run latest) {
+    inbox.runIsNow(latest);
+    if (inbox.hasInput()) {
+      ensureThread();
+    }
   }
 
   /** The checker's account of its watches, or its last one if it gives none in time. */

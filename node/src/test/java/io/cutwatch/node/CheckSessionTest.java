@@ -135,6 +135,8 @@ class CheckSessionTest {
   }
 
   private CheckSession open() throws IOException {
-    return new CheckSession("r", ledger, histories, new Inbox(), workspace, 16 << 20);
+    var inbox = new Inbox();
+    inbox.runIsNow(ledger.view().run("r"));
+    return new CheckSession("r", ledger, histories, inbox, workspace, 16 << 20);
   }
 }
