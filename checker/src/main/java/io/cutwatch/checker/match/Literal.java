@@ -7,7 +7,7 @@ import io.cutwatch.checker.index.Timeline;
 record Literal(Timeline process, boolean negated, int flag, String flagName, String key) {
   /** The same on every checker, whatever numbers it gave the flags and timelines. */
   long hash(long seed) {
-    long kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
+    int kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
     long start = Hashes.mix(seed + (process.history() << 2) + kind);
     return Hashes.of(Hashes.of(start, flagName), key);
   }
