@@ -65,7 +65,8 @@ public final class Dispatcher {
   private long processCheckAtMillis;
 
   /** The arguments are as in {@link ShipperConfig}. */
-  public Dispatcher(String host, List<Address> stores, @Nullable String onlyRun, Environment world) {
+  public Dispatcher(
+      String host, List<Address> stores, @Nullable String onlyRun, Environment world) {
     this.host = host;
     this.onlyRun = onlyRun;
     clock = world.clock();

@@ -64,7 +64,8 @@ final class LocalSpools implements Spools {
         }
       }
       Files.createFile(
-          claim, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+          claim,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       return true;
     }
 

@@ -66,7 +66,8 @@ final class Router {
     connect();
   }
 
-  private void route(Shipment shipment, List<Address> stores, Map<StoreLink, List<Shipment>> added) {
+  private void route(
+      Shipment shipment, List<Address> stores, Map<StoreLink, List<Shipment>> added) {
     needed.addAll(stores);
     for (StoreLink.Lane lane : List.copyOf(shipment.lanes)) {
       if (!stores.contains(lane.link().address)) {

@@ -127,7 +127,9 @@ final class RunShipping {
     }
   }
 
-  /** Lists again the histories that ended after the finish, and deletes the spools that are done. */
+  /**
+   * Lists again the histories that ended after the finish, and deletes the spools that are done.
+   */
   private void listEndings() throws IOException {
     if (!dispatcher.requests.isEmpty() || listDelivered()) {
       return;

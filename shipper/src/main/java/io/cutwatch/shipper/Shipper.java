@@ -3,13 +3,17 @@ package io.cutwatch.shipper;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.Transport;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class Shipper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
 
-  private final SpoolLock lock;
+  private final Runnable unlock;
   private final Transport transport;
   private final Dispatcher dispatcher;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
@@ -25,22 +29,50 @@ public final class Shipper implements AutoCloseable {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   @SuppressWarnings("FutureReturnValueIgnored") // The ticks end with the transport.
-  private Shipper(ShipperConfig config) {
-    lock = new SpoolLock(config.spoolRoot());
-    transport = new Transport("shipper", config.credential());
-    var world =
-        new Dispatcher.Environment(Clock.SYSTEM, new LocalSpools(config.spoolRoot()), transport);
-    dispatcher = new Dispatcher(config.host(), config.stores(), config.onlyRun(), world);
+  private Shipper(
+      String host,
+      List<Address> stores,
+      @Nullable Credential credential,
+      @Nullable String onlyRun,
+      Spools spools,
+      Runnable unlock) {
+    this.unlock = unlock;
+    transport = new Transport("shipper", credential);
+    var world = new Dispatcher.Environment(Clock.SYSTEM, spools, transport);
+    dispatcher = new Dispatcher(host, stores, onlyRun, world);
     transport.every(Dispatcher.TICK_MILLIS, this::tick);
   }
 
   /** Returns at once, and keeps trying while the cluster is unreachable. */
   public static Shipper start(ShipperConfig config) {
-    if (config.stores().isEmpty()) {
+    checkAddresses(config.stores(), config.credential());
+    Path root = config.spoolRoot();
+    SpoolLock lock = new SpoolLock(root);
+    return new Shipper(
+        config.host(),
+        config.stores(),
+        config.credential(),
+        config.onlyRun(),
+        new LocalSpools(root),
+        lock::close);
+  }
+
+  /** Ships histories from memory, as with {@link ShipperConfig#onlyRun}. It seals none of them. */
+  public static Shipper ofRecorded(
+      String host,
+      List<Address> stores,
+      @Nullable Credential credential,
+      String run,
+      List<RecordedHistory> histories) {
+    checkAddresses(stores, credential);
+    return new Shipper(host, stores, credential, run, new RecordedSpools(run, histories), () -> {});
+  }
+
+  private static void checkAddresses(List<Address> stores, @Nullable Credential credential) {
+    if (stores.isEmpty()) {
       throw new BadInputException("a shipper needs the address of at least one node");
     }
-    config.stores().forEach(store -> Credential.requireBeyondLoopback(store, config.credential()));
-    return new Shipper(config);
+    stores.forEach(store -> Credential.requireBeyondLoopback(store, credential));
   }
 
   private void tick() {
@@ -97,7 +129,7 @@ public final class Shipper implements AutoCloseable {
   public synchronized void close() {
     transport.close();
     dispatcher.close();
-    lock.close();
+    unlock.run();
     ready.complete(false);
     retired.complete(false);
     stopped.complete(true);

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** One link to one store. It keeps its own place in each history, so a slow store holds up no other. */
+/**
+ * One link to one store. It keeps its own place in each history, so a slow store holds up no other.
+ */
 final class StoreLink implements Link.Handler {
   /** One history on the link. */
   final class Lane {

@@ -23,10 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -171,9 +174,36 @@ class ShipperTest {
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("already has a shipper");
       List<Address> everywhere = List.of(new Address("0.0.0.0", cluster.addresses.get(0).port()));
-      assertThatThrownBy(() -> Shipper.start(new ShipperConfig("h", spool(), everywhere, null, null)))
+      assertThatThrownBy(
+              () -> Shipper.start(new ShipperConfig("h", spool(), everywhere, null, null)))
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("needs a credential");
+    }
+  }
+
+  @Test
+  void shipsThousandsOfRecordedHistoriesToThreeOfFiveStoresAndAMirror() throws Exception {
+    Random random = new Random(1);
+    List<RecordedHistory> histories = new ArrayList<>();
+    for (int i = 0; i < 2_500; i++) {
+      byte[] bytes = new byte[1 + random.nextInt(500)];
+      random.nextBytes(bytes);
+      histories.add(new RecordedHistory(random.nextLong() >>> 16, "p" + i, bytes));
+    }
+    try (TestCluster cluster = new TestCluster(directory, 5, null);
+        Shipper shipper = Shipper.ofRecorded("host", cluster.addresses, null, RUN, histories)) {
+      cluster.setRun(RunState.FINISHED, "host");
+      assertThat(shipper.retire(PATIENCE)).isTrue();
+      assertThat(listed(cluster)).hasSameSizeAs(histories).allMatch(h -> h.aliveMicros() == 0);
+      await(
+          "three copies of each",
+          () -> IntStream.range(0, 5).map(node -> cluster.lengths(node).size()).sum() == 7_500);
+
+      cluster.store(4).mirror(RUN, true);
+
+      await("the mirror", () -> cluster.lengths(4).size() == histories.size());
+      RecordedHistory last = histories.get(histories.size() - 1);
+      awaitCopies(cluster, Map.of(last.id(), last.bytes()), 4);
     }
   }
 

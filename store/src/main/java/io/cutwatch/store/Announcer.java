@@ -6,7 +6,9 @@ import io.cutwatch.wire.Slots;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tells the far end of a link what is held here. A slow listener just gets fewer, later updates. */
+/**
+ * Tells the far end of a link what is held here. A slow listener just gets fewer, later updates.
+ */
 final class Announcer {
   /** One history on the link. */
   final class Subscription {
@@ -55,7 +57,9 @@ final class Announcer {
     return slots.get(slot).copy;
   }
 
-  /** Confirmed lengths and sightings ride along with what is held; this sends those that did not. */
+  /**
+   * Confirmed lengths and sightings ride along with what is held; this sends those that did not.
+   */
   void markStale() {
     for (Subscription subscription : slots.all()) {
       if (subscription.toldConfirmed != subscription.copy.confirmed
@@ -76,7 +80,8 @@ final class Announcer {
         subscription.toldConfirmed = copy.confirmed;
         subscription.toldAliveMicros = copy.aliveMicros();
         holdings.add(
-            new Message.Holding(subscription.slot, copy.held(), copy.confirmed, copy.aliveMicros()));
+            new Message.Holding(
+                subscription.slot, copy.held(), copy.confirmed, copy.aliveMicros()));
       }
       batch.clear();
       link.send(new Message.Holdings(holdings));

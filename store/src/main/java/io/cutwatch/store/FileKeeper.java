@@ -5,11 +5,11 @@ import io.cutwatch.store.HistoryFile.Extent;
 import io.cutwatch.wire.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -48,7 +48,12 @@ final class FileKeeper {
   private boolean filedLast;
 
   FileKeeper(
-      Disk disk, Worker worker, Clock clock, Catalog catalog, WriteAheadLog log, StoreLimits limits) {
+      Disk disk,
+      Worker worker,
+      Clock clock,
+      Catalog catalog,
+      WriteAheadLog log,
+      StoreLimits limits) {
     this.disk = disk;
     this.worker = worker;
     this.clock = clock;

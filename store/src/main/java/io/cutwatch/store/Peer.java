@@ -106,7 +106,9 @@ final class Peer implements Link.Handler {
 
   /** How many more bytes the next fetch can ask for. */
   int fetchRoom() {
-    return asked.isEmpty() && wanted.size() < MAX_RANGES ? Message.MAX_FETCH_BYTES - wantedBytes : 0;
+    return asked.isEmpty() && wanted.size() < MAX_RANGES
+        ? Message.MAX_FETCH_BYTES - wantedBytes
+        : 0;
   }
 
   void want(Message.Range range) {

@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
-/** The framing of logs and manifests: a length, a CRC-32C, and a body that starts with a version. */
+/**
+ * The framing of logs and manifests: a length, a CRC-32C, and a body that starts with a version.
+ */
 final class Records {
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;

@@ -99,7 +99,8 @@ public final class Store {
       HistoryFile.Extent filed = copy.contents.filed();
       copy.synced = copy.contents.length();
       copy.damagedAt = file.findTruncation(filed);
-      // Bytes that could still help to confirm something are checked now; the scrubber does the rest.
+      // Bytes that could still help to confirm something are checked now; the scrubber does the
+      // rest.
       if (copy.confirmed < filed.length()) {
         copy.damagedAt =
             Math.min(copy.damagedAt, file.findDamage(filed, copy.confirmed, filed.length()));
@@ -230,7 +231,9 @@ public final class Store {
     thread.execute(() -> files.suspect(copy, offset));
   }
 
-  /** Tells a listener how much of each of a run's histories can be read. Any thread may call this. */
+  /**
+   * Tells a listener how much of each of a run's histories can be read. Any thread may call this.
+   */
   public void histories(String run, GrowthListener into) {
     StoredRun stored = catalog.run(run);
     if (stored != null) {
@@ -249,7 +252,10 @@ public final class Store {
     if (copy == null || offset < 0 || offset + length > copy.readable()) {
       throw new UncheckedIOException(
           new IOException(
-              "history " + HistoryIds.format(history) + " is not here to byte " + (offset + length)));
+              "history "
+                  + HistoryIds.format(history)
+                  + " is not here to byte "
+                  + (offset + length)));
     }
     try {
       copy.contents.read(offset, into, length);

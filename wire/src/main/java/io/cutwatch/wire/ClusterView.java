@@ -16,7 +16,7 @@ public record ClusterView(String cluster, long version, List<Member> members, Li
   /** A run, and the hosts that have yet to list their histories since it finished. */
   public record Run(String name, RunState state, List<String> awaitedHosts) {}
 
-  /** The stages of a run, in order. */
+  /** The stages of a run. Their order is part of the protocol. */
   public enum RunState {
     RUNNING,
     FINISHED,

@@ -8,7 +8,9 @@ public interface Link {
   /** Queues a message, even before the link has opened. A closed link drops it. */
   void send(Message message);
 
-  /** False while much is queued. Senders of bulk data wait for it, which is all the flow control. */
+  /**
+   * False while much is queued. Senders of bulk data wait for it, which is all the flow control.
+   */
   boolean isWritable();
 
   /** While false, the other end's messages pile up on its side. */

@@ -7,6 +7,7 @@ import java.util.List;
  * Encodes a message: its type, then its fields in order. Within a list, slots and wall times are
  * differences from the item before, which makes most of them one byte.
  */
+@SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
   static final int VERSION = 1;
@@ -84,7 +85,8 @@ public final class MessageWriter {
       type(MessageType.LIST_HISTORIES).number(id).text(r.run()).text(r.host());
       out.list(
           r.histories(),
-          h -> out.number(h.history()).text(h.process()).number(h.length()).signed(h.aliveMicros()));
+          h ->
+              out.number(h.history()).text(h.process()).number(h.length()).signed(h.aliveMicros()));
       out.flag(r.complete());
     } else {
       HostRequest.ReportLoss r = (HostRequest.ReportLoss) request;

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A link on a Netty channel. A frame is a four-byte length and a message; an empty one is a pulse. */
+/**
+ * A link on a Netty channel. A frame is a four-byte length and a message; an empty one is a pulse.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in Handler.closed.
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
@@ -62,7 +64,8 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private void writeFrame(Channel to, int length) {
     ByteBuf frame = to.alloc().ioBuffer(Integer.BYTES + length);
-    to.writeAndFlush(frame.writeInt(length).writeBytes(encoder.array(), 0, length), to.voidPromise());
+    to.writeAndFlush(
+        frame.writeInt(length).writeBytes(encoder.array(), 0, length), to.voidPromise());
   }
 
   @Override
@@ -115,8 +118,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     Object peer = context.channel().remoteAddress();
     if (closed || cause instanceof IOException) {
       LOG.debug("The link with {} broke", peer, cause);
-    } else if (cause instanceof MalformedException
-        || cause instanceof DecoderException) {
+    } else if (cause instanceof MalformedException || cause instanceof DecoderException) {
       LOG.warn("Closing the link with {}: {}", peer, cause.getMessage());
     } else {
       LOG.error("Closing the link with {}", peer, cause);

@@ -1,0 +1,104 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.probe.spool.SpoolReader;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** One run's histories in memory. They are shipped as they are: an unfinished one stays so. */
+final class RecordedSpools implements Spools, Spools.Run {
+  private final String run;
+  private final Map<Long, RecordedHistory> histories;
+  private List<Long> ids;
+
+  RecordedSpools(String run, List<RecordedHistory> recorded) {
+    this.run = run;
+    histories =
+        recorded.stream().collect(Collectors.toMap(RecordedHistory::id, Function.identity()));
+    ids = recorded.stream().map(RecordedHistory::id).toList();
+  }
+
+  @Override
+  public List<String> runNames(boolean fresh) {
+    return ids.isEmpty() ? List.of() : List.of(run);
+  }
+
+  @Override
+  public Run run(String name) {
+    return this;
+  }
+
+  @Override
+  public boolean claimFor(String cluster) {
+    return true;
+  }
+
+  @Override
+  public List<Long> histories(boolean fresh) {
+    return ids;
+  }
+
+  @Override
+  public History open(long id) {
+    return new Fixed(Objects.requireNonNull(histories.get(id)));
+  }
+
+  @Override
+  public void markFinished() {
+    // No history can start here anyway.
+  }
+
+  @Override
+  public void delete() {
+    ids = List.of();
+  }
+
+  /** It releases nothing, so even a cluster that lost every copy gets the bytes again. */
+  private record Fixed(RecordedHistory history) implements History {
+    @Override
+    public String process() {
+      return history.process();
+    }
+
+    @Override
+    public long length() {
+      return history.bytes().length;
+    }
+
+    @Override
+    public long released() {
+      return 0;
+    }
+
+    @Override
+    public void read(long offset, byte[] into) {
+      System.arraycopy(history.bytes(), (int) offset, into, 0, into.length);
+    }
+
+    @Override
+    public void release(long offset) {}
+
+    @Override
+    public SpoolReader.State state() {
+      return SpoolReader.State.ENDED;
+    }
+
+    @Override
+    public boolean isEndedAndReleased() {
+      return false;
+    }
+
+    @Override
+    public boolean seal(long aliveMicros) {
+      return false;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void delete() {}
+  }
+}
