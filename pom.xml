@@ -28,6 +28,13 @@
     <module>oracle</module>
     <module>properties</module>
     <module>benchmarks</module>
+    <module>adapters/junit</module>
+    <module>adapters/harness</module>
+    <module>adapters/grpc</module>
+    <module>adapters/kafka</module>
+    <module>adapters/http</module>
+    <module>adapters/opentelemetry</module>
+    <module>examples/microraft</module>
   </modules>
 
   <properties>

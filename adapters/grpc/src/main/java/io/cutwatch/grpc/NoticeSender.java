@@ -1,0 +1,85 @@
+package io.cutwatch.grpc;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Takes one {@link Notice} to the server that holds its call. It never blocks. */
+final class NoticeSender extends ClientCall.Listener<Notice> {
+  /** The longest that a silent server can hold up the step which the notice precedes. */
+  private static final long PATIENCE_SECONDS = 2;
+
+  /** Enough for a round-robin balancer to come round to the right one of this many servers. */
+  private static final int TRIES_WITHOUT_PAUSE = 32;
+
+  private final Channel channel;
+  private final MethodDescriptor<Notice, Notice> method;
+  private final CallOptions options;
+  private final Metadata headers;
+  private final Notice notice;
+  private final BooleanSupplier callIsOpen;
+  private final Consumer<Boolean> whenDone;
+  private int tries;
+  private boolean echoed;
+
+  /** The call's own options and headers take a notice through the same checks and routing. */
+  record Route(Channel channel, String service, CallOptions options, Metadata headers) {}
+
+  private NoticeSender(
+      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<Boolean> whenDone) {
+    this.channel = route.channel();
+    this.method = Notice.methodOf(route.service());
+    // A blocking stub's executor runs only while the application waits, so use the channel's.
+    this.options =
+        route.options().withExecutor(null).withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    this.headers = route.headers();
+    this.notice = notice;
+    this.callIsOpen = callIsOpen;
+    this.whenDone = whenDone;
+  }
+
+  /** Tells {@code whenDone}, once, whether the notice was delivered. */
+  static void send(
+      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<Boolean> whenDone) {
+    new NoticeSender(route, notice, callIsOpen, whenDone).attempt();
+  }
+
+  private void attempt() {
+    tries++;
+    // The application's context may be the very thing that was cancelled.
+    Context.ROOT.run(
+        () -> {
+          ClientCall<Notice, Notice> call = channel.newCall(method, options);
+          call.start(this, Headers.copy(headers));
+          call.request(1);
+          call.sendMessage(notice);
+          call.halfClose();
+        });
+  }
+
+  @Override
+  public void onMessage(Notice echo) {
+    echoed = echo.call() == notice.call();
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    if (status.getCode() != Status.Code.NOT_FOUND || !callIsOpen.getAsBoolean()) {
+      whenDone.accept(status.isOk() && echoed);
+    } else if (tries < TRIES_WITHOUT_PAUSE) {
+      // It reached another server, or overtook its call.
+      attempt();
+    } else {
+      CompletableFuture.delayedExecutor(1L << (tries - TRIES_WITHOUT_PAUSE), TimeUnit.MILLISECONDS)
+          .execute(this::attempt);
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package io.cutwatch.grpc;
+
+import io.cutwatch.probe.Probe;
+import io.grpc.Attributes;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's end of a call.
+ *
+ * <p>A call with one request stays here until its half-close, so that one stamp in the headers
+ * covers all of it. A stream of requests waits for the server to agree to envelopes. Its
+ * half-close, and any cancellation, follow a {@link Notice}.
+ */
+final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
+  private final Probe probe;
+  private final MethodDescriptor<Q, R> method;
+  private final CallOptions options;
+  private final Channel channel;
+  private final CallTag tag;
+  private final Context context = Context.current();
+  private final Context.CancellationListener onContextCancelled = unused -> contextCancelled();
+  private final ClientCall<Object, Object> wire;
+  private final Outbox outbox = new Outbox(this::stepFailed);
+
+  private volatile @Nullable Responses responses;
+  private Metadata headers = new Metadata();
+  private volatile boolean started;
+  private boolean serverOpensEnvelopes;
+  private volatile boolean cancelled;
+  private volatile boolean closed;
+
+  StampedClientCall(
+      Probe probe, MethodDescriptor<Q, R> method, CallOptions options, Channel channel) {
+    this.probe = probe;
+    this.method = method;
+    this.options = options;
+    this.channel = channel;
+    this.tag = CallTag.forNewCall(method.getType());
+    this.wire = newWireCall();
+  }
+
+  /** Keeps the context's values and deadline, but leaves its cancellation to this class. */
+  @SuppressWarnings("unchecked")
+  private ClientCall<Object, Object> newWireCall() {
+    Deadline inherited = context.getDeadline();
+    Deadline own = options.getDeadline();
+    boolean inherit = inherited != null && (own == null || inherited.isBefore(own));
+    Context detached = context.isCancelled() ? context : context.fork();
+    Context previous = detached.attach();
+    try {
+      return channel.newCall(
+          tag.opensEnvelopes()
+              ? EnvelopeMarshaller.around(method)
+              : (MethodDescriptor<Object, Object>) method,
+          inherit ? options.withDeadline(inherited) : options);
+    } finally {
+      detached.detach(previous);
+    }
+  }
+
+  @Override
+  public void start(Listener<R> listener, Metadata applicationHeaders) {
+    headers = applicationHeaders;
+    responses = new Responses(listener);
+    context.addListener(onContextCancelled, Runnable::run);
+    if (tag.streams()) {
+      outbox.now(this::startOnWire);
+    }
+  }
+
+  private void startOnWire() {
+    if (started) {
+      return;
+    }
+    Metadata stamped = Headers.stamped(headers, probe.stamp());
+    tag.putIn(stamped, method);
+    started = true;
+    wire.start(Objects.requireNonNull(responses, "the call has not been started"), stamped);
+  }
+
+  @Override
+  public void request(int messages) {
+    if (tag.streams()) {
+      outbox.now(() -> wire.request(messages));
+    } else {
+      outbox.add(() -> wire.request(messages));
+    }
+  }
+
+  @Override
+  public void setMessageCompression(boolean enabled) {
+    outbox.add(() -> wire.setMessageCompression(enabled));
+  }
+
+  @Override
+  public void sendMessage(Q message) {
+    if (tag.streams()) {
+      Envelope envelope = new Envelope(probe.stamp(), message);
+      outbox.add(() -> wire.sendMessage(serverOpensEnvelopes ? envelope : message));
+    } else {
+      outbox.add(() -> wire.sendMessage(message));
+    }
+  }
+
+  @Override
+  public void halfClose() {
+    if (!tag.streams()) {
+      outbox.release(this::startOnWire, wire::halfClose);
+      return;
+    }
+    byte[] stamp = probe.stamp();
+    outbox.add(
+        () -> {
+          if (serverOpensEnvelopes) {
+            sendNotice(Notice.Kind.HALF_CLOSE, stamp, unused -> outbox.add(wire::halfClose));
+          } else {
+            wire.halfClose();
+          }
+        });
+  }
+
+  @Override
+  public void cancel(@Nullable String message, @Nullable Throwable cause) {
+    cancelled = true;
+    byte[] stamp = probe.stamp();
+    Runnable cancelOnWire = () -> wire.cancel(message, cause);
+    outbox.abandon(
+        () -> {
+          if (started && !closed) {
+            sendNotice(Notice.Kind.CANCEL, stamp, unused -> outbox.now(cancelOnWire));
+            return;
+          }
+          if (responses != null) {
+            // Only a call that has started tells its listener that it is closed.
+            startOnWire();
+          }
+          cancelOnWire.run();
+        });
+  }
+
+  private void contextCancelled() {
+    Deadline deadline = context.getDeadline();
+    if (deadline == null || !deadline.isExpired()) {
+      cancel("io.grpc.Context was cancelled", context.cancellationCause());
+    }
+  }
+
+  private void stepFailed(Throwable failure) {
+    outbox.abandon(() -> wire.cancel("Failed to send", failure));
+  }
+
+  private void sendNotice(Notice.Kind kind, byte[] stamp, Consumer<Boolean> whenDone) {
+    String service = Objects.requireNonNullElse(method.getServiceName(), "");
+    NoticeSender.send(
+        new NoticeSender.Route(channel, service, options, headers),
+        new Notice(kind, tag.id(), stamp),
+        () -> !closed,
+        whenDone);
+  }
+
+  @Override
+  public boolean isReady() {
+    return tag.streams() ? !outbox.isHeld() && wire.isReady() : !started || wire.isReady();
+  }
+
+  @Override
+  public Attributes getAttributes() {
+    return wire.getAttributes();
+  }
+
+  /** Accepts each stamp just before the application is given what it came with. */
+  private final class Responses extends Listener<Object> {
+    private final Listener<R> application;
+    private boolean askedAboutEnvelopes;
+    private boolean headersCoverMessage;
+    private boolean countedUnstamped;
+
+    Responses(Listener<R> application) {
+      this.application = application;
+    }
+
+    @Override
+    public void onHeaders(Metadata received) {
+      byte[] stamp = Headers.takeStamp(received);
+      if (stamp != null) {
+        probe.accept(stamp);
+        headersCoverMessage = !tag.opensEnvelopes();
+      }
+      deliver(() -> application.onHeaders(received));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void onMessage(Object received) {
+      if (cancelled) {
+        return;
+      }
+      if (received instanceof Envelope envelope) {
+        probe.accept(envelope.stamp());
+        deliver(() -> application.onMessage((R) envelope.message()));
+        return;
+      }
+      if (!headersCoverMessage) {
+        countedUnstamped = true;
+        Headers.countUnstamped(probe);
+      }
+      deliver(() -> application.onMessage((R) received));
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      closed = true;
+      outbox.abandon(() -> {});
+      context.removeListener(onContextCancelled);
+      byte[] stamp = Headers.takeStamp(trailers);
+      if (cancelled && status.getCode() != Status.Code.CANCELLED) {
+        // The server finished while the notice was out, but its last messages were dropped.
+        deliver(() -> application.onClose(Status.CANCELLED, new Metadata()));
+        return;
+      }
+      boolean endedHere = cancelled || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+      if (stamp != null || !(endedHere || countedUnstamped)) {
+        probe.accept(stamp);
+      }
+      deliver(() -> application.onClose(status, trailers));
+    }
+
+    @Override
+    public void onReady() {
+      if (tag.streams() && !askedAboutEnvelopes) {
+        // Asked only now, so that the time taken to connect does not count against the notice.
+        askedAboutEnvelopes = true;
+        sendNotice(Notice.Kind.SEND_ENVELOPES, new byte[0], this::answered);
+      } else if (!outbox.isHeld()) {
+        deliver(application::onReady);
+      }
+    }
+
+    private void answered(boolean agreed) {
+      Executor executor =
+          Objects.requireNonNullElse(options.getExecutor(), ForkJoinPool.commonPool());
+      outbox.release(
+          () -> serverOpensEnvelopes = agreed, () -> executor.execute(this::readyAtLast));
+    }
+
+    private synchronized void readyAtLast() {
+      try {
+        if (!closed) {
+          deliver(application::onReady);
+        }
+      } catch (RuntimeException e) {
+        cancel("Failed to call onReady.", e);
+      }
+    }
+
+    /** A listener is called by one thread at a time, and {@link #readyAtLast} is a second one. */
+    private synchronized void deliver(Runnable callback) {
+      context.run(callback);
+    }
+  }
+}

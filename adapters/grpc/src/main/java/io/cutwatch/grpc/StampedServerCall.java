@@ -1,0 +1,184 @@
+package io.cutwatch.grpc;
+
+import io.cutwatch.probe.Probe;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.ForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.Status;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's end of a call.
+ *
+ * <p>A stream's responses go in envelopes, if the client opens them. A unary call's headers wait
+ * for its one message, so that their stamp covers it.
+ */
+final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
+  private final Probe probe;
+  private final MethodDescriptor<Q, R> method;
+  private final ServerCall<Object, Object> wire;
+  private final @Nullable CallTag tag;
+  private final Map<Long, StampedServerCall<?, ?>> openCalls;
+
+  private @Nullable Metadata waitingHeaders;
+  private volatile boolean closed;
+  private volatile boolean cancellationIsStamped;
+  private volatile byte @Nullable [] halfCloseStamp;
+
+  StampedServerCall(
+      Probe probe,
+      MethodDescriptor<Q, R> method,
+      ServerCall<Object, Object> wire,
+      @Nullable CallTag tag,
+      Map<Long, StampedServerCall<?, ?>> openCalls) {
+    this.probe = probe;
+    this.method = method;
+    this.wire = wire;
+    this.tag = tag;
+    this.openCalls = openCalls;
+  }
+
+  Listener<Object> start(ServerCallHandler<Q, R> handler, Metadata headers) {
+    probe.accept(Headers.takeStamp(headers));
+    if (tag != null) {
+      long id = tag.id();
+      openCalls.put(id, this);
+      // A call's context is cancelled when the call ends, in whatever way.
+      Context.current().addListener(ended -> openCalls.remove(id, this), Runnable::run);
+    }
+    try {
+      return new Requests(handler.startCall(this, headers));
+    } catch (RuntimeException | Error e) {
+      closeAfterFailure(Status.fromThrowable(e));
+      throw e;
+    }
+  }
+
+  void take(Notice notice) {
+    switch (notice.kind()) {
+      case SEND_ENVELOPES -> {}
+      // Kept for later: the application may still have messages to read first.
+      case HALF_CLOSE -> halfCloseStamp = notice.stamp();
+      // Accepted now: the application can see a cancellation in its context, with no callback.
+      case CANCEL -> {
+        probe.accept(notice.stamp());
+        cancellationIsStamped = true;
+      }
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  protected ServerCall<Q, R> delegate() {
+    return (ServerCall<Q, R>) wire;
+  }
+
+  @Override
+  public MethodDescriptor<Q, R> getMethodDescriptor() {
+    return method;
+  }
+
+  @Override
+  public void sendHeaders(Metadata headers) {
+    waitingHeaders = headers;
+    if (tag == null || tag.opensEnvelopes()) {
+      sendWaitingHeaders();
+    }
+  }
+
+  @Override
+  public void sendMessage(R message) {
+    sendWaitingHeaders();
+    boolean enclose = tag != null && tag.opensEnvelopes();
+    wire.sendMessage(enclose ? new Envelope(probe.stamp(), message) : message);
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    sendWaitingHeaders();
+    closed = true;
+    wire.close(status, Headers.stamped(trailers, probe.stamp()));
+  }
+
+  private void sendWaitingHeaders() {
+    Metadata headers = waitingHeaders;
+    if (headers != null) {
+      waitingHeaders = null;
+      wire.sendHeaders(Headers.stamped(headers, probe.stamp()));
+    }
+  }
+
+  /** gRPC would close the call with the same status, but beneath this adapter and so unstamped. */
+  private void closeAfterFailure(Status status) {
+    if (!closed) {
+      close(status, new Metadata());
+    }
+  }
+
+  /** Accepts each stamp just before the application is given what it came with. */
+  private final class Requests extends Listener<Object> {
+    private final Listener<Q> application;
+    private final boolean coveredByHeaders =
+        tag == null ? method.getType().clientSendsOneMessage() : !tag.streams();
+
+    Requests(Listener<Q> application) {
+      this.application = application;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void onMessage(Object received) {
+      if (received instanceof Envelope envelope) {
+        probe.accept(envelope.stamp());
+        deliver(() -> application.onMessage((Q) envelope.message()));
+        return;
+      }
+      if (!coveredByHeaders) {
+        Headers.countUnstamped(probe);
+      }
+      deliver(() -> application.onMessage((Q) received));
+    }
+
+    @Override
+    public void onHalfClose() {
+      if (!coveredByHeaders) {
+        probe.accept(halfCloseStamp);
+      }
+      deliver(application::onHalfClose);
+    }
+
+    @Override
+    public void onCancel() {
+      Deadline deadline = Context.current().getDeadline();
+      if (!cancellationIsStamped && (deadline == null || !deadline.isExpired())) {
+        Headers.countUnstamped(probe);
+      }
+      application.onCancel();
+    }
+
+    @Override
+    public void onComplete() {
+      application.onComplete();
+    }
+
+    @Override
+    public void onReady() {
+      deliver(application::onReady);
+    }
+
+    private void deliver(Runnable callback) {
+      try {
+        callback.run();
+      } catch (RuntimeException | Error e) {
+        closeAfterFailure(
+            Status.UNKNOWN.withDescription("Application error processing RPC").withCause(e));
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.cutwatch.grpc;
+
+import static io.cutwatch.grpc.Script.on;
+import static io.cutwatch.harness.Handover.assertOrderedByStamps;
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
+import static io.grpc.MethodDescriptor.MethodType.UNARY;
+
+import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The token is released just before one step of a call, and taken as that step arrives. */
+class GrpcVerdictsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "UNARY, headers",
+    "UNARY, one",
+    "UNARY, half-close",
+    "SERVER_STREAMING, one",
+    "CLIENT_STREAMING, one",
+    "BIDI_STREAMING, headers",
+    "BIDI_STREAMING, two",
+    "BIDI_STREAMING, half-close"
+  })
+  void aClientsStepIsStamped(MethodType type, String step) throws Exception {
+    assertOrderedByStamps(handover -> clientGives(handover, type, step, step, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"two", "half-close"})
+  void aStreamIsStampedBehindALoadBalancer(String step) throws Exception {
+    assertOrderedByStamps(handover -> clientGives(handover, BIDI_STREAMING, step, step, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"two, one", "half-close, two"})
+  void aClientsLaterStepDoesNotHideAnOverlap(String releasedBefore, String takenAt)
+      throws Exception {
+    assertOutcome(
+        handover -> clientGives(handover, BIDI_STREAMING, releasedBefore, takenAt, 1),
+        Verdict.DETECTED,
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNARY, headers, OK",
+    "UNARY, one, OK",
+    "UNARY, OK, OK",
+    "UNARY, ABORTED, ABORTED",
+    "UNARY, UNKNOWN, UNKNOWN",
+    "CLIENT_STREAMING, one, OK",
+    "SERVER_STREAMING, two, OK",
+    "BIDI_STREAMING, headers, OK",
+    "BIDI_STREAMING, two, OK",
+    "BIDI_STREAMING, ABORTED, ABORTED"
+  })
+  void aServersStepIsStamped(MethodType type, String step, Status.Code end) throws Exception {
+    assertOrderedByStamps(handover -> serverGives(handover, type, step, step, end));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"two, one", "OK, two"})
+  void aServersLaterStepDoesNotHideAnOverlap(String releasedBefore, String takenAt)
+      throws Exception {
+    assertOutcome(
+        handover -> serverGives(handover, BIDI_STREAMING, releasedBefore, takenAt, Status.Code.OK),
+        Verdict.DETECTED,
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNARY, false", "UNARY, true", "BIDI_STREAMING, false", "BIDI_STREAMING, true"})
+  void aCancellationIsStamped(MethodType type, boolean throughContext) throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          CountDownLatch arrived = new CountDownLatch(1);
+          ServerCallHandler<String, String> handler =
+              (call, headers) -> {
+                // The context is where an application can first see a cancellation.
+                Context.current().addListener(ended -> handover.take(), Runnable::run);
+                arrived.countDown();
+                return new ServerCall.Listener<>() {};
+              };
+          try (Loopback link = new Loopback(handover.giver(), handover.taker(), type, handler);
+              Context.CancellableContext context = Context.current().withCancellation()) {
+            CountDownLatch closed = new CountDownLatch(1);
+            ClientCall<String, String> call =
+                Script.start(context.call(link::newCall), on("CANCELLED", closed::countDown));
+            call.sendMessage("one");
+            if (type == UNARY) {
+              call.halfClose();
+            }
+            Handover.await(arrived);
+            handover.release();
+            if (throughContext) {
+              context.cancel(null);
+            } else {
+              call.cancel("no longer needed", null);
+            }
+            Handover.await(closed);
+            handover.awaitTaken();
+          }
+        });
+  }
+
+  @Test
+  void whatAClientWithoutTheAdapterSendsIsCounted() throws Exception {
+    assertOutcome(
+        handover -> {
+          Consumer<String> taker = on("half-close", handover::take);
+          try (Loopback link =
+              new Loopback(null, handover.taker(), BIDI_STREAMING, closingServer(taker))) {
+            talk(link, BIDI_STREAMING, on("half-close", handover::release), event -> {});
+          }
+        },
+        Verdict.DETECTED,
+        List.of("headers", "one", "two", "half-close").size());
+  }
+
+  @Test
+  void whatAServerWithoutTheAdapterSendsIsCounted() throws Exception {
+    assertOutcome(
+        handover -> {
+          ServerCallHandler<String, String> server =
+              answeringServer(BIDI_STREAMING, on("two", handover::release), Status.Code.OK);
+          try (Loopback link = new Loopback(handover.taker(), null, BIDI_STREAMING, server)) {
+            talk(link, BIDI_STREAMING, step -> {}, on("two", handover::take));
+          }
+        },
+        Verdict.DETECTED,
+        2);
+  }
+
+  private static void clientGives(
+      Handover handover, MethodType type, String releasedBefore, String takenAt, int servers)
+      throws Exception {
+    ServerCallHandler<String, String> server = closingServer(on(takenAt, handover::take));
+    try (Loopback link = new Loopback(handover.giver(), handover.taker(), type, server, servers)) {
+      talk(link, type, on(releasedBefore, handover::release), event -> {});
+    }
+  }
+
+  private static void serverGives(
+      Handover handover, MethodType type, String releasedBefore, String takenAt, Status.Code end)
+      throws Exception {
+    ServerCallHandler<String, String> server =
+        answeringServer(type, on(releasedBefore, handover::release), end);
+    try (Loopback link = new Loopback(handover.taker(), handover.giver(), type, server)) {
+      talk(link, type, step -> {}, on(takenAt, handover::take));
+    }
+  }
+
+  private static ServerCallHandler<String, String> closingServer(Consumer<String> onEvent) {
+    return Script.server(
+        (event, call) -> {
+          onEvent.accept(event);
+          if (event.equals("half-close")) {
+            call.close(Status.ABORTED, new Metadata());
+          }
+        });
+  }
+
+  /** Ends with UNKNOWN by throwing, as a handler with a bug does. */
+  private static ServerCallHandler<String, String> answeringServer(
+      MethodType type, Consumer<String> beforeStep, Status.Code end) {
+    return Script.server(
+        (event, call) -> {
+          if (!event.equals("half-close")) {
+            return;
+          }
+          if (end == Status.Code.OK) {
+            beforeStep.accept("headers");
+            call.sendHeaders(new Metadata());
+            for (String message : messages(type.serverSendsOneMessage())) {
+              beforeStep.accept(message);
+              call.sendMessage(message);
+            }
+          }
+          beforeStep.accept(end.name());
+          if (end == Status.Code.UNKNOWN) {
+            throw new IllegalStateException("a failure that the test planted");
+          }
+          call.close(end.toStatus(), new Metadata());
+        });
+  }
+
+  /** Makes a whole call, and waits for its end. */
+  private static void talk(
+      Loopback link, MethodType type, Consumer<String> beforeStep, Consumer<String> onEvent) {
+    CountDownLatch closed = new CountDownLatch(1);
+    Consumer<String> listener = onEvent;
+    for (Status.Code code : Status.Code.values()) {
+      listener = listener.andThen(on(code.name(), closed::countDown));
+    }
+    beforeStep.accept("headers");
+    ClientCall<String, String> call = Script.start(link.newCall(), listener);
+    for (String message : messages(type.clientSendsOneMessage())) {
+      beforeStep.accept(message);
+      call.sendMessage(message);
+    }
+    beforeStep.accept("half-close");
+    call.halfClose();
+    Handover.await(closed);
+  }
+
+  private static List<String> messages(boolean onlyOne) {
+    return onlyOne ? List.of("one") : List.of("one", "two");
+  }
+}

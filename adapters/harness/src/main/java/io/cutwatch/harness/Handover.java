@@ -1,0 +1,117 @@
+package io.cutwatch.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges an adapter by verdicts. A giver holds a token, lets go, and says so over one path of a
+ * transport; then a taker takes it. Only a stamp on that path can show that the two never held it
+ * together.
+ */
+public final class Handover {
+  private static final List<WatchSpec> WATCHES =
+      List.of(
+          new WatchSpec("both", "token@giver AND token@taker", null),
+          // Always detected, and so shows how many unstamped messages the taker had by its end.
+          new WatchSpec("end", "end@taker", null));
+
+  private final Probe giver;
+  private final Probe taker;
+  private final boolean stamped;
+  private final CountDownLatch taken = new CountDownLatch(1);
+
+  /** Calls {@link #release} and {@link #take}, with a transport between them. */
+  public interface Program {
+    void run(Handover handover) throws Exception;
+  }
+
+  /**
+   * @param unstamped how many messages reached the taker with no stamp
+   */
+  public record Outcome(Verdict verdict, long unstamped) {}
+
+  private Handover(Probe giver, Probe taker, boolean stamped) {
+    this.giver = giver;
+    this.taker = taker;
+    this.stamped = stamped;
+  }
+
+  /** Asserts never held with the adapter, for each kind of stamp, and detected without it. */
+  public static void assertOrderedByStamps(Program program) throws Exception {
+    assertOutcome(program, Verdict.NEVER_HELD, 0);
+    assertThat(play(program, StampKind.VECTOR, false).verdict())
+        .as("without the adapter")
+        .isEqualTo(Verdict.DETECTED);
+  }
+
+  /** Asserts the outcome with the adapter, for each kind of stamp. */
+  public static void assertOutcome(Program program, Verdict verdict, long unstamped)
+      throws Exception {
+    for (StampKind kind : StampKind.values()) {
+      assertThat(play(program, kind, true))
+          .as("with %s stamps", kind)
+          .isEqualTo(new Outcome(verdict, unstamped));
+    }
+  }
+
+  private static Outcome play(Program program, StampKind kind, boolean stamped) throws Exception {
+    try (TestRun run = TestRun.start(WATCHES, kind)) {
+      Handover handover = new Handover(run.probe("giver"), run.probe("taker"), stamped);
+      handover.giver.flag("token").set(true);
+      program.run(handover);
+      handover.awaitTaken();
+      handover.taker.flag("end").set(true);
+      Report report = run.finish();
+      long unstamped =
+          watch(report, "end").detections().get(0).detection().cut().get(0).unstamped();
+      return new Outcome(watch(report, "both").verdict(), unstamped);
+    }
+  }
+
+  private static WatchReport watch(Report report, String name) {
+    return report.watches().stream().filter(w -> w.name().equals(name)).findAny().orElseThrow();
+  }
+
+  /** The giver's probe for its transport, or null if it is to go without the adapter. */
+  public @Nullable Probe giver() {
+    return stamped ? giver : null;
+  }
+
+  /** The taker's probe for its transport, or null if it is to go without the adapter. */
+  public @Nullable Probe taker() {
+    return stamped ? taker : null;
+  }
+
+  public void release() {
+    giver.flag("token").set(false);
+  }
+
+  public void take() {
+    taker.flag("token").set(true);
+    taken.countDown();
+  }
+
+  public void awaitTaken() {
+    await(taken);
+  }
+
+  /** Waits for a latch, from code that may not throw a checked exception. */
+  public static void await(CountDownLatch latch) {
+    try {
+      assertThat(latch.await(30, TimeUnit.SECONDS)).as("the awaited step happened").isTrue();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

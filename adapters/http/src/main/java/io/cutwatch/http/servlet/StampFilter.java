@@ -1,0 +1,50 @@
+package io.cutwatch.http.servlet;
+
+import io.cutwatch.probe.Probe;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+
+/**
+ * Accepts the stamp of each servlet request, and stamps its response. Register it first, with
+ * support for asynchronous requests, and for every dispatcher type.
+ *
+ * <p>The stamp covers what the servlet did until its response was committed.
+ */
+public final class StampFilter implements Filter {
+  private final Probe probe;
+
+  public StampFilter(Probe probe) {
+    this.probe = probe;
+  }
+
+  @Override
+  public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    if (!probe.isEnabled()
+        || !(request instanceof HttpServletRequest httpRequest)
+        || !(response instanceof HttpServletResponse httpResponse)) {
+      chain.doFilter(request, response);
+      return;
+    }
+    if (request.getDispatcherType() == DispatcherType.REQUEST) {
+      probe.acceptText(httpRequest.getHeader(Probe.STAMP_HEADER));
+    }
+    StampedResponse stamped = new StampedResponse(probe, httpResponse);
+    StampedRequest wrapped = new StampedRequest(httpRequest, stamped);
+    try {
+      chain.doFilter(wrapped, stamped);
+    } finally {
+      // Once a request has gone asynchronous, its response belongs to another thread.
+      if (!wrapped.wentAsynchronous()) {
+        stamped.restamp();
+      }
+    }
+  }
+}

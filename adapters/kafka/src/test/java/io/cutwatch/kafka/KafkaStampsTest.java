@@ -1,0 +1,211 @@
+package io.cutwatch.kafka;
+
+import static io.cutwatch.harness.Handover.assertOrderedByStamps;
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.Probe;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class KafkaStampsTest {
+  /** Makes all that is sent before the producer closes into one compressed batch. */
+  private static final Map<String, Object> ONE_BATCH =
+      Map.of("linger.ms", 10_000, "compression.type", "gzip");
+
+  private static Broker broker;
+
+  @BeforeAll
+  static void startBroker() throws Exception {
+    broker = new Broker();
+  }
+
+  @AfterAll
+  static void stopBroker() throws Exception {
+    broker.close();
+  }
+
+  @Test
+  void eachRecordOfABatchHasItsOwnStamp() throws Exception {
+    assertOrderedByStamps(handover -> oneBatch(handover, handover.giver(), 5));
+  }
+
+  @Test
+  void aLaterRecordOfTheBatchDoesNotHideAnOverlap() throws Exception {
+    assertOutcome(handover -> oneBatch(handover, handover.giver(), 4), Verdict.DETECTED, 0);
+  }
+
+  @Test
+  void recordsWithNoStampAreCountedOnce() throws Exception {
+    assertOutcome(handover -> oneBatch(handover, null, 5), Verdict.DETECTED, 10);
+  }
+
+  @Test
+  void aBatchThatIsNotEmptyIsNewsOfItsFirstRecord() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = produce(handover.giver(), 1, 0, handover::release);
+          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            poll(consumer);
+            handover.take();
+          }
+        });
+  }
+
+  @Test
+  void aRecordThatIsDeliveredAgainIsAcceptedByItsNewConsumer() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+          try (var failing = broker.consumer(handover.giver(), partition, Map.of())) {
+            poll(failing).forEach(record -> {});
+            failing.commitSync(Map.of(partition, new OffsetAndMetadata(3)));
+          }
+          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            takeAt(5, consumer, handover);
+            consumer.seek(partition, 0);
+            assertThat(poll(consumer).records(partition)).hasSize(10).doesNotContainNull();
+          }
+        });
+  }
+
+  @Test
+  void aLaggingConsumerLearnsOnlyWhatItHasRead() throws Exception {
+    assertOrderedByStamps(handover -> lagging(handover, 4_000));
+    assertOutcome(handover -> lagging(handover, 3_999), Verdict.DETECTED, 0);
+  }
+
+  @Test
+  void aRecordThatIsSentTwiceGetsANewStamp() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = broker.newPartition();
+          ProducerRecord<String, String> record = new ProducerRecord<>(partition.topic(), "same");
+          record.headers().add(Probe.STAMP_HEADER, new byte[] {1}).add("mine", new byte[] {2});
+          try (var producer = broker.producer(handover.giver(), Map.of())) {
+            producer.send(record).get();
+            handover.release();
+            producer.send(record).get();
+          }
+          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            assertThat(takeAt(1, consumer, handover).headers().lastHeader("mine").value())
+                .containsExactly(2);
+          }
+        });
+  }
+
+  /** The manual's recipe for a partition that moves between consumers. */
+  @Test
+  void aStampInACommittedOffsetOrdersTwoOwners() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = produce(null, 1, 0, () -> {});
+          Probe giver = handover.giver();
+          Probe taker = handover.taker();
+          try (var before = broker.consumer(giver, partition, Map.of());
+              var after = broker.consumer(taker, partition, Map.of())) {
+            handover.release();
+            String stamp = giver == null ? "" : giver.stampText();
+            before.commitSync(Map.of(partition, new OffsetAndMetadata(1, stamp)));
+            String stored = after.committed(Set.of(partition)).get(partition).metadata();
+            if (taker != null) {
+              taker.acceptText(stored);
+            }
+            handover.take();
+          }
+        });
+  }
+
+  @Test
+  void theUsersInterceptorsAreKept() {
+    try (TestRun run = TestRun.start(List.of())) {
+      assertThat(KafkaStamps.producer(run.probe("p"), Map.of("interceptor.classes", "a.A, b.B")))
+          .containsEntry(
+              "interceptor.classes", List.of("a.A", "b.B", StampingInterceptor.class.getName()));
+    }
+  }
+
+  @Test
+  void anInterceptorThatIsNamedByHandSaysWhatToDo() {
+    Map<String, Object> byHand = Map.of("interceptor.classes", StampingInterceptor.class.getName());
+    assertThatThrownBy(() -> broker.producer(null, byHand))
+        .rootCause()
+        .hasMessageContaining("KafkaStamps.producer");
+  }
+
+  /** Ten records, with the release before the sixth. */
+  private static void oneBatch(Handover handover, @Nullable Probe atProducer, long takenAt)
+      throws Exception {
+    TopicPartition partition = produce(atProducer, 10, 5, handover::release);
+    try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+      ConsumerRecords<String, String> batch = poll(consumer);
+      assertThat(batch.count()).isEqualTo(10);
+      assertThat(batch.nextOffsets().get(partition).offset()).isEqualTo(10);
+      for (ConsumerRecord<String, String> record : batch) {
+        if (record.offset() == takenAt) {
+          handover.take();
+        }
+      }
+      assertThat(batch.records(partition.topic())).doesNotContainNull();
+    }
+  }
+
+  /** The consumer starts once the producer has gone, and has fetched far more than it has read. */
+  private static void lagging(Handover handover, long takenAt) throws Exception {
+    TopicPartition partition = produce(handover.giver(), 5_000, 4_000, handover::release);
+    try (var consumer =
+        broker.consumer(handover.taker(), partition, Map.of("max.poll.records", 7))) {
+      takeAt(takenAt, consumer, handover);
+    }
+  }
+
+  private static TopicPartition produce(
+      @Nullable Probe probe, int records, int releaseBefore, Runnable release) throws Exception {
+    TopicPartition partition = broker.newPartition();
+    try (var producer = broker.producer(probe, ONE_BATCH)) {
+      for (int i = 0; i < records; i++) {
+        if (i == releaseBefore) {
+          release.run();
+        }
+        producer.send(new ProducerRecord<>(partition.topic(), "record " + i));
+      }
+    }
+    return partition;
+  }
+
+  private static ConsumerRecord<String, String> takeAt(
+      long offset, KafkaConsumer<String, String> consumer, Handover handover) {
+    while (true) {
+      for (ConsumerRecord<String, String> record : poll(consumer)) {
+        if (record.offset() == offset) {
+          handover.take();
+          return record;
+        }
+      }
+    }
+  }
+
+  private static ConsumerRecords<String, String> poll(KafkaConsumer<String, String> consumer) {
+    ConsumerRecords<String, String> batch = consumer.poll(Duration.ofSeconds(30));
+    assertThat(batch.isEmpty()).as("the batch is empty").isFalse();
+    return batch;
+  }
+}
