@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Commits a list of detections one piece at a time, so that other commands get in between. */
+@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 final class DetectionFeed {
   private static final int PIECE_BYTES = 128 << 10;
 

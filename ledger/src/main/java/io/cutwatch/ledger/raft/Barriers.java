@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Ratis's read index would save the sync, but it skips the check that the leader still leads if
  * nothing was committed since the last check. A deposed leader could then answer from old state.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 final class Barriers {
   private final Submitter submitter;
   private final Set<CompletableFuture<Void>> waiting = new HashSet<>();

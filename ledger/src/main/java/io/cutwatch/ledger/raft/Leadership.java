@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a voter does while it leads, beyond Raft: it chooses the voters, and knows when to go. */
+@SuppressWarnings("FutureReturnValueIgnored") // A hand-over that fails is tried again.
 final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final int FEW_VOTERS = 3;

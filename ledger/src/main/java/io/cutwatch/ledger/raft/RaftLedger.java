@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
  * members; the others observe. To be offered a new seat, a node must be a {@link
  * io.cutwatch.ledger.Member} whose name is its address.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 public final class RaftLedger implements Ledger {
   private static final Duration APPEND_PATIENCE = Duration.ofSeconds(5);
   private static final Duration DISMISS_PAUSE = Duration.ofMillis(100);

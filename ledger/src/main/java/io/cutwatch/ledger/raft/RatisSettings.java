@@ -4,6 +4,7 @@ import io.cutwatch.wire.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -47,6 +48,7 @@ final class RatisSettings {
     // Each commit would be followed by an entry that records it, with a sync of its own.
     Log.setLogMetadataEnabled(properties, false);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+    RaftConfigKeys.Rpc.setType(properties, new PromptGrpc());
   }
 
   private static void boundMemoryAndDisk(RaftProperties properties) {

@@ -143,6 +143,7 @@ final class Rpc implements AutoCloseable {
                 .build());
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback sends either outcome.
   private static void serve(Handler handler, byte[] request, StreamObserver<byte[]> reply) {
     CompletableFuture<?> answer;
     try {

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * Sends entries toward the leader until this node has applied them. Only that completes a request,
  * so no answer is waited for: when the leader changes, all that is open is sent again at once.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks handle every outcome.
 final class Submitter implements AutoCloseable {
   private static final long FIRST_RETRY_MILLIS = 5;
   private static final long LAST_RETRY_MILLIS = 100;

@@ -169,6 +169,8 @@ final class Voter implements AutoCloseable {
   }
 
   /** Throws if the server has stopped or can no longer write. Takes a snapshot when one is due. */
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // A snapshot that fails is still due at the next call.
   void maintain() throws IOException {
     Throwable failure = machine.logFailure();
     if (failure != null) {
