@@ -69,13 +69,13 @@ final class WorkloadOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      description = "Load before the measured time (default: 5, or 2 below scale 0.2).")
+      description = "Load before the measured time (default: 8, or 3 below scale 0.2).")
   private @Nullable Integer warmUpSeconds;
 
   Workload toWorkload() {
     requireWithin("--scale", scale, 0.001, 100);
     double offered = rate == null ? Workload.STANDARD_RATE * scale : rate;
-    int warmUp = warmUpSeconds != null ? warmUpSeconds : scale < 0.2 ? 2 : 5;
+    int warmUp = warmUpSeconds != null ? warmUpSeconds : scale < 0.2 ? 3 : 8;
     requireWithin("--rate", offered, 100, 1e9);
     requireWithin("--seconds", seconds, 1, WEEK_SECONDS);
     requireWithin("--warm-up", warmUp, 0, 3600);

@@ -61,9 +61,11 @@ public final class Agent implements AutoCloseable {
       try (Socket socket = listener.accept()) {
         serve(socket);
       } catch (EOFException soakHasEnded) {
-        continue;
+        // That is how every soak leaves.
       } catch (IOException e) {
-        System.err.println("cutwatch: a connection ended: " + e.getMessage());
+        if (!listener.isClosed()) {
+          System.err.println("cutwatch: a connection ended: " + e.getMessage());
+        }
       } finally {
         host.close();
       }

@@ -24,6 +24,11 @@ final class Jvm {
             // The optimising compiler would keep the machine busy for minutes, 600 times over.
             "-XX:TieredStopAtLevel=1",
             "-XX:CICompilerCount=1",
+            // Code that runs once a tick must be compiled before the warm-up is over.
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=20",
+            "-XX:Tier3CompileThreshold=500",
             "-XX:-UsePerfData",
             "-XX:+UseTransparentHugePages",
             "-XX:+ExitOnOutOfMemoryError",

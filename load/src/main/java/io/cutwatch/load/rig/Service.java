@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The service on all of its hosts. Processes are dealt out in turn, so each host has every job. */
 public final class Service {
-  /** Time for the order to begin to reach every process. */
-  private static final long NOTICE_MICROS = 300_000;
+  /** Time for the order to begin to reach each process. */
+  private static final long NOTICE_MICROS_PER_PROCESS = 2_000;
+
+  private static final long NOTICE_MICROS = 200_000;
 
   private final List<Host> available;
   private List<Host> hosts = List.of();
@@ -45,7 +47,8 @@ public final class Service {
     List<Address> everyProcess =
         IntStream.range(0, processes).mapToObj(p -> listening.get(p % used).get(p / used)).toList();
     Hosts.tellEach(hosts, host -> host.connect(everyProcess));
-    long beginMicros = Mark.nowMicros() + NOTICE_MICROS;
+    long beginMicros =
+        Mark.nowMicros() + NOTICE_MICROS + NOTICE_MICROS_PER_PROCESS * processes / used;
     Hosts.tellEach(hosts, host -> host.begin(beginMicros));
     return beginMicros;
   }

@@ -57,8 +57,7 @@ final class NodeFaults {
     try {
       task.get();
     } catch (ExecutionException e) {
-      throw new DebuggerException(
-          "a node did not survive its fault: " + e.getCause().getMessage(), e);
+      throw new DebuggerException("a node did not survive its fault: " + e.getCause(), e);
     }
   }
 

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * last, the main run, which gives every figure except the application's rise in CPU.
  */
 public final class Soak {
-  private static final long SHORT_WINDOW_MILLIS = 5_000;
   private static final int QUIET_PERIOD_SECONDS = 60;
 
   /**
@@ -39,7 +38,7 @@ public final class Soak {
   }
 
   public Figures run() throws IOException, InterruptedException {
-    Workload brief = plan.workload().cutTo(SHORT_WINDOW_MILLIS);
+    Workload brief = plan.workload().cutTo(Trial.OPENING_SECONDS * 1000L);
     List<Double> rises = new ArrayList<>();
     Answers earlier = Answers.NONE;
     Window without = null;
@@ -65,7 +64,7 @@ public final class Soak {
             : null;
     Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults));
     if (without != null) {
-      rises.add(Rise.of(without, main.window()));
+      rises.add(Rise.of(without, main.opening()));
     }
     return new Figures(
         plan,

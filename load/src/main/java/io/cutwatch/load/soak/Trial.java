@@ -28,11 +28,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the service: warm-up, the measured window, the finish, and the check of its answers.
  */
 public final class Trial {
+  /** The length of a run that serves only to compare the service's CPU with another's. */
+  static final int OPENING_SECONDS = 5;
+
   private static final long SECOND_MICROS = 1_000_000;
   private static final long POLL_MS = 250;
 
@@ -65,6 +69,7 @@ public final class Trial {
   /**
    * What came of a run with the library.
    *
+   * @param opening the start of the window, as long as the whole of a short run's
    * @param messages all that were delivered, outside the window too
    * @param historyBytes the length of all histories
    * @param diskBytes how much the nodes' disks grew in all
@@ -72,6 +77,7 @@ public final class Trial {
   public record Outcome(
       String run,
       Window window,
+      Window opening,
       Answers answers,
       List<Delay> delays,
       Report report,
@@ -87,6 +93,7 @@ public final class Trial {
   private final int perJvm;
   private final Service service;
   private final Scorecard scorecard = new Scorecard();
+  private @Nullable Window opening;
 
   public Trial(Rig rig, Workload workload, StampKind stamps, int perJvm) {
     this.rig = rig;
@@ -129,6 +136,7 @@ public final class Trial {
       return new Outcome(
           run,
           window,
+          opening == null ? window : opening,
           scorecard.finish(watches.keySet(), report),
           scorecard.delays(),
           report,
@@ -161,6 +169,9 @@ public final class Trial {
     int period = observer.periodSeconds();
     for (int second = 1; openMicros + second * SECOND_MICROS < closeMicros; second++) {
       sleepUntil(openMicros + second * SECOND_MICROS);
+      if (second == OPENING_SECONDS) {
+        opening = new Window(first, snapshot());
+      }
       if (period > 0 && second % period == 0) {
         Snapshot next = snapshot();
         observer.progressed(new Window(previous, next), scorecard.delays());
