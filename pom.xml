@@ -25,6 +25,7 @@
     <module>node</module>
     <module>verify</module>
     <module>load</module>
+    <module>cli</module>
     <module>oracle</module>
     <module>properties</module>
     <module>benchmarks</module>

@@ -1,0 +1,157 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.shipper.RecordedHistory;
+import io.cutwatch.wire.Address;
+import java.util.concurrent.Callable;
+import io.cutwatch.api.ClusterClient;
+import picocli.CommandLine.Command;
+import io.cutwatch.wire.Credential;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.node.EmbeddedNode;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import io.cutwatch.watch.Names;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.cutwatch.trace.PlayedHistory;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.trace.Trace;
+import io.cutwatch.trace.TracePlayer;
+import io.cutwatch.report.Units;
+import io.cutwatch.watch.Watch;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.WatchesFile;
+@Command(
+    description = "Check a trace: play it through the probe and the checkers, and report.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch check trace.jsonl --watches watches.yaml",
+      "  cutwatch check trace.jsonl --watches watches.yaml --json --stamps direct",
+      "  zcat trace.jsonl.gz | cutwatch check - --watches watches.yaml --junit out.xml"
+    })
+final class CheckCommand implements Callable<Integer> {
+  private static final long POLL_MS = 20;
+
+  @Parameters(paramLabel = "TRACE", description = "JSON Lines, or - for standard input.")
+  Path traceFile;
+
+  @Option(names = "--watches", required = true, paramLabel = "FILE", description = "The watches.")
+  Path watchesFile;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Check on these running nodes, which keep the run. Default: an embedded node.")
+  @Nullable String nodes;
+
+  @Option(
+      names = "--run",
+      paramLabel = "NAME",
+      description = "The run's name. Default: a new one that starts with `check`.")
+  @Nullable String runName;
+
+  @Mixin StampsOption stamps;
+  @Mixin SinceOption since;
+  @Mixin ReportOptions report;
+  @Mixin CredentialOption credential;
+  @Mixin ClusterOptions.PatienceOption patience;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    report.validate();
+    List<Address> cluster = nodes == null ? null : Address.parseList(nodes);
+    String run =
+        runName != null
+            ? Names.normalize(runName, "the run's name")
+            : cluster == null ? "check" : ScratchDirectory.uniqueName("check");
+    Played played = play(run);
+    return cluster == null ? checkEmbedded(run, played) : checkOn(cluster, run, played);
+  }
+
+  private record Played(List<String> roster, List<WatchSpec> watches, List<PlayedHistory> histories) {}
+
+  private Played play(String run) throws IOException {
+    List<Watch> watches = WatchesFile.read(watchesFile);
+    List<WatchSpec> specs = since.applyTo(watches);
+    Progress progress = new Progress();
+    Trace trace =
+        traceFile.toString().equals("-")
+            ? Trace.read(System.in, "standard input")
+            : Trace.read(traceFile);
+    trace.checkWatches(watches);
+    List<PlayedHistory> histories =
+        TracePlayer.play(
+            trace,
+            watches,
+            run,
+            stamps.kind == null ? StampKind.DEFAULT : stamps.kind,
+            percent -> progress.update(() -> "playing the trace: " + percent + "%"));
+    return new Played(trace.roster(), specs, histories);
+  }
+
+  private int checkEmbedded(String run, Played played) throws IOException {
+    try (ScratchDirectory scratch = new ScratchDirectory();
+        EmbeddedNode node = EmbeddedNode.scripted(scratch.resolve("node"))) {
+      scratch.deleteOnExit();
+      node.startRun(run, new RunStart(played.roster(), List.of(), played.watches()));
+      for (PlayedHistory history : played.histories()) {
+        byte[] bytes = history.bytes();
+        node.append(run, history.id(), history.process(), bytes, 0, bytes.length, 0);
+      }
+      return finish(node, run);
+    }
+  }
+
+  private int checkOn(List<Address> cluster, String run, Played played)
+      throws IOException, InterruptedException {
+    Credential secret = credential.load();
+    String host = ScratchDirectory.uniqueName("trace");
+    try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration)) {
+      debugger.startRun(run, new RunStart(played.roster(), List.of(host), played.watches()));
+      Terminal.tell("the cluster keeps this check as run " + run);
+      List<Address> stores = cluster.stream().map(Address::store).toList();
+      List<RecordedHistory> histories =
+          played.histories().stream()
+              .map(history -> new RecordedHistory(history.id(), history.process(), history.bytes()))
+              .toList();
+      Shipper shipper = Shipper.ofRecorded(host, stores, secret, run, histories);
+      try (shipper) {
+        awaitConfirmed(debugger, run, histories.stream().mapToLong(h -> h.bytes().length).sum());
+        return finish(debugger, run);
+      }
+    }
+  }
+
+  /** A finish before this would let the cluster conclude with the rest of the trace as a gap. */
+  private void awaitConfirmed(Debugger debugger, String run, long totalBytes)
+      throws InterruptedException {
+    Progress progress = new Progress();
+    long confirmed = 0;
+    long grewNanos = System.nanoTime();
+    while (confirmed < totalBytes) {
+      Thread.sleep(POLL_MS);
+      long now = debugger.histories(run).stream().mapToLong(StoredHistory::length).sum();
+      if (now > confirmed) {
+        confirmed = now;
+        grewNanos = System.nanoTime();
+      } else if (patience.duration.minusNanos(System.nanoTime() - grewNanos).isNegative()) {
+        throw new DebuggerException("the cluster is not storing the trace; see `cutwatch status`");
+      }
+      progress.update(() -> "sent " + Units.bytes(now) + " of " + Units.bytes(totalBytes));
+    }
+  }
+
+  private int finish(Debugger debugger, String run) throws IOException {
+    debugger.finishRun(run, RunFinish.of(null));
+    VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, report.stopAtFirst);
+    return report.print(debugger, run, null);
+  }
+}

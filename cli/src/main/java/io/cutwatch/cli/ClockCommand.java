@@ -1,0 +1,39 @@
+package io.cutwatch.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.model.Detection;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import io.cutwatch.watch.Names;
+import picocli.CommandLine.Parameters;
+@Command(
+    description =
+        "Print the vector clock of one interval of a detection, as JSON. A report shows only the"
+            + " join of the clocks of a cut of over 1,000 processes.",
+    footerHeading = "%nExample:%n",
+    footer = "  cutwatch clock nightly-41 17 worker-7")
+final class ClockCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "RUN")
+  String run;
+
+  @Parameters(index = "1", paramLabel = "DETECTION", description = "Its number.")
+  long number;
+
+  @Parameters(index = "2", paramLabel = "PROCESS")
+  String process;
+
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Debugger debugger = cluster.connect()) {
+      Detection detection = Proofs.detection(debugger, run, number).detection();
+      Terminal.printJson(
+          new Proofs(debugger, run).clock(detection, Names.normalize(process, "the process name")));
+    }
+    return ExitStatus.OK;
+  }
+}

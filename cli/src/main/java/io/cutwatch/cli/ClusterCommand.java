@@ -1,0 +1,146 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.wire.Address;
+import java.util.ArrayList;
+import io.cutwatch.model.BadInputException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.launch.FreePorts;
+import java.io.IOException;
+import java.util.List;
+import io.cutwatch.launch.LocalCluster;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.util.Optional;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.cutwatch.report.Units;
+@Command(
+    description = "Start or stop a cluster on this machine, or take a node out of any cluster.",
+    subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Leave.class})
+final class ClusterCommand {
+  static final class DirectoryOption {
+    @Option(
+        names = "--dir",
+        paramLabel = "DIR",
+        description = "Where the cluster keeps its data and logs. Default: ~/.cutwatch/cluster.")
+    Path path = ClusterOptions.defaultDirectory();
+  }
+
+  @Command(
+      name = "up",
+      description =
+          "Start nodes on loopback, each a process with its own data, and print their addresses."
+              + " In a directory that has a cluster, start those of its nodes that are down.",
+      footerHeading = "%nExamples:%n",
+      footer = {
+        "  cutwatch cluster up",
+        "  export CUTWATCH_CLUSTER=$(cutwatch cluster up --dir /data/cutwatch)"
+      })
+  static final class Up implements Callable<Integer> {
+    private static final int USUAL_NODES = 3;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many. Default: 3.")
+    @Nullable Integer nodes;
+
+    @Option(
+        names = "--port",
+        paramLabel = "PORT",
+        description = "The first port; each node takes three. Default: any that are free.")
+    @Nullable Integer port;
+
+    @Option(names = "--json", description = "Print each node's address, process id and files.")
+    boolean json;
+
+    @Mixin DirectoryOption directory;
+
+    record NodeInfo(String address, long pid, String directory, String log) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Optional<LocalCluster> existing = LocalCluster.find(directory.path);
+      LocalCluster cluster = existing.isPresent() ? restart(existing.get()) : found();
+      if (json) {
+        List<NodeInfo> infos = new ArrayList<>();
+        for (Address address : cluster.addresses()) {
+          int node = infos.size();
+          infos.add(
+              new NodeInfo(
+                  address.toString(),
+                  cluster.pid(node),
+                  cluster.dataDirectory(node).toString(),
+                  cluster.log(node).toString()));
+        }
+        Terminal.printJson(Map.of("cluster", cluster.addressList(), "nodes", infos));
+      } else {
+        Terminal.printLine(cluster.addressList());
+      }
+      Terminal.tell("the cluster is up in " + directory.path + "; `cutwatch ship` feeds it");
+      return ExitStatus.OK;
+    }
+
+    private LocalCluster found() throws IOException, InterruptedException {
+      int count = nodes == null ? USUAL_NODES : nodes;
+      if (count < 1 || count > LocalCluster.MAX_NODES) {
+        throw new BadInputException("--nodes is from 1 to " + LocalCluster.MAX_NODES);
+      }
+      return LocalCluster.startDetached(
+          directory.path, port == null ? FreePorts.forNodes(count) : FreePorts.from(port, count));
+    }
+
+    private LocalCluster restart(LocalCluster cluster) throws IOException, InterruptedException {
+      List<Address> addresses = cluster.addresses();
+      if ((nodes != null && nodes != addresses.size())
+          || (port != null && port != addresses.get(0).port())) {
+        throw new BadInputException(
+            directory.path + " has a cluster of other nodes: " + cluster.addressList());
+      }
+      for (int node = 0; node < addresses.size(); node++) {
+        cluster.startNode(node);
+      }
+      cluster.awaitReady();
+      return cluster;
+    }
+  }
+
+  @Command(
+      name = "down",
+      description = "Stop the nodes that `cluster up` started. Their data stays for the next `up`.")
+  static final class Down implements Callable<Integer> {
+    @Mixin DirectoryOption directory;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Optional<LocalCluster> cluster = LocalCluster.find(directory.path);
+      Terminal.tell(
+          cluster.isEmpty()
+              ? "there is no cluster in " + directory.path
+              : "stopped " + Units.count(cluster.get().stop(), "node"));
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(
+      name = "leave",
+      description = "Take a node out of a cluster, running or not. `node --join` adds one.",
+      footerHeading = "%nExample:%n",
+      footer = "  cutwatch cluster leave db3:7400 --cluster db1:7400 --credential cluster.p12")
+  static final class Leave implements Callable<Integer> {
+    @Parameters(paramLabel = "HOST:PORT", description = "The node, as `status` names it.")
+    String node;
+
+    @Mixin ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      try (Debugger debugger = cluster.connect()) {
+        debugger.removeMember(Address.parse(node));
+      }
+      return ExitStatus.OK;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.cutwatch.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.wire.Credential;
+import io.cutwatch.launch.ExitStatus;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+@Command(
+    description = "Create the credential that encrypts and authenticates a cluster's links.",
+    footerHeading = "%nExample:%n",
+    footer = "  cutwatch credential cluster.p12")
+final class CredentialCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "A new file, which only you will be able to read.")
+  Path file;
+
+  @Override
+  public Integer call() {
+    Credential.create(file);
+    Terminal.tell("copy " + file + " to each node, shipper and user, and keep it secret");
+    return ExitStatus.OK;
+  }
+}

@@ -1,0 +1,27 @@
+package io.cutwatch.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+@Command(
+    description = "Delete a run with its histories and detections. Its name cannot be used again.",
+    footerHeading = "%nExample:%n",
+    footer = "  cutwatch delete nightly-41")
+final class DeleteCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "RUN")
+  String run;
+
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Debugger debugger = cluster.connect()) {
+      debugger.deleteRun(run);
+    }
+    return ExitStatus.OK;
+  }
+}

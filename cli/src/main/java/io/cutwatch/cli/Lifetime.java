@@ -1,0 +1,70 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.launch.Launcher;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/** How this process ends: with a command's status, on a signal, on a crash or with its parent. */
+final class Lifetime {
+  /** Set by the launcher script if it waits for this process, to translate the exit status. */
+  private static final Long LAUNCHER_PID = Long.getLong("cutwatch.launcherPid");
+
+  /** Tells the script that the status is the program's, and not that of a failing JVM. */
+  private static final int STATUS_OFFSET = LAUNCHER_PID == null ? 0 : 100;
+
+  private static final long PARENT_POLL_NANOS = 500_000_000;
+  private static final CompletableFuture<Integer> STATUS = new CompletableFuture<>();
+  private static volatile boolean ownsProcess;
+
+  private Lifetime() {}
+
+  static void begin() {
+    ownsProcess = true;
+    Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
+    Long parent = LAUNCHER_PID == null ? Long.getLong(Launcher.PARENT_PID) : LAUNCHER_PID;
+    if (parent != null) {
+      Thread watcher = new Thread(() -> exitWith(parent), "cutwatch-parent-watcher");
+      watcher.setDaemon(true);
+      watcher.start();
+    }
+  }
+
+  static void end(int status) {
+    STATUS.complete(status);
+    System.exit(STATUS_OFFSET + status);
+  }
+
+  /**
+   * Makes SIGINT, SIGTERM and SIGHUP ask the command to end, rather than cut it short. The process
+   * then exits with whatever status the command returns.
+   */
+  static void onSignal(Runnable askToEnd) {
+    if (ownsProcess) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> endGently(askToEnd), "cutwatch-signal"));
+    }
+  }
+
+  private static void endGently(Runnable askToEnd) {
+    if (!STATUS.isDone()) {
+      askToEnd.run();
+      Runtime.getRuntime().halt(STATUS_OFFSET + STATUS.join());
+    }
+  }
+
+  /** A thread has died, and whatever waits for it would wait for ever. */
+  private static void crash(Throwable e) {
+    try {
+      Main.failure(e);
+    } finally {
+      Runtime.getRuntime().halt(STATUS_OFFSET + ExitStatus.FAILED);
+    }
+  }
+
+  private static void exitWith(long parent) {
+    do {
+      LockSupport.parkNanos(PARENT_POLL_NANOS);
+    } while (ProcessHandle.current().parent().map(now -> now.pid() == parent).orElse(true));
+    System.exit(STATUS_OFFSET + ExitStatus.FAILED);
+  }
+}

@@ -1,0 +1,76 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.wire.Address;
+import picocli.CommandLine.ArgGroup;
+import io.cutwatch.model.BadInputException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.launch.ExitStatus;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import io.cutwatch.node.Node;
+import io.cutwatch.node.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+@Command(
+    description = "Run one node of a cluster, until it is stopped.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch node --init --dir data",
+      "  cutwatch node --init --dir /data/cutwatch --listen db1:7400 \\",
+      "      --peers db1:7400,db2:7400,db3:7400 --credential cluster.p12",
+      "  cutwatch node --join --dir /data/cutwatch --listen db4:7400 \\",
+      "      --peers db1:7400 --credential cluster.p12"
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Its data.")
+  Path directory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "Its address, by which others reach it too. It also takes the next two ports. Default:"
+              + " ${DEFAULT-VALUE}.")
+  String listen = Address.LOOPBACK + ":7400";
+
+  @Option(
+      names = "--peers",
+      paramLabel = "HOST:PORT[,...]",
+      description = "With --init, all founding nodes, itself included. Otherwise any of the nodes.")
+  @Nullable String peers;
+
+  @ArgGroup Mode mode = new Mode();
+  @Mixin CredentialOption credential;
+
+  static final class Mode {
+    @Option(names = "--init", description = "Found a cluster. Only for its very first start.")
+    boolean init;
+
+    @Option(names = "--join", description = "Join a running cluster, as a new or a wiped node.")
+    boolean join;
+
+    @Option(names = "--restart", description = "Carry on with the data in DIR. The default.")
+    boolean restart;
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (mode.join && peers == null) {
+      throw new BadInputException("--join needs --peers");
+    }
+    Address address = Address.parse(listen);
+    NodeConfig.Start start =
+        mode.init
+            ? NodeConfig.Start.INITIALISE
+            : mode.join ? NodeConfig.Start.JOIN : NodeConfig.Start.RESTART;
+    List<Address> others = peers == null ? List.of(address) : Address.parseList(peers);
+    try (Node node = Node.start(new NodeConfig(address, directory, start, others, credential.load()))) {
+      Lifetime.onSignal(node::close);
+      Terminal.printLine("listening on " + address);
+      node.awaitTermination();
+    }
+    return ExitStatus.OK;
+  }
+}

@@ -1,0 +1,52 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.model.Detection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.cutwatch.watch.Names;
+import io.cutwatch.api.Reported;
+import io.cutwatch.verify.StoredRun;
+import io.cutwatch.verify.Verification;
+import io.cutwatch.verify.Verifier;
+import io.cutwatch.model.WatchSpec;
+/** The stored histories of a run, to derive the proofs of detections that were fetched before. */
+final class Proofs {
+  private final Verifier verifier;
+  private final Map<String, String> conditions = new HashMap<>();
+
+  Proofs(Debugger debugger, String run) {
+    verifier = new Verifier(StoredRun.of(debugger, run));
+    debugger.watches(run).forEach(watch -> conditions.put(watch.name(), watch.condition()));
+  }
+
+  static Reported detection(Debugger debugger, String run, long number) {
+    List<Reported> found = number < 1 ? List.of() : debugger.detections(run, null, number - 1, 1);
+    if (found.isEmpty() || found.get(0).sequence() != number) {
+      throw new BadInputException("run " + Names.excerpt(run) + " has no detection " + number);
+    }
+    return found.get(0);
+  }
+
+  Verification verify(Detection detection) {
+    if (!conditions.containsKey(detection.watch())) {
+      return new Verification(Verification.Outcome.UNPROVEN, "its watch has been removed");
+    }
+    return verifier.verify(watchOf(detection), detection);
+  }
+
+  Map<String, Long> clock(Detection detection, String process) {
+    return verifier.clock(watchOf(detection), detection, process);
+  }
+
+  /** Without its {@code since}, which a re-arm may have moved past this detection. */
+  private WatchSpec watchOf(Detection detection) {
+    String condition = conditions.get(detection.watch());
+    if (condition == null) {
+      throw new BadInputException("watch " + Names.excerpt(detection.watch()) + " was removed");
+    }
+    return new WatchSpec(detection.watch(), condition, null);
+  }
+}

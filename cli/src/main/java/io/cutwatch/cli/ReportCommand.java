@@ -1,0 +1,100 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.model.BadInputException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import java.time.Duration;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.report.TextReport;
+@Command(
+    description = "Show a run's verdicts, detections and gaps, and exit with their status.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch report nightly-41",
+      "  cutwatch report nightly-41 --follow --stop-at-first",
+      "  cutwatch report nightly-41 --watch two-leaders --after 200 --limit 50",
+      "  cutwatch report nightly-41 --wait 5m --junit results.xml --html report.html"
+    })
+final class ReportCommand implements Callable<Integer> {
+  private static final Duration USUAL_WAIT = Duration.ofSeconds(10);
+  private static final Duration SLICE = Duration.ofMillis(200);
+
+  @Parameters(paramLabel = "RUN")
+  String run;
+
+  @Option(
+      names = "--follow",
+      description =
+          "Print each detection as it comes, until the verdicts are final. With --json, one object"
+              + " a line.")
+  boolean follow;
+
+  @Option(names = "--watch", paramLabel = "NAME", description = "Show only this watch.")
+  @Nullable String watch;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "How long to wait for final verdicts. Default: 10s if the run has finished.")
+  @Nullable Duration wait;
+
+  @Mixin ReportOptions report;
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    report.validate();
+    if (watch != null && (report.json || follow)) {
+      throw new BadInputException("--watch does not go with --json or --follow, which show all");
+    }
+    if (report.json && !follow && (report.after != 0 || report.limit != null)) {
+      Terminal.tell("--json has every detection, whatever --after and --limit say");
+    }
+    try (Debugger debugger = cluster.connect()) {
+      if (follow) {
+        return follow(debugger);
+      }
+      if (wait != null || debugger.report(run, 0).finished()) {
+        VerdictWait.await(debugger, run, wait == null ? USUAL_WAIT : wait, report.stopAtFirst);
+      }
+      return report.print(debugger, run, watch);
+    }
+  }
+
+  private int follow(Debugger debugger) throws IOException {
+    long startNanos = System.nanoTime();
+    try (LiveDetections live =
+        new LiveDetections(debugger, run, report.after, report.stopAtFirst, this::print)) {
+      while (!live.hasEnded()
+          && !System.out.checkError()
+          && (wait == null || wait.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) > 0)) {
+        if (debugger.awaitVerdicts(run, SLICE)) {
+          live.drain();
+          break;
+        }
+      }
+    }
+    Report last = debugger.report(run, 0);
+    if (!report.json) {
+      System.out.print(TextReport.verdicts(last));
+    }
+    report.writeFiles(debugger, run, null);
+    return ExitStatus.of(last.verdict());
+  }
+
+  private void print(Reported detection) {
+    if (report.json) {
+      Terminal.printJson(detection);
+    } else {
+      System.out.println(TextReport.of(detection));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.FullReport;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.report.HtmlReport;
+import io.cutwatch.report.JunitXmlReport;
+import io.cutwatch.report.TextReport;
+import io.cutwatch.watch.Names;
+import io.cutwatch.watch.NearestName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that ends in a report, and the writing of that report. */
+final class ReportOptions {
+  private static final int SHOWN_IN_TEXT = 5;
+  private static final int SHOWN_IN_FILES = 50;
+
+  @Option(names = "--json", description = "Print one JSON object, with every detection.")
+  boolean json;
+
+  @Option(names = "--junit", paramLabel = "FILE", description = "Also write JUnit XML.")
+  @Nullable Path junit;
+
+  @Option(names = "--html", paramLabel = "FILE", description = "Also write one HTML file.")
+  @Nullable Path html;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Detections shown for each watch. Default: 5, and 50 in HTML and XML.")
+  @Nullable Integer limit;
+
+  @Option(
+      names = "--after",
+      paramLabel = "N",
+      description = "Show the detections that come after detection N.")
+  long after;
+
+  @Option(names = "--stop-at-first", description = "Stop as soon as something is detected.")
+  boolean stopAtFirst;
+
+  /** Refuses bad options before the work, whose result they would lose. */
+  void validate() {
+    if (limit != null && (limit < 0 || limit > Debugger.MAX_PAGE)) {
+      throw new BadInputException("--limit is from 0 to " + Debugger.MAX_PAGE);
+    }
+    if (after < 0) {
+      throw new BadInputException("--after takes a detection's number");
+    }
+    requireWritable(junit);
+    requireWritable(html);
+  }
+
+  private static void requireWritable(@Nullable Path file) {
+    if (file == null) {
+      return;
+    }
+    Path target = Files.exists(file) ? file : file.toAbsolutePath().getParent();
+    if (Files.isDirectory(file) || target == null || !Files.isWritable(target)) {
+      throw new BadInputException(
+          file + ": cannot be written: it must be a file in a directory that you can write to");
+    }
+  }
+
+  /**
+   * Prints the report, writes its files, and returns the exit status.
+   *
+   * @param onlyWatch null for every watch
+   */
+  int print(Debugger debugger, String run, @Nullable String onlyWatch) throws IOException {
+    Report report;
+    if (json) {
+      report = FullReport.write(debugger, run, System.out);
+    } else {
+      report = page(debugger, run, onlyWatch, SHOWN_IN_TEXT);
+      System.out.print(TextReport.of(report));
+    }
+    writeFiles(debugger, run, onlyWatch);
+    return ExitStatus.of(report.verdict());
+  }
+
+  void writeFiles(Debugger debugger, String run, @Nullable String onlyWatch) throws IOException {
+    if (junit == null && html == null) {
+      return;
+    }
+    Report report = page(debugger, run, onlyWatch, SHOWN_IN_FILES);
+    if (junit != null) {
+      Files.writeString(junit, JunitXmlReport.of(report));
+    }
+    if (html != null) {
+      Files.writeString(html, HtmlReport.of(report));
+    }
+  }
+
+  private Report page(Debugger debugger, String run, @Nullable String onlyWatch, int usualLimit) {
+    int shown = limit == null ? usualLimit : limit;
+    Report whole = debugger.report(run, 0);
+    List<WatchReport> watches = new ArrayList<>();
+    for (WatchReport watch : onlyWatch == null ? whole.watches() : List.of(find(whole, onlyWatch))) {
+      int count = (int) Math.min(shown, watch.detectionCount());
+      watches.add(
+          new WatchReport(
+              watch.name(),
+              watch.condition(),
+              watch.sinceMicros(),
+              watch.verdict(),
+              watch.gaps(),
+              watch.terms(),
+              watch.detectionCount(),
+              count == 0 ? List.of() : debugger.detections(run, watch.name(), after, count)));
+    }
+    return new Report(run, whole.finished(), whole.settled(), whole.lastSequence(), watches);
+  }
+
+  private static WatchReport find(Report report, String name) {
+    String normal = Names.normalize(name, "the watch's name");
+    for (WatchReport watch : report.watches()) {
+      if (watch.name().equals(normal)) {
+        return watch;
+      }
+    }
+    String nearest =
+        NearestName.of(normal, report.watches().stream().map(WatchReport::name).toList());
+    throw new BadInputException(
+        "run "
+            + Names.excerpt(report.run())
+            + " has no watch "
+            + Names.excerpt(name)
+            + (nearest == null ? "" : " (did you mean " + nearest + "?)"));
+  }
+}

@@ -1,0 +1,136 @@
+package io.cutwatch.cli;
+
+import java.util.ArrayList;
+import io.cutwatch.model.BadInputException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import java.time.Duration;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.launch.ExitStatus;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import java.util.OptionalInt;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.cutwatch.probe.ProbeBuilder;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.report.TextReport;
+import io.cutwatch.watch.Watch;
+import io.cutwatch.watch.WatchesFile;
+@Command(
+    description =
+        "Run a program on this machine under an embedded node, report on it, and exit with the"
+            + " verdicts' status.",
+    showEndOfOptionsDelimiterInUsageHelp = true,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch run --watches watches.yaml -- ./start-my-service.sh",
+      "  cutwatch run --watches watches.yaml --stop-at-first --junit out.xml -- mvn test"
+    })
+final class RunCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final int MAX_ANNOUNCED = 10;
+
+  @Option(names = "--watches", required = true, paramLabel = "FILE", description = "The watches.")
+  Path watchesFile;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "COMMAND",
+      description = "The program. Every process that it starts must end before it does.")
+  List<String> command;
+
+  @Mixin RosterOptions rosterOptions;
+  @Mixin StampsOption stamps;
+  @Mixin ReportOptions report;
+
+  private volatile boolean signalled;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    report.validate();
+    List<Watch> watches = WatchesFile.read(watchesFile);
+    List<String> roster = rosterOptions.roster();
+    if (roster != null) {
+      watches.forEach(watch -> watch.checkRoster(roster));
+    }
+    Lifetime.onSignal(() -> signalled = true);
+    String run = ScratchDirectory.uniqueName("run");
+    try (ScratchDirectory scratch = new ScratchDirectory();
+        Debugger node = EmbeddedNode.shipping(scratch.resolve("node"), scratch.resolve("spool"), run)) {
+      node.startRun(run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
+      watchProgram(node, run, scratch.resolve("spool"));
+      node.finishRun(run, RunFinish.of(roster));
+      VerdictWait.await(node, run, VerdictWait.FOR_EVER, report.stopAtFirst);
+      List<Watch> refused = roster == null ? giveRoster(node, run, watches) : List.of();
+      int status = report.print(node, run, null);
+      return refused.isEmpty() || status == ExitStatus.DETECTED ? status : ExitStatus.BAD_INPUT;
+    }
+  }
+
+  private void watchProgram(Debugger node, String run, Path spool)
+      throws IOException, InterruptedException {
+    Map<String, String> environment = new HashMap<>();
+    environment.put(ProbeBuilder.RUN_VARIABLE, run);
+    environment.put(ProbeBuilder.SPOOL_VARIABLE, spool.toString());
+    if (stamps.kind != null) {
+      environment.put(ProbeBuilder.STAMPS_VARIABLE, stamps.kind.toString());
+    }
+    try (LiveDetections live = new LiveDetections(node, run, 0, report.stopAtFirst, this::announce);
+        Program program = new Program(command, environment, report.json)) {
+      while (!signalled && !live.hasEnded()) {
+        OptionalInt status = program.awaitExit(POLL);
+        if (status.isPresent()) {
+          if (status.getAsInt() != 0) {
+            Terminal.tell("the program exited with status " + status.getAsInt());
+          }
+          return;
+        }
+      }
+      Terminal.tell("stopping the program");
+    }
+  }
+
+  private void announce(Reported reported) {
+    if (reported.sequence() <= MAX_ANNOUNCED) {
+      System.err.print("cutwatch: " + TextReport.of(reported));
+    } else if (reported.sequence() == MAX_ANNOUNCED + 1) {
+      Terminal.tell("further detections are left for the report");
+    }
+  }
+
+  /**
+   * Takes the processes that appeared as the roster. A watch that does not fit it is refused alone,
+   * so that the others keep their answers. Returns those watches.
+   */
+  private List<Watch> giveRoster(Debugger node, String run, List<Watch> watches) {
+    List<String> seen = RosterOptions.seen(node, run);
+    if (seen.isEmpty()) {
+      Terminal.tell("no process of the program opened a probe, so nothing was checked");
+      return List.of();
+    }
+    if (report.stopAtFirst && !node.detections(run, null, 0, 1).isEmpty()) {
+      return List.of();
+    }
+    List<Watch> refused = new ArrayList<>();
+    for (Watch watch : watches) {
+      try {
+        watch.checkRoster(seen);
+      } catch (BadInputException e) {
+        Terminal.tell(String.valueOf(e.getMessage()));
+        node.removeWatch(run, watch.spec().name());
+        refused.add(watch);
+      }
+    }
+    node.finishRun(run, RunFinish.of(seen));
+    VerdictWait.await(node, run, VerdictWait.FOR_EVER, report.stopAtFirst);
+    return refused;
+  }
+}

@@ -1,0 +1,50 @@
+package io.cutwatch.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import io.cutwatch.api.RunInfo;
+import io.cutwatch.report.Table;
+import io.cutwatch.report.Units;
+@Command(
+    description = "List a cluster's runs.",
+    footerHeading = "%nExample:%n",
+    footer = "  cutwatch runs --cluster 127.0.0.1:7400 --json")
+final class RunsCommand implements Callable<Integer> {
+  @Option(names = "--json", description = "Print JSON.")
+  boolean json;
+
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Debugger debugger = cluster.connect()) {
+      List<RunInfo> runs = debugger.runs();
+      if (json) {
+        Terminal.printJson(Map.of("runs", runs));
+      } else {
+        System.out.print(runs.isEmpty() ? "No runs.\n" : table(runs).text(""));
+      }
+    }
+    return ExitStatus.OK;
+  }
+
+  private static Table table(List<RunInfo> runs) {
+    Table table = new Table("run", "state", "roster", "watches", "detections");
+    for (RunInfo run : runs) {
+      table.add(
+          run.name(),
+          run.finished() ? "finished" : "running",
+          run.roster() == null ? "not given" : Units.count(run.roster().size(), "process"),
+          Units.number(run.watches()),
+          Units.number(run.detections()));
+    }
+    return table;
+  }
+}

@@ -1,0 +1,41 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.launch.Directories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/** A private directory for a run that lasts only as long as its command. */
+final class ScratchDirectory implements AutoCloseable {
+  private final Path path;
+
+  ScratchDirectory() throws IOException {
+    String parent = System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"));
+    path = Files.createTempDirectory(Path.of(parent), "cutwatch-").toAbsolutePath();
+  }
+
+  /** A name that no other run or host has. */
+  static String uniqueName(String prefix) {
+    return prefix + "-" + UUID.randomUUID().toString().substring(0, 13);
+  }
+
+  Path resolve(String name) {
+    return path.resolve(name);
+  }
+
+  /** For a command that a signal cuts short. */
+  void deleteOnExit() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cutwatch-cleanup"));
+  }
+
+  @Override
+  public void close() {
+    try {
+      Directories.deleteTree(path);
+    } catch (IOException | UncheckedIOException e) {
+      Terminal.tell("could not delete " + path + ": " + e);
+    }
+  }
+}

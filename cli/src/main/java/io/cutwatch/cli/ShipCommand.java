@@ -1,0 +1,83 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.wire.Address;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import java.time.Duration;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.probe.spool.Host;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.probe.spool.Spool;
+@Command(
+    description =
+        "Send this host's spools to a cluster, until it is stopped. Run one on each host of the"
+            + " application.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch ship",
+      "  cutwatch ship --cluster db1:7400,db2:7400 --credential cluster.p12"
+    })
+final class ShipCommand implements Callable<Integer> {
+  private static final Duration RETIRE_TIMEOUT = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--spool",
+      paramLabel = "DIR",
+      description = "Where probes write. Default: the same as theirs, CUTWATCH_SPOOL if it is set.")
+  @Nullable Path spool;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "This host's name, different for each shipper. Default: the machine's name.")
+  @Nullable String host;
+
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path root = spool == null ? Spool.defaultRoot() : spool;
+    String name = host == null ? Host.name() : host;
+    List<Address> stores = cluster.addresses().stream().map(Address::store).toList();
+    try (Shipper shipper =
+        Shipper.start(new ShipperConfig(name, root, stores, cluster.credential.load(), null))) {
+      Lifetime.onSignal(() -> stop(shipper, name));
+      Thread announcer = new Thread(() -> announce(shipper, root, name), "cutwatch-announcer");
+      announcer.setDaemon(true);
+      announcer.start();
+      shipper.awaitTermination();
+    }
+    return ExitStatus.OK;
+  }
+
+  private void announce(Shipper shipper, Path root, String name) {
+    try {
+      if (!shipper.awaitReady(cluster.patience.duration)) {
+        Terminal.tell("no answer from the cluster yet; still trying, while spools wait on disk");
+        if (!shipper.awaitReady(Duration.ofDays(365))) {
+          return;
+        }
+      }
+      Terminal.printLine("shipping " + root + " as host " + name);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void stop(Shipper shipper, String name) {
+    try (shipper) {
+      if (!shipper.retire(RETIRE_TIMEOUT)) {
+        Terminal.tell("not all is shipped, so runs will wait for a shipper of host " + name);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

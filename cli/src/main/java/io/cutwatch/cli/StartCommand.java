@@ -1,0 +1,49 @@
+package io.cutwatch.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.watch.Watch;
+import io.cutwatch.watch.WatchesFile;
+@Command(
+    description = "Start a run on a cluster.",
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  cutwatch start nightly-41 --watches watches.yaml --roster a,b,coordinator",
+      "  CUTWATCH_RUN=nightly-41 ./start-my-service.sh"
+    })
+final class StartCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "RUN", description = "A name that no run of the cluster has ever had.")
+  String run;
+
+  @Option(names = "--watches", paramLabel = "FILE", description = "Its first watches.")
+  @Nullable Path watchesFile;
+
+  @Mixin RosterOptions rosterOptions;
+  @Mixin HostsOption hosts;
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Watch> watches = watchesFile == null ? List.of() : WatchesFile.read(watchesFile);
+    List<String> roster = rosterOptions.roster();
+    if (roster != null) {
+      watches.forEach(watch -> watch.checkRoster(roster));
+    }
+    try (Debugger debugger = cluster.connect()) {
+      debugger.startRun(
+          run, new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList()));
+    }
+    Terminal.tell("started; give each process CUTWATCH_RUN=" + run);
+    return ExitStatus.OK;
+  }
+}

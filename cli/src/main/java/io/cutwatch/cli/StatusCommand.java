@@ -1,0 +1,34 @@
+package io.cutwatch.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import io.cutwatch.api.Status;
+import io.cutwatch.report.StatusText;
+@Command(
+    description = "Show the health of nodes and hosts, and how far behind each watch is.",
+    footerHeading = "%nExample:%n",
+    footer = "  cutwatch status --cluster 127.0.0.1:7400")
+final class StatusCommand implements Callable<Integer> {
+  @Option(names = "--json", description = "Print JSON, with every host and process.")
+  boolean json;
+
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Debugger debugger = cluster.connect()) {
+      Status status = debugger.status();
+      if (json) {
+        Terminal.printJson(status);
+      } else {
+        System.out.print(StatusText.of(status));
+      }
+    }
+    return ExitStatus.OK;
+  }
+}

@@ -1,0 +1,51 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Status;
+import io.cutwatch.report.Units;
+import java.time.Duration;
+import java.util.Comparator;
+
+/** Waits for a run's final verdicts, and says meanwhile what they wait for. */
+final class VerdictWait {
+  static final Duration FOR_EVER = Duration.ofNanos(Long.MAX_VALUE);
+
+  private static final Duration SLICE = Duration.ofMillis(200);
+
+  private VerdictWait() {}
+
+  /** Returns false if the time ran out first, or it was to stop at a detection and there is one. */
+  static boolean await(Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
+    Progress progress = new Progress();
+    long startNanos = System.nanoTime();
+    for (Duration left = timeout; ; left = timeout.minusNanos(System.nanoTime() - startNanos)) {
+      if (left.isNegative()) {
+        return false;
+      }
+      if (debugger.awaitVerdicts(run, left.compareTo(SLICE) < 0 ? left : SLICE)) {
+        return true;
+      }
+      if (stopAtFirst && !debugger.detections(run, null, 0, 1).isEmpty()) {
+        return false;
+      }
+      progress.update(() -> state(debugger, run));
+    }
+  }
+
+  private static String state(Debugger debugger, String run) {
+    return debugger.status().runs().stream()
+        .filter(status -> status.name().equals(run))
+        .flatMap(status -> status.watches().stream())
+        .max(Comparator.comparingLong(Status.Watch::lagBytes))
+        .map(
+            slowest ->
+                "checking: "
+                    + slowest.name()
+                    + " has "
+                    + Units.bytes(slowest.lagBytes())
+                    + " of history to go and "
+                    + Units.count(slowest.detections(), "detection")
+                    + (slowest.waitingFor().isEmpty() ? "" : "; waiting for " + slowest.waitingFor()))
+        .orElse("checking");
+  }
+}

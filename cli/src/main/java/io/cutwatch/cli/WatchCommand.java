@@ -1,0 +1,158 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.model.BadInputException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import io.cutwatch.watch.Names;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.cutwatch.api.RunInfo;
+import java.util.Set;
+import io.cutwatch.report.Table;
+import io.cutwatch.report.Units;
+import io.cutwatch.watch.Watch;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.WatchesFile;
+@Command(
+    description = "Add, list, re-arm or remove a run's watches.",
+    subcommands = {
+      WatchCommand.Add.class,
+      WatchCommand.ListAll.class,
+      WatchCommand.Rearm.class,
+      WatchCommand.Remove.class
+    })
+final class WatchCommand {
+  @Command(
+      name = "add",
+      description = "Add watches, at any time. Each covers the run from its start.",
+      footerHeading = "%nExamples:%n",
+      footer = {
+        "  cutwatch watch add nightly-41 --watches watches.yaml",
+        "  cutwatch watch add nightly-41 two-leaders 'leader@$a AND leader@$b'"
+      })
+  static final class Add implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "RUN")
+    String run;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "NAME")
+    @Nullable String name;
+
+    @Parameters(index = "2", arity = "0..1", paramLabel = "CONDITION")
+    @Nullable String condition;
+
+    @Option(names = "--watches", paramLabel = "FILE", description = "Add all of these, or none.")
+    @Nullable Path file;
+
+    @Mixin SinceOption since;
+    @Mixin ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      List<Watch> watches = watches();
+      try (Debugger debugger = cluster.connect()) {
+        // The cluster checks the roster too, but only this side knows the file and the line.
+        for (RunInfo info : debugger.runs()) {
+          if (info.name().equals(run) && info.roster() != null) {
+            Set<String> roster = Set.copyOf(info.roster());
+            watches.forEach(watch -> watch.checkRoster(roster));
+          }
+        }
+        debugger.addWatches(run, since.applyTo(watches));
+      }
+      return ExitStatus.OK;
+    }
+
+    private List<Watch> watches() {
+      if (file != null && name == null) {
+        return WatchesFile.read(file);
+      }
+      if (file == null && name != null && condition != null) {
+        return List.of(Watch.parse(name, condition, "the command line"));
+      }
+      throw new BadInputException("give either --watches FILE, or a name and a condition");
+    }
+  }
+
+  @Command(name = "list", description = "List a run's watches.")
+  static final class ListAll implements Callable<Integer> {
+    @Parameters(paramLabel = "RUN")
+    String run;
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Mixin ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      try (Debugger debugger = cluster.connect()) {
+        List<WatchSpec> watches = debugger.watches(run);
+        if (json) {
+          Terminal.printJson(Map.of("watches", watches));
+          return ExitStatus.OK;
+        }
+        Table table = new Table("watch", "since", "condition");
+        for (WatchSpec watch : watches) {
+          Long since = watch.sinceMicros();
+          table.add(watch.name(), since == null ? "" : Units.time(since), watch.condition());
+        }
+        System.out.print(watches.isEmpty() ? "No watches.\n" : table.text(""));
+      }
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(
+      name = "rearm",
+      description = "Look for a watch's next match from now, or --since. Its detections stay.",
+      footerHeading = "%nExample:%n",
+      footer = "  cutwatch watch rearm nightly-41 split-brain")
+  static final class Rearm implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "RUN")
+    String run;
+
+    @Parameters(index = "1", paramLabel = "NAME")
+    String name;
+
+    @Mixin SinceOption since;
+    @Mixin ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      long micros = Objects.requireNonNullElseGet(since.micros(), SinceOption::nowMicros);
+      try (Debugger debugger = cluster.connect()) {
+        debugger.rearmWatch(run, Names.normalize(name, "the watch's name"), micros);
+      }
+      Terminal.tell("re-armed from " + Units.time(micros));
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(name = "remove", description = "Stop checking a watch, and drop it from reports.")
+  static final class Remove implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "RUN")
+    String run;
+
+    @Parameters(index = "1", paramLabel = "NAME")
+    String name;
+
+    @Mixin ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      try (Debugger debugger = cluster.connect()) {
+        debugger.removeWatch(run, Names.normalize(name, "the watch's name"));
+      }
+      return ExitStatus.OK;
+    }
+  }
+}
