@@ -28,6 +28,7 @@
     <module>cli</module>
     <module>oracle</module>
     <module>properties</module>
+    <module>architecture</module>
     <module>benchmarks</module>
     <module>adapters/junit</module>
     <module>adapters/harness</module>

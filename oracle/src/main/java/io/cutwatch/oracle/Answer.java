@@ -2,11 +2,13 @@ package io.cutwatch.oracle;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The right answer to one watch, and the judge of what a debugger reports for it. */
@@ -65,10 +67,33 @@ public final class Answer {
    */
   public Match confirm(Map<String, String> bindings, List<Claim> cut) {
     Match match = matchOf(bindings);
+    return confirm(match, cut, claim -> List.of(requireNonNull(match.cut().get(claim.process()))));
+  }
+
+  /** As {@link #confirm(Map, List)}, for a cut that shows only the join of its clocks. */
+  public Match confirm(Map<String, String> bindings, List<Claim> cut, Map<String, Long> join) {
+    Match match = matchOf(bindings);
+    boolean bound = cut.stream().anyMatch(Claim::clockIsBound);
+    List<Claim> joined =
+        cut.stream()
+            .map(c -> new Claim(c.process(), c.interval(), c.until(), c.open(), join, bound))
+            .toList();
+    // The join is checked once, with the first claim.
+    return confirm(
+        match,
+        joined,
+        claim -> claim.process().equals(cut.get(0).process()) ? match.cut().values() : List.of());
+  }
+
+  private Match confirm(
+      Match match, List<Claim> cut, Function<Claim, Collection<Interval>> startsBehindClock) {
     Set<String> processes = cut.stream().map(Claim::process).collect(Collectors.toSet());
     Optional<String> fault =
         processes.size() == cut.size() && processes.equals(match.cut().keySet())
-            ? cut.stream().flatMap(claim -> faultIn(claim, cut, match).stream()).findFirst()
+            ? cut.stream()
+                .flatMap(
+                    claim -> faultIn(claim, startsBehindClock.apply(claim), cut, match).stream())
+                .findFirst()
             : Optional.of("wrong processes");
     if (fault.isPresent()) {
       throw new AssertionError(
@@ -77,7 +102,8 @@ public final class Answer {
     return match;
   }
 
-  private Optional<String> faultIn(Claim claim, List<Claim> cut, Match match) {
+  private Optional<String> faultIn(
+      Claim claim, Collection<Interval> starts, List<Claim> cut, Match match) {
     Interval truth = requireNonNull(match.cut().get(claim.process()));
     if (claim.interval() != truth.number()) {
       return Optional.of("not the earliest match");
@@ -90,9 +116,13 @@ public final class Answer {
     if (!match.cut().keySet().containsAll(claim.clock().keySet())) {
       return Optional.of("a clock names a process outside the cut");
     }
-    for (Claim other : cut) {
+    for (Claim other : starts.isEmpty() ? List.<Claim>of() : cut) {
       long claimed = claim.clock().getOrDefault(other.process(), 0L);
-      int exact = execution.clock(truth, other.process());
+      int exact =
+          starts.stream()
+              .mapToInt(start -> execution.clock(start, other.process()))
+              .max()
+              .orElseThrow();
       if (claim.clockIsBound() ? claimed < exact : claimed != exact) {
         return Optional.of(
             "clock of " + claim.process() + " should have " + other.process() + "=" + exact);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param startStep the starting event's index in the scenario, or -1
  * @param endStep the ending event's index in the scenario, or {@link Integer#MAX_VALUE}
  * @param endMicros if open, the process's latest time
+ * @param aliveMicros as {@code endMicros}, but if a restart ends it, the last time before that
  */
 public record Interval(
     String process,
@@ -21,7 +22,8 @@ public record Interval(
     int startStep,
     int endStep,
     @Nullable Long startMicros,
-    @Nullable Long endMicros) {
+    @Nullable Long endMicros,
+    @Nullable Long aliveMicros) {
 
   public boolean isOpen() {
     return endStep == Integer.MAX_VALUE;
@@ -36,6 +38,7 @@ public record Interval(
 
   /** Whether the interval is known to have lasted until the time from which the watch applies. */
   public boolean countsFor(Watch watch) {
-    return watch.sinceMicros() == null || requireNonNull(endMicros) >= watch.sinceMicros();
+    return watch.sinceMicros() == null
+        || (aliveMicros != null && aliveMicros >= watch.sinceMicros());
   }
 }

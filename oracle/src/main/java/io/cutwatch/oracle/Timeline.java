@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's events, and the intervals that they make. It knows nothing of messages. */
 final class Timeline {
-  private record Event(int step, @Nullable Long wallMicros, Step.Op op) {}
+  private record Event(
+      int step, @Nullable Long wallMicros, @Nullable Long aliveMicros, Step.Op op) {}
 
   private final String process;
   private final List<Event> events = new ArrayList<>();
@@ -26,18 +27,19 @@ final class Timeline {
   }
 
   void add(int index, Step step) {
+    Long before = latestMicros;
     Long wall = step.wallMicros();
     if (wall != null && (latestMicros == null || wall > latestMicros)) {
       latestMicros = wall;
     }
     if (step.op() instanceof Step.SetFlag set) {
       if (set.value() ? raised.add(set.flag()) : raised.remove(set.flag())) {
-        events.add(new Event(index, latestMicros, set));
+        events.add(new Event(index, latestMicros, latestMicros, set));
         positionsByFlag.computeIfAbsent(set.flag(), flag -> new ArrayList<>()).add(position());
       }
     } else if (step.op() instanceof Step.Restart) {
       raised.clear();
-      events.add(new Event(index, latestMicros, step.op()));
+      events.add(new Event(index, latestMicros, before, step.op()));
       restartPositions.add(position());
     }
   }
@@ -98,6 +100,7 @@ final class Timeline {
         start == null ? -1 : start.step(),
         end == null ? Integer.MAX_VALUE : end.step(),
         start == null ? null : start.wallMicros(),
-        end == null ? latestMicros : end.wallMicros());
+        end == null ? latestMicros : end.wallMicros(),
+        end == null ? latestMicros : end.aliveMicros());
   }
 }

@@ -80,8 +80,8 @@ class OracleTest {
     Execution execution = new Execution(new Scenario(steps, List.of()));
     assertThat(execution.intervals(Set.of(new Fact("a", new FlagId("up", null), false))))
         .containsExactly(
-            new Interval("a", 1, 0, 1, -1, 1, null, 10L),
-            new Interval("a", 2, 1, 2, 1, 2, 10L, 20L));
+            new Interval("a", 1, 0, 1, -1, 1, null, 10L, 0L),
+            new Interval("a", 2, 1, 2, 1, 2, 10L, 20L, 20L));
   }
 
   @Test

@@ -19,6 +19,11 @@ public interface Faults {
 
   Set<Fault> before(Step step);
 
+  /** Whether the histories read as live ones, of which a shipper's sightings tell the rest. */
+  default boolean live() {
+    return false;
+  }
+
   /** The name under which the process opens its probe, which another may share. */
   default String nameOf(String process) {
     return process;

@@ -11,6 +11,8 @@ import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Watch;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +43,12 @@ public final class Judge {
 
   /** Returns false for a repeat, which racing and restarted checkers may make. */
   public boolean detected(Detection detection) {
+    Answer answer = answer(detection.watch());
+    List<Claim> cut = detection.cut().stream().map(Judge::claim).toList();
     Match match =
-        answer(detection.watch())
-            .confirm(detection.bindings(), detection.cut().stream().map(Judge::claim).toList());
+        detection.join() == null
+            ? answer.confirm(detection.bindings(), cut)
+            : answer.confirm(detection.bindings(), cut, detection.join());
     require(detection.afterGaps().isEmpty(), "names a gap though nothing is lost", detection);
     for (CutEntry entry : detection.cut()) {
       Interval truth = requireNonNull(match.cut().get(entry.process()));
@@ -53,6 +58,17 @@ public final class Judge {
       require(
           entry.open() || Objects.equals(entry.endMicros(), truth.endMicros()),
           "wrong end time",
+          detection);
+    }
+    if (detection.cut().stream().noneMatch(entry -> entry.open() || entry.startMicros() == null)) {
+      Watch atOnce = new Watch("", List.of(), 0L, null);
+      Collection<Interval> truths = match.cut().values();
+      boolean overlapped =
+          truths.stream()
+              .noneMatch(a -> truths.stream().anyMatch(b -> a.endsTooLongBefore(b, atOnce)));
+      require(
+          Objects.equals(detection.overlappedOnWallClock(), overlapped),
+          "wrong overlap",
           detection);
     }
     String id =

@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The histories that real probes write for a scenario. */
@@ -28,13 +30,28 @@ public final class Recording {
    * @param process the scenario's name for it
    * @param name the name in the history
    * @param cutOff there was more, which never arrives
+   * @param sightings for some lengths, the latest wall time at which the history was no longer
    * @param whole all of it is there, its process ended, and it has no damage of its own
    */
   public record History(
-      long id, String process, String name, byte[] bytes, boolean cutOff, boolean whole) {}
+      long id,
+      String process,
+      String name,
+      byte[] bytes,
+      boolean cutOff,
+      boolean whole,
+      NavigableMap<Long, Long> sightings) {
+    /** What a shipper could say along with so many bytes, or 0. */
+    public long aliveMicros(long length) {
+      Map.Entry<Long, Long> sighting = sightings.floorEntry(length);
+      return sighting == null ? 0 : sighting.getValue();
+    }
+  }
 
   private static final class Recorder {
     final ScriptedProbe scripted;
+    final NavigableMap<Long, Long> sightings = new TreeMap<>();
+    long latestMicros;
     long cutOffAt = Long.MAX_VALUE;
     boolean ended;
     boolean damaged;
@@ -47,6 +64,9 @@ public final class Recording {
 
   private record Message(byte[] stamp, boolean followsFault) {}
 
+  private static final String RUN = "scenario";
+
+  private final boolean live;
   private final Map<String, Recorder> recorders = new LinkedHashMap<>();
   private final Map<String, Message> messages = new HashMap<>();
   private final BitSet followsFault = new BitSet();
@@ -57,11 +77,15 @@ public final class Recording {
   }
 
   public Recording(Scenario scenario, StampKind kind, Faults faults) {
+    live = faults.live();
     Set<String> flagNames = flagNames(scenario);
     for (String process : scenario.roster()) {
+      String name = faults.nameOf(process);
       long id = new Random(process.hashCode()).nextLong() >>> 16;
       ScriptedProbe scripted =
-          ScriptedProbe.open("scenario", faults.nameOf(process), id, kind, HistoryFormat.NO_WALL);
+          live
+              ? ScriptedProbe.openLive(RUN, name, "host", id, kind, HistoryFormat.NO_WALL)
+              : ScriptedProbe.open(RUN, name, id, kind);
       flagNames.forEach(scripted.probe()::flag);
       recorders.put(process, new Recorder(scripted));
     }
@@ -98,8 +122,17 @@ public final class Recording {
   private void play(Step step, Recorder recorder, Set<Fault> faults) {
     ScriptedProbe scripted = recorder.scripted;
     Probe probe = scripted.probe();
+    if (step.op() instanceof Step.Restart) {
+      // The dead process's last sign of life goes into the history, with a seal or without.
+      if (live) {
+        scripted.seal();
+      } else {
+        scripted.markAlive();
+      }
+    }
     if (step.wallMicros() != null) {
       scripted.setWall(step.wallMicros());
+      recorder.latestMicros = Math.max(recorder.latestMicros, step.wallMicros());
     }
     inflict(faults, recorder);
     if (step.op() instanceof Step.SetFlag set) {
@@ -125,6 +158,9 @@ public final class Recording {
       probe.close();
       recorder.ended = true;
     }
+    if (live && scripted.length() <= recorder.cutOffAt) {
+      recorder.sightings.put(scripted.length(), recorder.latestMicros);
+    }
   }
 
   private static void inflict(Set<Fault> faults, Recorder recorder) {
@@ -143,7 +179,9 @@ public final class Recording {
   }
 
   private void keep(String process, String name, Recorder recorder) {
-    recorder.scripted.markAlive();
+    if (!live) {
+      recorder.scripted.markAlive();
+    }
     byte[] all = recorder.scripted.bytes();
     boolean cutOff = recorder.cutOffAt < all.length;
     byte[] stored = cutOff ? Arrays.copyOf(all, (int) recorder.cutOffAt) : all;
@@ -154,6 +192,7 @@ public final class Recording {
             name,
             stored,
             cutOff,
-            recorder.ended && !cutOff && !recorder.damaged));
+            recorder.ended && !cutOff && !recorder.damaged,
+            recorder.sightings));
   }
 }

@@ -23,6 +23,11 @@ record RandomFaults(long seed, Set<Fault> kinds, int oneStepIn) implements Fault
     return faults;
   }
 
+  @Override
+  public boolean live() {
+    return seed % 3 == 0;
+  }
+
   /** The faults of a short scenario, for a failure's message. */
   String in(Scenario scenario) {
     return scenario.steps().stream()

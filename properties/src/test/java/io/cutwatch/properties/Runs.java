@@ -82,7 +82,12 @@ final class Runs {
   private static List<RunFacts.Listed> listed(Recording recording) {
     return recording.histories().stream()
         .map(
-            history -> new RunFacts.Listed(history.id(), history.name(), history.bytes().length, 0))
+            history ->
+                new RunFacts.Listed(
+                    history.id(),
+                    history.name(),
+                    history.bytes().length,
+                    history.aliveMicros(history.bytes().length)))
         .toList();
   }
 }

@@ -4,6 +4,7 @@ import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Shrinker;
+import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -21,6 +22,11 @@ final class Seeds {
   private static final int SHRINKING_STEP_BUDGET = 5_000_000;
 
   private Seeds() {}
+
+  /** Random's first values barely differ between neighbouring seeds, so they are spread out. */
+  static Random random(long seed) {
+    return new Random(seed * 0x9e3779b97f4a7c15L);
+  }
 
   static void check(Shape shape, int count, Property property) {
     check(count, seed -> Scenarios.generate(seed, shape), property);

@@ -1,5 +1,7 @@
 package io.cutwatch.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.watch.Condition;
@@ -8,12 +10,17 @@ import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out, from a condition and a detection's bindings, what must hold on each process. */
@@ -24,36 +31,70 @@ final class Parts {
   /** A flag, and the value that it must have. */
   record Need(FlagId flag, boolean value) {}
 
+  private static final int MAX_READINGS = 4096;
+
   private Parts() {}
 
-  /** The local part of each entry of the cut, in its order. */
-  static List<Set<Need>> of(
+  /**
+   * The local part of each entry of the cut, in its order. There is one reading, or none if the cut
+   * does not fit the watch. Where entries share a name, there is one for each way to tell them
+   * apart.
+   */
+  static List<List<Set<Need>>> readings(
       Condition condition, Detection detection, @Nullable List<String> roster) {
-    requireDistinctProcesses(condition, detection);
-    List<Set<Need>> parts = new ArrayList<>();
-    Map<String, List<Set<Need>>> byName = new HashMap<>();
-    for (CutEntry entry : detection.cut()) {
-      Set<Need> part = new HashSet<>();
-      parts.add(part);
-      for (String name : new HashSet<>(List.of(entry.process(), nameOf(entry)))) {
-        byName.computeIfAbsent(name, absent -> new ArrayList<>()).add(part);
-      }
-    }
+    Map<Operand, Set<Need>> roles = new LinkedHashMap<>();
     for (Term term : condition.terms()) {
       String key = term.key() == null ? null : valueOf(term.key(), detection);
-      Need need = new Need(new FlagId(term.flag(), key), !term.negated());
-      for (String process : processesOf(term, detection, roster)) {
-        List<Set<Need>> named = byName.get(process);
-        if (named == null) {
-          throw Objection.refuted("the cut has no entry for " + process);
-        }
-        named.forEach(part -> part.add(need));
+      for (Operand process : processesOf(term, roster)) {
+        roles
+            .computeIfAbsent(process, role -> new HashSet<>())
+            .add(new Need(new FlagId(term.flag(), key), !term.negated()));
       }
     }
-    if (parts.contains(Set.<Need>of())) {
-      throw Objection.refuted("the cut has an entry for a process that the watch is not about");
+    List<CutEntry> cut = detection.cut();
+    Map<String, List<Integer>> entriesByName =
+        IntStream.range(0, cut.size())
+            .boxed()
+            .collect(Collectors.groupingBy(i -> nameOf(cut.get(i))));
+    Map<Operand, List<Integer>> choices = new LinkedHashMap<>();
+    long count = 1;
+    for (Operand role : roles.keySet()) {
+      List<Integer> entries = entriesByName.get(valueOf(role, detection));
+      if (entries == null) {
+        throw Objection.refuted("the cut has no entry for " + valueOf(role, detection));
+      }
+      choices.put(role, entries);
+      count *= entries.size();
+      if (count > MAX_READINGS) {
+        throw Objection.unproven("too many processes of the cut share names");
+      }
     }
-    return parts;
+    return LongStream.range(0, count)
+        .mapToObj(number -> reading(number, roles, choices, cut.size()))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Every entry must get a role, and no entry two process variables. */
+  private static Optional<List<Set<Need>>> reading(
+      long number,
+      Map<Operand, Set<Need>> roles,
+      Map<Operand, List<Integer>> choices,
+      int entries) {
+    SortedMap<Integer, Set<Need>> parts = new TreeMap<>();
+    Set<Integer> bound = new HashSet<>();
+    long rest = number;
+    for (Map.Entry<Operand, List<Integer>> choice : choices.entrySet()) {
+      int entry = choice.getValue().get((int) (rest % choice.getValue().size()));
+      rest /= choice.getValue().size();
+      if (choice.getKey() instanceof Variable && !bound.add(entry)) {
+        return Optional.empty();
+      }
+      parts
+          .computeIfAbsent(entry, absent -> new HashSet<>())
+          .addAll(requireNonNull(roles.get(choice.getKey())));
+    }
+    return parts.size() == entries ? Optional.of(List.copyOf(parts.values())) : Optional.empty();
   }
 
   /** The entry's process, without the history id that tells namesakes apart. */
@@ -65,30 +106,14 @@ final class Parts {
         : process;
   }
 
-  private static void requireDistinctProcesses(Condition condition, Detection detection) {
-    Set<String> bound = new HashSet<>();
-    condition.terms().stream()
-        .map(Term::process)
-        .filter(Variable.class::isInstance)
-        .distinct()
-        .map(variable -> valueOf(variable, detection))
-        .forEach(
-            process -> {
-              if (!bound.add(process)) {
-                throw Objection.refuted("two process variables are both bound to " + process);
-              }
-            });
-  }
-
-  private static List<String> processesOf(
-      Term term, Detection detection, @Nullable List<String> roster) {
+  private static List<? extends Operand> processesOf(Term term, @Nullable List<String> roster) {
     if (!(term.process() instanceof Glob glob)) {
-      return List.of(valueOf(term.process(), detection));
+      return List.of(term.process());
     }
     if (roster == null) {
       throw Objection.unproven("ALL needs the roster, and the run has none");
     }
-    return roster.stream().filter(glob::matches).toList();
+    return roster.stream().filter(glob::matches).map(Name::new).toList();
   }
 
   private static String valueOf(Operand operand, Detection detection) {

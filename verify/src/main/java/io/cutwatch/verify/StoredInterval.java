@@ -4,6 +4,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 
 import io.cutwatch.history.HistoryDecoder;
@@ -30,6 +31,10 @@ final class StoredInterval {
   final long endTime;
 
   final long endMicros;
+
+  /** As {@link #endMicros}, but if a restart ends it, when the dead process was last seen. */
+  final long aliveMicros;
+
   final long until;
   final boolean neverEnds;
 
@@ -60,7 +65,9 @@ final class StoredInterval {
     startMicros = entry.from() == 0 || record.wall() == NO_WALL ? null : record.wall();
     checkStart(cursor, state, afterGap);
 
+    long wallBefore = record.wall();
     while (state.holdsSince(entry.from()) && cursor.hasRecord()) {
+      wallBefore = record.wall();
       cursor.next();
       state.apply(cursor);
     }
@@ -69,8 +76,12 @@ final class StoredInterval {
     until = open ? record.position() + 1 : record.position();
     neverEnds = cursor.isFinal();
     // A shipper's sightings of a live process are not part of its history.
-    Long sighted = open && !scripted ? entry.endMicros() : null;
-    endMicros = sighted == null ? record.wall() : Math.max(sighted, record.wall());
+    long sighted =
+        entry.open() && !scripted
+            ? Objects.requireNonNullElse(entry.endMicros(), NO_WALL)
+            : NO_WALL;
+    endMicros = open ? Math.max(sighted, record.wall()) : record.wall();
+    aliveMicros = cursor.type() == RESTART ? Math.max(sighted, wallBefore) : endMicros;
     checkEnd(open);
   }
 

@@ -8,6 +8,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -75,26 +76,38 @@ public final class Verifier {
         || entries.stream().map(CutEntry::history).distinct().count() < entries.size()) {
       throw Objection.refuted("a cut has one interval for each of its histories");
     }
-    List<Set<Parts.Need>> parts = Parts.of(condition, detection, run.roster());
-    return IntStream.range(0, entries.size())
-        .mapToObj(i -> new StoredInterval(run, entries.get(i), parts.get(i)))
-        .toList();
+    List<Objection> objections = new ArrayList<>();
+    for (List<Set<Parts.Need>> parts : Parts.readings(condition, detection, run.roster())) {
+      try {
+        return IntStream.range(0, entries.size())
+            .mapToObj(i -> new StoredInterval(run, entries.get(i), parts.get(i)))
+            .toList();
+      } catch (Objection objection) {
+        objections.add(objection);
+      }
+    }
+    throw objections.isEmpty()
+        ? Objection.refuted("the cut's processes are not those of the watch and its bindings")
+        : objections.get(0);
   }
 
   private static void checkWallTimes(
       List<StoredInterval> cut, @Nullable Long withinMicros, @Nullable Long sinceMicros) {
     StoredInterval first =
         Collections.min(cut, Comparator.comparingLong(interval -> interval.endMicros));
-    String ends = "the interval of " + first.entry.process() + " ends ";
-    if (sinceMicros != null && first.endMicros < sinceMicros) {
-      throw Objection.refuted(ends + "before the time from which the watch applies");
-    }
-    for (StoredInterval other : cut) {
+    for (StoredInterval interval : cut) {
+      String process = interval.entry.process();
+      if (sinceMicros != null && interval.aliveMicros < sinceMicros) {
+        throw Objection.refuted("the interval of " + process + " ends before the watch applies");
+      }
       if (withinMicros != null
-          && other.startMicros != null
-          && other.startMicros - first.endMicros > withinMicros) {
+          && interval.startMicros != null
+          && interval.startMicros - first.endMicros > withinMicros) {
         throw Objection.refuted(
-            ends + "too long before that of " + other.entry.process() + " starts");
+            "the interval of "
+                + process
+                + " starts too long after the end at "
+                + first.entry.process());
       }
     }
   }

@@ -1,0 +1,133 @@
+package io.cutwatch.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchitectureTest {
+  private static final String ROOT = "io.cutwatch.";
+  private static final JavaClasses MAIN =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.cutwatch");
+
+  /** Not among them: the verifier to the checker, or any part of the data path to the ledger. */
+  @ParameterizedTest
+  @CsvSource({
+    "history,  probe",
+    "watch,    model",
+    "checker,  model watch history probe",
+    "wire,     model",
+    "store,    model wire",
+    "shipper,  model wire probe",
+    "ledger,   model watch wire",
+    "api,      model wire",
+    "trace,    model watch probe",
+    "report,   model watch api",
+    "launch,   model wire api",
+    "verify,   model watch history probe api",
+  })
+  void aPartFollowsOnlyItsArrows(String part, String allowed) {
+    noClasses()
+        .that()
+        .resideInAPackage(ROOT + part + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(ROOT + ".")
+                .and(DescribedPredicate.not(resideInAnyPackage(packages(part + " " + allowed)))))
+        .check(MAIN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"probe", "oracle", "model"})
+  void aPartNeedsOnlyTheJdk(String part) {
+    classes()
+        .that()
+        .resideInAPackage(ROOT + part + "..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(ROOT + part + "..", "java..", "org.jspecify..", "")
+        .check(MAIN);
+  }
+
+  @Test
+  void theProductDoesNotUseTheOracle() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages("oracle properties"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages("oracle properties"))
+        .check(MAIN);
+  }
+
+  @Test
+  void theProbeOpensNoSocket() {
+    noClasses()
+        .that()
+        .resideInAPackage(ROOT + "probe..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.(net\\..*|nio\\.channels\\..*(Socket|Datagram).*)")
+        .check(MAIN);
+  }
+
+  @Test
+  void detectionHasNoSocketsFilesThreadsClockOrChance() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("checker history"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..", "java.nio.channels..", "java.nio.file..", "java.util.concurrent..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(io\\.(RandomAccess)?File.*|lang\\.Thread.*|time\\.Clock|.*Random)")
+        .orShould()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it reads a clock or draws at random", ArchitectureTest::isImpure))
+        .check(MAIN);
+  }
+
+  @Test
+  void theLoadsServiceUsesOnlyTheProbesPublicApi() {
+    noClasses()
+        .that()
+        .resideInAPackage(ROOT + "load.tidewater..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(ROOT + ".")
+                .and(
+                    DescribedPredicate.not(
+                        resideInAnyPackage(ROOT + "load.tidewater..", ROOT + "probe"))))
+        .check(MAIN);
+  }
+
+  private static boolean isImpure(JavaAccess<?> access) {
+    return Set.of("nanoTime", "currentTimeMillis", "now", "random", "randomUUID")
+            .contains(access.getName())
+        && access.getTargetOwner().getPackageName().startsWith("java.");
+  }
+
+  private static String[] packages(String parts) {
+    return Pattern.compile(" ")
+        .splitAsStream(parts)
+        .map(part -> ROOT + part + "..")
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,172 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.Interval;
+import io.cutwatch.oracle.Match;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Watch;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Faults.Fault;
+import io.cutwatch.properties.Recording.History;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * With history late, lost or damaged, there is no false alarm and no false "never held", and every
+ * match that the faults cannot touch is still found.
+ */
+class DamageTest {
+  @ParameterizedTest
+  @EnumSource
+  void historiesThatAreCutOff(StampKind kind) {
+    check(kind, Set.of(Fault.CUT_OFF));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void corruptedStamps(StampKind kind) {
+    check(kind, Set.of(Fault.BAD_STAMP));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fullSpools(StampKind kind) {
+    check(kind, Set.of(Fault.SPOOL_FULL, Fault.SPOOL_FREED));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void allFaultsAtOnce(StampKind kind) {
+    check(kind, EnumSet.allOf(Fault.class));
+  }
+
+  private static void check(StampKind kind, Set<Fault> kinds) {
+    check(kind, kinds, Shape.TINY, 150);
+    check(kind, kinds, Shape.SMALL, 150);
+    check(kind, kinds, Shape.MEDIUM, 10);
+    check(kind, kinds, Shape.CROWD, 1);
+  }
+
+  private static void check(StampKind kind, Set<Fault> kinds, Shape shape, int count) {
+    Seeds.check(
+        count,
+        seed -> Timed.generate(seed, shape),
+        (scenario, seed) -> {
+          RandomFaults faults =
+              new RandomFaults(seed, kinds, shape.steps() / (2 + 3 * (int) (seed % 2)));
+          try {
+            new Trial(scenario, kind, faults).run(seed);
+          } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError(shape + faults.in(scenario) + "\n" + e, e);
+          }
+        });
+  }
+
+  private static final class Trial {
+    private final Scenario scenario;
+    private final StampKind kind;
+    private final Recording recording;
+    private final Judge judge;
+    private final Set<List<Object>> found = new HashSet<>();
+    private boolean anythingLost;
+
+    Trial(Scenario scenario, StampKind kind, RandomFaults faults) {
+      this.scenario = scenario;
+      this.kind = kind;
+      recording = new Recording(scenario, kind, faults);
+      judge = new Judge(scenario);
+      anythingLost = !faults.kinds().equals(Set.of(Fault.CUT_OFF));
+    }
+
+    void run(long seed) {
+      Consumer<Detection> judging = this::detected;
+      Host host =
+          new Host(
+              Seeds.random(seed),
+              recording,
+              new Host.Share(0, 1),
+              judging.andThen(Runs.verifying(scenario, recording)));
+      host.onConclusion(this::concluded);
+      List<RunFacts> facts = Runs.facts(recording);
+      int early = seed % 4 < 2 ? facts.size() : 1;
+      host.play(Judge.watches(scenario), facts.subList(0, early));
+      requireUntouchedMatches();
+      facts.subList(early, facts.size()).forEach(host::tell);
+      host.settle();
+      anythingLost = true;
+      host.tell(Runs.abandoned(recording));
+      host.settle();
+      requireUntouchedMatches();
+      scenario
+          .watches()
+          .forEach(watch -> assertThat(host.conclusion(watch.name())).as("conclusion").isNotNull());
+    }
+
+    private void detected(Detection detection) {
+      Answer answer = judge.answer(detection.watch());
+      Match earliest = answer.matchOf(detection.bindings());
+      found.add(List.of(detection.watch(), earliest.instance()));
+      if (!anythingLost) {
+        judge.detected(detection);
+        return;
+      }
+      List<Interval> match =
+          Timed.trueMatch(detection, answer, earliest, recording)
+              .orElseThrow(() -> new AssertionError("false alarm: " + detection));
+      if (!earliest.cut().values().containsAll(match)) {
+        assertThat(detection.afterGaps())
+            .as("gaps of %s, which follows %s", detection, earliest)
+            .isNotEmpty();
+      }
+    }
+
+    private void concluded(Conclusion conclusion) {
+      if (conclusion.gaps().isEmpty()) {
+        assertThat(recording.histories())
+            .as("histories behind %s", conclusion)
+            .allMatch(History::whole);
+        assertThat(missed(conclusion.watch())).as("missed before %s", conclusion).isEmpty();
+      }
+    }
+
+    private void requireUntouchedMatches() {
+      for (Watch watch : scenario.watches()) {
+        assertThat(missed(watch.name()).filter(match -> isUntouched(match, watch)))
+            .as("missed matches of %s that no fault touches", watch.name())
+            .isEmpty();
+      }
+    }
+
+    private Stream<Match> missed(String watch) {
+      return judge.answer(watch).matches().stream()
+          .filter(match -> !found.contains(List.of(watch, match.instance())));
+    }
+
+    /** No fault is in the past of a start. A watch on wall times needs the ends too. */
+    private boolean isUntouched(Match match, Watch watch) {
+      boolean cutIsWhole =
+          recording.histories().stream()
+              .filter(history -> match.cut().containsKey(history.process()))
+              .allMatch(History::whole);
+      // Vector stamps need no other process's history.
+      if (kind == StampKind.VECTOR && cutIsWhole && !anythingLost) {
+        return true;
+      }
+      return match.cut().values().stream()
+              .noneMatch(interval -> recording.followsFault(interval.startStep()))
+          && (cutIsWhole || (watch.withinMicros() == null && watch.sinceMicros() == null));
+    }
+  }
+}

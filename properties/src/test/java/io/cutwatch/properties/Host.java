@@ -1,0 +1,233 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.properties.Recording.History;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * An awkward but lawful host for one checker. Bytes, facts and watches come in any order and at any
+ * boundary, memory is small, room for findings comes and goes, and the checker crashes.
+ */
+final class Host implements Findings {
+  /** Turns a checker that never goes idle into a failure. */
+  private static final int MAX_STEPS = 300_000;
+
+  private static final long[] MEMORY_BYTES = {1 << 16, 1 << 20, 64 << 20};
+
+  /** Which slice of every watch's instances this checker takes. */
+  record Share(int index, int of) {}
+
+  private final Random random;
+  private final Recording recording;
+  private final Share share;
+  private final Consumer<Detection> detections;
+  private final Map<Long, Integer> confirmed = new LinkedHashMap<>();
+  private final List<WatchSpec> watches = new ArrayList<>();
+  private final Map<String, Conclusion> conclusions = new HashMap<>();
+  private final Set<List<String>> reportedSinceStart = new HashSet<>();
+  private Consumer<Conclusion> onConclusion = conclusion -> {};
+  private CrashingPageFile scratch = new CrashingPageFile();
+  private Checker checker;
+  private RunFacts facts = RunFacts.NONE;
+  private byte[] storedCheckpoint;
+  private byte[] pendingCheckpoint;
+  private boolean room = true;
+  private long nowNanos;
+
+  Host(Random random, Recording recording, Share share, Consumer<Detection> detections) {
+    this.random = random;
+    this.recording = recording;
+    this.share = share;
+    this.detections = detections;
+    checker = new Checker(this::read, scratch, memoryBytes(), this);
+  }
+
+  void onConclusion(Consumer<Conclusion> listener) {
+    onConclusion = listener;
+  }
+
+  /** Hands over everything, shuffled, except that the facts keep their order. */
+  void play(List<WatchSpec> specs, List<RunFacts> factsInOrder) {
+    List<Runnable> inputs = growths();
+    Iterator<RunFacts> nextFacts = factsInOrder.iterator();
+    factsInOrder.forEach(each -> insert(inputs, () -> tell(nextFacts.next())));
+    specs.forEach(spec -> insert(inputs, () -> addWatch(spec)));
+    int stepsBetween = List.of(0, 1, 3, 50).get(random.nextInt(4));
+    double upsetRate = random.nextInt(3) * 6.0 / inputs.size();
+    boolean pressure = random.nextInt(3) == 0;
+    for (Runnable input : inputs) {
+      input.run();
+      room = !pressure || random.nextBoolean();
+      for (int left = random.nextInt(stepsBetween + 1); left > 0; left--) {
+        left = step() ? left : Math.min(left, 2);
+      }
+      if (random.nextDouble() < upsetRate) {
+        upset();
+      }
+    }
+    room = true;
+
+    settle();
+  }
+
+  /** Steps until the checker has stayed idle for a while. */
+  void settle() {
+    int idle = 0;
+    for (int steps = 0; idle < 30; steps++) {
+      assertThat(steps).as("steps without going idle").isLessThan(MAX_STEPS);
+      idle = step() ? 0 : idle + 1;
+      if (steps < 10 && random.nextInt(40) == 0) {
+        upset();
+      }
+    }
+  }
+
+  void tell(RunFacts changed) {
+    facts = changed;
+    checker.factsChanged(changed);
+  }
+
+  /** Whether the checker has been told of every byte. */
+  boolean hasEverything() {
+    return recording.histories().stream()
+        .allMatch(history -> confirmed.getOrDefault(history.id(), 0) == history.bytes().length);
+  }
+
+  /** The conclusion for the latest facts, or null. */
+  Conclusion conclusion(String watch) {
+    Conclusion latest = conclusions.get(watch);
+    return latest != null && latest.factsVersion() == facts.version() ? latest : null;
+  }
+
+  /** Histories grow in step with each other, or some race far ahead. */
+  private List<Runnable> growths() {
+    record Growth(double at, long history, int length) {}
+    List<Growth> growths = new ArrayList<>();
+    int pieces = List.of(1, 4, 30, 100).get(random.nextInt(4));
+    int spread = random.nextInt(3);
+    for (History history : recording.histories()) {
+      int total = history.bytes().length;
+      double lag = spread * random.nextDouble();
+      for (int length = 0; length < total; ) {
+        length = Math.min(total, length + 1 + random.nextInt(2 * total / pieces + 1));
+        growths.add(new Growth(lag + (double) length / total, history.id(), length));
+      }
+    }
+    growths.sort(Comparator.comparingDouble(Growth::at));
+    List<Runnable> inputs = new ArrayList<>();
+    for (Growth growth : growths) {
+      inputs.add(
+          () -> {
+            confirmed.put(growth.history(), growth.length());
+            announce(growth.history(), growth.length());
+          });
+    }
+    return inputs;
+  }
+
+  private void insert(List<Runnable> inputs, Runnable input) {
+    int[] places = {0, random.nextInt(inputs.size() + 1), inputs.size()};
+    inputs.add(places[random.nextInt(places.length)], input);
+  }
+
+  private void announce(long history, int length) {
+    checker.historyGrew(history, length, recording.history(history).aliveMicros(length));
+  }
+
+  private void addWatch(WatchSpec spec) {
+    watches.add(spec);
+    checker.addWatch(spec, share.index(), share.of());
+  }
+
+  private boolean step() {
+    nowNanos += 10_000_000;
+    if (!watches.isEmpty() && random.nextInt(20) == 0) {
+      assertThat(checker.progress(watches.get(0).name()).lagBytes()).isNotNegative();
+    }
+    return checker.step(nowNanos);
+  }
+
+  private void upset() {
+    if (random.nextInt(3) == 0) {
+      crash();
+    } else if (random.nextInt(10) == 0 && !watches.isEmpty()) {
+      WatchSpec again = watches.remove(0);
+      checker.removeWatch(again.name());
+      reportedSinceStart.removeIf(report -> report.get(0).equals(again.name()));
+      addWatch(again);
+    } else if (pendingCheckpoint == null) {
+      pendingCheckpoint = checker.checkpoint();
+    } else {
+      storedCheckpoint = pendingCheckpoint;
+      pendingCheckpoint = null;
+      checker.checkpointStored();
+    }
+  }
+
+  private void crash() {
+    if (pendingCheckpoint != null && random.nextBoolean()) {
+      storedCheckpoint = pendingCheckpoint;
+    }
+    pendingCheckpoint = null;
+    reportedSinceStart.clear();
+    if (storedCheckpoint == null) {
+      scratch = new CrashingPageFile();
+      checker = new Checker(this::read, scratch, memoryBytes(), this);
+    } else {
+      scratch.crash(random);
+      checker = Checker.restore(storedCheckpoint, this::read, scratch, memoryBytes(), this);
+    }
+    confirmed.forEach(this::announce);
+    checker.factsChanged(facts);
+    watches.forEach(spec -> checker.addWatch(spec, share.index(), share.of()));
+  }
+
+  private long memoryBytes() {
+    return MEMORY_BYTES[random.nextInt(MEMORY_BYTES.length)];
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    if (offset + length > confirmed.getOrDefault(history, 0)) {
+      throw new AssertionError("read beyond the confirmed length");
+    }
+    System.arraycopy(recording.history(history).bytes(), (int) offset, into, 0, length);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return room;
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    assertThat(room).as("room for %s", detection).isTrue();
+    assertThat(reportedSinceStart.add(List.of(detection.watch(), detection.instance())))
+        .as("first report of %s", detection)
+        .isTrue();
+    detections.accept(detection);
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    assertThat(facts.finished()).as("finished before %s", conclusion).isTrue();
+    conclusions.put(conclusion.watch(), conclusion);
+    onConclusion.accept(conclusion);
+  }
+}

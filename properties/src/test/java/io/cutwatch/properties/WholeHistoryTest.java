@@ -1,0 +1,168 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.oracle.FlagId;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
+import io.cutwatch.probe.StampKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** With nothing lost, the checker reports exactly what the oracle does. */
+class WholeHistoryTest {
+  @ParameterizedTest
+  @EnumSource
+  void tinyScenarios(StampKind kind) {
+    Seeds.check(Shape.TINY, 500, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void smallScenarios(StampKind kind) {
+    Seeds.check(Shape.SMALL, 300, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mediumScenarios(StampKind kind) {
+    Seeds.check(Shape.MEDIUM, 40, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void longHistories(StampKind kind) {
+    Seeds.check(Shape.LONG, 2, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manyHoldersOfAKey(StampKind kind) {
+    Seeds.check(Shape.CROWD, 2, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCutOfOverAThousandProcesses(StampKind kind) {
+    for (long seed = 0; seed < 2; seed++) {
+      Scenario scenario = everyoneWaits(1_050, new Random(seed));
+      assertThat(new Judge(scenario).answer("all").matches()).hasSize(1);
+      agreesWithOracle(scenario, kind, seed);
+    }
+  }
+
+  /** Each process waits three times, and tells a random other when a wait is over. */
+  private static Scenario everyoneWaits(int processes, Random random) {
+    FlagId waiting = new FlagId("waiting", null);
+    List<Step> steps = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      for (int i = 0; i < processes; i++) {
+        String message = round + "/" + i;
+        steps.add(new Step("w-" + i, new Step.SetFlag(waiting, true), null));
+        if (round < 2) {
+          steps.add(new Step("w-" + i, new Step.SetFlag(waiting, false), null));
+        }
+        steps.add(new Step("w-" + i, new Step.Send(message), null));
+        steps.add(new Step("w-" + random.nextInt(processes), new Step.Receive(message), null));
+      }
+    }
+    Watch.Term all = new Watch.Term(true, false, waiting.name(), null, "w-*");
+    return new Scenario(steps, List.of(new Watch("all", List.of(all), null, null)));
+  }
+
+  private static void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
+    new Trial(scenario, kind, seed).run();
+  }
+
+  private static final class Trial {
+    private final Scenario scenario;
+    private final Random random;
+    private final Recording recording;
+    private final Judge judge;
+    private Host host;
+
+    Trial(Scenario scenario, StampKind kind, long seed) {
+      this.scenario = scenario;
+      random = Seeds.random(seed);
+      recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
+      judge = new Judge(scenario);
+    }
+
+    void run() {
+      Consumer<Detection> judging = this::detected;
+      int shares = random.nextInt(4) == 0 ? 3 : 1;
+      for (int share = 0; share < shares; share++) {
+        boolean last = share == shares - 1;
+        host =
+            new Host(
+                random,
+                recording,
+                new Host.Share(share, shares),
+                judging.andThen(Runs.verifying(scenario, recording)));
+        host.onConclusion(conclusion -> concluded(conclusion, last));
+        List<RunFacts> facts = Runs.facts(recording);
+        int early = random.nextBoolean() ? facts.size() : random.nextInt(2);
+        host.play(Judge.watches(scenario), facts.subList(0, early));
+        if (last) {
+          requireAllMatches(early > 0);
+        }
+        facts.subList(early, facts.size()).forEach(host::tell);
+        host.settle();
+        requireConclusions();
+      }
+    }
+
+    private void detected(Detection detection) {
+      judge.detected(detection);
+      if (host.hasEverything()) {
+        assertThat(detection.cut())
+            .as("clocks with no history missing")
+            .noneMatch(CutEntry::clockIsBound);
+      }
+    }
+
+    private void concluded(Conclusion conclusion, boolean lastShare) {
+      boolean listed = conclusion.factsVersion() == Runs.facts(recording).size();
+      if (conclusion.gaps().isEmpty()) {
+        assertThat(listed && scenario.unfinished().isEmpty())
+            .as("whole at %s", conclusion)
+            .isTrue();
+      }
+      if (lastShare && listed) {
+        assertThat(judge.missed(conclusion.watch())).as("missed before %s", conclusion).isEmpty();
+      }
+    }
+
+    /** No match waits for the finish, and only one with ALL waits for the roster. */
+    private void requireAllMatches(boolean rosterKnown) {
+      for (Watch watch : scenario.watches()) {
+        if (rosterKnown || watch.terms().stream().noneMatch(Watch.Term::all)) {
+          assertThat(judge.missed(watch.name())).as("missed by %s", watch.name()).isEmpty();
+        }
+      }
+    }
+
+    private void requireConclusions() {
+      for (Watch watch : scenario.watches()) {
+        Conclusion conclusion = host.conclusion(watch.name());
+        assertThat(conclusion).as("conclusion of %s", watch.name()).isNotNull();
+        assertThat(conclusion.gaps().stream().map(Gap::process).collect(Collectors.toSet()))
+            .as("gaps of %s", conclusion)
+            .isEqualTo(scenario.unfinished());
+      }
+    }
+  }
+}
