@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The one hash of the formats. It catches accidents; it is no defence against forgery. */
 public final class Hash {
+  /** Multiplying by this spreads a key into the high bits, which is enough for a table. */
+  static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
   private Hash() {}
 
   public static long of(long seed, String text) {

@@ -12,8 +12,16 @@ public interface HistorySink {
 
   void write(byte[] bytes, int length);
 
+  /** Writes the low bytes of a little-endian word. */
+  void write(long word, int length);
+
   /** Publishes what has been written and the state that goes with it, as one step. */
   void commit(WriterState state);
+
+  /** As {@link #commit}, when only the time has changed. */
+  default void commitTime(WriterState state) {
+    commit(state);
+  }
 
   /** Keeps one entry of the vector clock for a successor. Indexes are first used in order. */
   void saveEntry(int index, long history, long time);

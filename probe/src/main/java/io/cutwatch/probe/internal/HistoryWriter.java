@@ -25,6 +25,8 @@ final class HistoryWriter {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
+  private static final int SHORT_VARINT_BITS = 28;
+
   private final HistorySink sink;
   private final WriterState state;
   private final LongSupplier wallMicros;
@@ -67,10 +69,9 @@ final class HistoryWriter {
 
   /** Records a peer's time, passes it by {@code tick}, and returns whether it was written. */
   boolean heard(int peer, long sentAt, int tick) {
-    record.clear().varint(2L * peer).varint(Encoder.zigzag(sentAt - state.time));
-    boolean written = append();
+    boolean written = appendPair(2L * peer, Encoder.zigzag(sentAt - state.time));
     state.time = Math.max(state.time, sentAt) + tick;
-    sink.commit(state);
+    sink.commitTime(state);
     return written;
   }
 
@@ -161,15 +162,40 @@ final class HistoryWriter {
     return Math.max(state.wall, wallMicros.getAsLong());
   }
 
-  private boolean append() {
-    if (state.dropping) {
+  /** Appends two varints. Nearly always they fit in a word, and are written with one store. */
+  private boolean appendPair(long first, long second) {
+    if ((first | second) >>> SHORT_VARINT_BITS != 0) {
+      record.clear().varint(first).varint(second);
+      return append();
+    }
+    int firstBytes = Encoder.varintBytes(first);
+    int secondBytes = Encoder.varintBytes(second);
+    if (!mayAppend(firstBytes + secondBytes)) {
       return false;
     }
-    if (!sink.hasRoom(record.length())) {
-      gap();
-      return false;
-    }
-    sink.write(record.bytes(), record.length());
+    long word = Encoder.shortVarint(second, secondBytes) << (8 * firstBytes);
+    sink.write(word | Encoder.shortVarint(first, firstBytes), firstBytes + secondBytes);
     return true;
+  }
+
+  private boolean append() {
+    int length = record.length();
+    if (!mayAppend(length)) {
+      return false;
+    }
+    if (length <= Long.BYTES) {
+      sink.write(LittleEndian.word(record.bytes(), 0), length);
+    } else {
+      sink.write(record.bytes(), length);
+    }
+    return true;
+  }
+
+  /** Begins a gap if there is no room. */
+  private boolean mayAppend(int bytes) {
+    if (!state.dropping && !sink.hasRoom(bytes)) {
+      gap();
+    }
+    return !state.dropping;
   }
 }

@@ -11,11 +11,11 @@ public final class LittleEndian {
 
   private LittleEndian() {}
 
-  public static long word(byte[] bytes, int at) {
+  static long word(byte[] bytes, int at) {
     return (long) WORDS.get(bytes, at);
   }
 
-  static void putWord(byte[] bytes, int at, long word) {
+  public static void putWord(byte[] bytes, int at, long word) {
     WORDS.set(bytes, at, word);
   }
 

@@ -25,12 +25,16 @@ final class MemorySink implements HistorySink {
 
   @Override
   public void write(byte[] record, int count) {
-    int newLength = Math.addExact(length, count);
-    if (newLength > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(newLength, 2 * bytes.length));
-    }
+    reserve(count);
     System.arraycopy(record, 0, bytes, length, count);
-    length = newLength;
+    length += count;
+  }
+
+  @Override
+  public void write(long word, int count) {
+    reserve(Long.BYTES);
+    LittleEndian.putWord(bytes, length, word);
+    length += count;
   }
 
   @Override
@@ -47,4 +51,11 @@ final class MemorySink implements HistorySink {
 
   @Override
   public void close() {}
+
+  private void reserve(int count) {
+    int needed = Math.addExact(length, count);
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(needed, 2 * bytes.length));
+    }
+  }
 }

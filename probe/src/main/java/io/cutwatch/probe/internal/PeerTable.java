@@ -11,8 +11,11 @@ public final class PeerTable {
 
   private static final int FIRST_CAPACITY = 8;
 
-  /** Open addressing, at most half full. A slot holds an index plus one. */
-  private char[] slots = new char[2 * FIRST_CAPACITY];
+  /**
+   * Open addressing, at most a quarter full, since a collision is a mispredicted branch. A slot
+   * holds an index plus one.
+   */
+  private char[] slots = new char[4 * FIRST_CAPACITY];
 
   private long[] ids = new long[FIRST_CAPACITY];
   private long[] times = new long[FIRST_CAPACITY];
@@ -73,7 +76,7 @@ public final class PeerTable {
 
   private int slotOf(long id) {
     int mask = slots.length - 1;
-    int slot = (int) ((id * 0x9e3779b97f4a7c15L) >>> 48) & mask;
+    int slot = (int) ((id * Hash.GOLDEN_RATIO) >>> Long.numberOfLeadingZeros(mask));
     while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
       slot = (slot + 1) & mask;
     }
@@ -85,7 +88,7 @@ public final class PeerTable {
     times = Arrays.copyOf(times, capacity);
     numbers = Arrays.copyOf(numbers, capacity);
     ids = Arrays.copyOf(ids, capacity);
-    slots = new char[2 * capacity];
+    slots = new char[4 * capacity];
     for (int index = 0; index < size; index++) {
       slots[slotOf(ids[index])] = (char) (index + 1);
     }

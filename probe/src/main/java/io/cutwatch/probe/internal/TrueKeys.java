@@ -19,9 +19,12 @@ final class TrueKeys {
   private static final int MAX_KEYS = 1 << 15;
   private static final int MAX_TEXT_BYTES = 1 << 20;
   private static final int STRING_OVERHEAD_BYTES = 48;
-  private static final int FIRST_SLOTS = 4;
+  private static final int FIRST_SLOTS = 8;
 
-  /** Open addressing, at most half full. A slot holds its flag's index plus one. */
+  /**
+   * Open addressing, an eighth full, or half at the largest size. A slot holds its flag's index
+   * plus one.
+   */
   private int[] flags = new int[FIRST_SLOTS];
 
   private long[] numbers = new long[FIRST_SLOTS];
@@ -65,7 +68,7 @@ final class TrueKeys {
     }
     put(slot, tag, number, text);
     textBytes += cost(text);
-    if (++size > flags.length / 2) {
+    if (++size > flags.length / 8 && flags.length < 2 * MAX_KEYS) {
       grow();
     }
   }
@@ -93,7 +96,7 @@ final class TrueKeys {
 
   private int slotOf(int tag, long number, @Nullable String text) {
     int mask = flags.length - 1;
-    int slot = home(tag, number) & mask;
+    int slot = home(tag, number);
     while (flags[slot] != 0
         && !(flags[slot] == tag && numbers[slot] == number && Objects.equals(texts[slot], text))) {
       slot = (slot + 1) & mask;
@@ -116,8 +119,10 @@ final class TrueKeys {
     }
   }
 
-  private static int home(int tag, long number) {
-    return (int) Hash.mix(number + ((long) tag << 40));
+  private int home(int tag, long number) {
+    return (int)
+        (((number + ((long) tag << 40)) * Hash.GOLDEN_RATIO)
+            >>> Long.numberOfLeadingZeros(flags.length - 1));
   }
 
   private static int cost(@Nullable String text) {

@@ -153,19 +153,24 @@ final class SpoolFile {
    * length with one store. So a kill at any instruction leaves a length and a state that agree.
    */
   void commit(long commitWord, WriterState state) {
-    int at = STATES_AT + STATE_BYTES * (int) (commitWord & 1);
+    int at = stateAt(commitWord);
     int bits =
         (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
-    map.putLong(at, state.time);
     map.putLong(at + 8, state.position);
     map.putLong(at + 16, state.wall);
     map.putLong(at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
+    commitTime(commitWord, state.time);
+  }
+
+  /** As {@link #commit}, when the rest of that copy is already right. */
+  void commitTime(long commitWord, long time) {
+    map.putLong(stateAt(commitWord), time);
     release(COMMIT_AT, commitWord);
   }
 
   /** The last committed state. It may be torn while a writer is at work. */
   WriterState state() {
-    int at = STATES_AT + STATE_BYTES * (int) (commitWord() & 1);
+    int at = stateAt(commitWord());
     WriterState state = new WriterState();
     state.time = map.getLong(at);
     state.position = map.getLong(at + 8);
@@ -243,6 +248,10 @@ final class SpoolFile {
     byte[] bytes = new byte[map.getInt(at)];
     map.get(at + Integer.BYTES, bytes);
     return new String(bytes, UTF_8);
+  }
+
+  private static int stateAt(long commitWord) {
+    return STATES_AT + STATE_BYTES * (int) (commitWord & 1);
   }
 
   private static void putText(ByteBuffer content, int at, String text) {

@@ -34,9 +34,13 @@ final class SpoolSink implements HistorySink {
   private final WriterLock turn;
   private final long limitBytes;
 
+  private final byte[] splitWord = new byte[Long.BYTES];
   private long length;
   private long commits;
   private boolean overdrawing;
+
+  /** Whether the file's two states differ in more than their time. */
+  private boolean copiesDiffer = true;
 
   /** Up to here there is known to be room. */
   private long roomEnd;
@@ -89,18 +93,42 @@ final class SpoolSink implements HistorySink {
 
   @Override
   public void write(byte[] bytes, int count) {
-    if (count <= Long.BYTES && leftInBlock >= Long.BYTES) {
-      // Most records fit in one store. What it writes past the record is never published.
-      file.putWord(address, LittleEndian.word(bytes, 0));
+    for (int done = 0; done < count; ) {
+      if (leftInBlock == 0) {
+        startBlock();
+      }
+      int piece = Math.min(count - done, leftInBlock);
+      file.put(address, bytes, done, piece);
+      advance(piece);
+      done += piece;
+    }
+  }
+
+  @Override
+  public void write(long word, int count) {
+    if (leftInBlock >= Long.BYTES) {
+      file.putWord(address, word); // What this puts past the record is never published.
       advance(count);
     } else {
-      writeInPieces(bytes, count);
+      LittleEndian.putWord(splitWord, 0, word);
+      write(splitWord, count);
     }
   }
 
   @Override
   public void commit(WriterState state) {
-    file.commit(2 * length + (++commits & 1), state);
+    file.commit(nextCommitWord(), state);
+    copiesDiffer = true;
+  }
+
+  @Override
+  public void commitTime(WriterState state) {
+    if (copiesDiffer) {
+      file.commit(nextCommitWord(), state);
+      copiesDiffer = false;
+    } else {
+      file.commitTime(nextCommitWord(), state.time);
+    }
   }
 
   @Override
@@ -145,6 +173,10 @@ final class SpoolSink implements HistorySink {
     return resume.get() != null;
   }
 
+  private long nextCommitWord() {
+    return 2 * length + (++commits & 1);
+  }
+
   private boolean hasHalfTheSlots() {
     return file.length() / BLOCK_BYTES - firstKeptBlock() < SLOTS / 2;
   }
@@ -171,18 +203,6 @@ final class SpoolSink implements HistorySink {
 
   private long firstKeptBlock() {
     return Math.max(file.released(), file.spilled()) / BLOCK_BYTES;
-  }
-
-  private void writeInPieces(byte[] bytes, int count) {
-    for (int done = 0; done < count; ) {
-      if (leftInBlock == 0) {
-        startBlock();
-      }
-      int piece = Math.min(count - done, leftInBlock);
-      file.put(address, bytes, done, piece);
-      advance(piece);
-      done += piece;
-    }
   }
 
   private void advance(int count) {

@@ -1,0 +1,94 @@
+"""Numbers, text and the hash, as the formats define them."""
+
+import struct
+import unicodedata
+
+ID_BYTES = 6
+MAX_TEXT_BYTES = 1024
+
+_MASK = (1 << 64) - 1
+_DIGEST_BYTES = 17
+
+
+def varint(value: int) -> bytes:
+    out = bytearray()
+    while value >= 0x80:
+        out.append(value & 0x7F | 0x80)
+        value >>= 7
+    out.append(value)
+    return bytes(out)
+
+
+def signed(value: int) -> bytes:
+    return varint(2 * value if value >= 0 else -2 * value - 1)
+
+
+def history_id(value: int) -> bytes:
+    return value.to_bytes(ID_BYTES, "little")
+
+
+def text(value: str) -> bytes:
+    utf8 = value.encode()
+    return varint(len(utf8)) + utf8
+
+
+def key(value: str) -> bytes:
+    if value.isascii() and value.isdigit() and len(value) <= 18 and str(int(value)) == value:
+        return varint(2 * int(value))
+    utf8 = value.encode()
+    return varint(2 * len(utf8) + 1) + utf8
+
+
+def storable(value: str) -> str:
+    """The text in NFC. If it is too long or not valid Unicode, it is cut and ends in a digest."""
+    normal = unicodedata.normalize("NFC", value)
+    utf8 = normal.encode(errors="replace")
+    if len(utf8) <= MAX_TEXT_BYTES and utf8.decode() == normal:
+        return normal
+    digest = 0
+    for (unit,) in struct.iter_unpack("<H", normal.encode("utf-16-le", "surrogatepass")):
+        digest = _mix(digest + 1 + unit & _MASK)
+    return f"{utf8[: MAX_TEXT_BYTES - _DIGEST_BYTES].decode(errors='ignore')}~{digest:016x}"
+
+
+def hash64(seed: int, data: bytes) -> int:
+    value = seed + len(data) & _MASK
+    for (word,) in struct.iter_unpack("<Q", data + bytes(8 - len(data) % 8)):
+        value = _mix(value ^ word)
+    return value
+
+
+def check(hashed: int) -> bytes:
+    return (hashed >> 32).to_bytes(4, "little")
+
+
+def _mix(x: int) -> int:
+    x = (x ^ x >> 33) * 0xFF51AFD7ED558CCD & _MASK
+    x = (x ^ x >> 33) * 0xC4CEB9FE1A85EC53 & _MASK
+    return x ^ x >> 33
+
+
+class Reader:
+    """Reads numbers from bytes, and raises ValueError where they run out."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._at = 0
+
+    def has_more(self) -> bool:
+        return self._at < len(self._data)
+
+    def number(self, size: int) -> int:
+        self._at += size
+        if self._at > len(self._data):
+            raise ValueError("truncated")
+        return int.from_bytes(self._data[self._at - size : self._at], "little")
+
+    def varint(self) -> int:
+        value = 0
+        for shift in range(0, 49, 7):
+            byte = self.number(1)
+            value |= (byte & 0x7F) << shift
+            if byte < 0x80:
+                return value
+        raise ValueError("overlong varint")

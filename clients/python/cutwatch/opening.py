@@ -1,0 +1,128 @@
+"""Opens a probe: on its dead predecessor's history if there is one, and else on a new one."""
+
+import logging
+import os
+import re
+import secrets
+import time
+import unicodedata
+from pathlib import Path
+
+from . import encoding, spool_file
+from .clocks import DirectClock, VectorClock
+from .history import Writer
+from .probe import Probe
+from .recorder import Recorder
+from .writer_lock import WriterLock
+
+DEFAULT_STAMPS = "vector"
+
+_DEFAULT_LIMIT = 1 << 30
+_LEAST_LIMIT = 16 << 10
+
+
+def open_probe(
+    process: str,
+    *,
+    run: str | None = None,
+    spool: str | Path | None = None,
+    stamps: str | None = None,
+    spool_limit: int | None = None,
+) -> Probe:
+    """Opens a probe. A setting that is not given comes from its CUTWATCH_ environment variable.
+
+    With no run, the probe does nothing. Raises ValueError for a bad name or setting, and OSError
+    if the spool cannot be created.
+    """
+    run = os.environ.get("CUTWATCH_RUN") if run is None else run
+    if not run:
+        return Probe(None, enabled=False)
+    run, process = _checked_name("run", run), _checked_name("process", process)
+    kind = (stamps or os.environ.get("CUTWATCH_STAMPS") or DEFAULT_STAMPS).lower()
+    if kind not in ("vector", "direct"):
+        raise ValueError(f'stamps are vector or direct, not "{kind}"')
+    limit = _limit_from_environment() if spool_limit is None else spool_limit
+    if limit < _LEAST_LIMIT:
+        raise ValueError(f"the spool limit must be at least {_LEAST_LIMIT} bytes, not {limit}")
+    root = Path(spool or os.environ.get("CUTWATCH_SPOOL") or Path.home() / ".cutwatch" / "spool")
+    return Probe(_open_recorder(_run_directory(root, run), run, process, kind == "direct", limit))
+
+
+def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit: int) -> Recorder | None:
+    if _has_finished(directory, run):
+        return None
+    path, history, lock = _claim_history(directory, process, direct)
+    try:
+        if not path.exists():
+            spool_file.create(path, history, process, direct)
+        # The shipper marks the finish before it looks, so it sees this probe or is seen by it.
+        if _has_finished(directory, run):
+            lock.close()
+            return None
+        file = spool_file.SpoolFile(path, lock, limit)
+        writer = Writer(file, file.roll_back(), lambda: time.time_ns() // 1000)
+        if direct:
+            recorder = Recorder(writer, DirectClock(run, history, writer))
+        else:
+            recorder = Recorder(writer, VectorClock(run, history, writer, file.entries()))
+        if file.length == 0:
+            writer.open(direct, history, process, encoding.storable(os.uname().nodename))
+        else:
+            recorder.restart()
+            file.sync_header()
+        return recorder
+    except OSError:
+        lock.close()
+        raise
+
+
+def _claim_history(directory: Path, process: str, direct: bool) -> tuple[Path, int, WriterLock]:
+    prefix = _hashed(process)
+    earlier = (spool_file.continuable(path, process, direct) for path in directory.glob(f"{prefix}-*.spool"))
+    newest_first = [history for _, history in sorted(filter(None, earlier), reverse=True)]
+    for history in [*newest_first, secrets.randbits(8 * encoding.ID_BYTES)]:
+        path = directory / f"{prefix}-{history:012x}.spool"
+        if lock := WriterLock.acquire(path):
+            return path, history, lock
+    raise OSError(f"cannot lock a new history in {directory}")
+
+
+def _run_directory(root: Path, run: str) -> Path:
+    directory = root.resolve() / f"{_hashed(run)}.run"
+    name = directory / "name"
+    if not name.exists():
+        for missing in [*reversed(directory.parents), directory]:
+            missing.mkdir(0o700, exist_ok=True)
+        spool_file.sync_directory(directory.parent)
+        spool_file.write_durably(name, run.encode())
+    elif name.read_bytes() != run.encode():
+        raise OSError(f"{directory} belongs to another run")
+    return directory
+
+
+def _has_finished(directory: Path, run: str) -> bool:
+    finished = (directory / "finished").exists()
+    if finished:
+        logging.getLogger("cutwatch").warning("run %s has finished, so nothing is recorded", run)
+    return finished
+
+
+def _limit_from_environment() -> int:
+    text = os.environ.get("CUTWATCH_SPOOL_LIMIT")
+    if not text:
+        return _DEFAULT_LIMIT
+    size = re.fullmatch(r"([0-9]+)(?: ?([kmg])(?:i?b)?)?", text.lower())
+    if not size:
+        raise ValueError(f'CUTWATCH_SPOOL_LIMIT is a size such as 65536, 64M or 2G, not "{text}"')
+    return int(size[1]) << 10 * " kmg".index(size[2] or " ")
+
+
+def _checked_name(what: str, name: str) -> str:
+    normal = unicodedata.normalize("NFC", name)
+    if not normal or encoding.storable(normal) != normal:
+        raise ValueError(f"a {what}'s name must be 1 to {encoding.MAX_TEXT_BYTES} bytes of valid Unicode")
+    return normal
+
+
+def _hashed(name: str) -> str:
+    return f"{encoding.hash64(0, name.encode()):016x}"

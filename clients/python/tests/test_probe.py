@@ -1,0 +1,101 @@
+"""The probe's edges. The Java module "interop" holds its spool to the real reader and checker."""
+
+import os
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from cutwatch import Probe, open_probe
+from cutwatch.history import Writer
+
+UNREADABLE = b"\xff"
+
+
+class ProbeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.root = Path(directory.name) / "spool"
+
+    def open(self, process: str, stamps: str = "direct") -> Probe:
+        probe = open_probe(process, run="../a run", spool=self.root, stamps=stamps)
+        self.addCleanup(probe.close)
+        return probe
+
+    def histories(self) -> list[Path]:
+        return list(self.root.glob("*.run/*.spool"))
+
+    def test_with_no_run_it_does_nothing(self) -> None:
+        with open_probe("a", run="", spool=self.root) as probe:
+            probe.flag("x").set(True)
+            probe.accept(b"anything")
+            self.assertEqual((probe.enabled, probe.stamp(), probe.stamp_text()), (False, b"", ""))
+        self.assertFalse(self.root.exists())
+
+    def test_bad_settings_are_refused(self) -> None:
+        self.assertRaisesRegex(ValueError, "vector or direct", self.open, "a", "both")
+        self.assertRaisesRegex(ValueError, "process's name", self.open, "")
+        with mock.patch.dict(os.environ, CUTWATCH_SPOOL_LIMIT="1k"):
+            self.assertRaisesRegex(ValueError, "not 1024", self.open, "a")
+
+    def test_files_are_private(self) -> None:
+        flag = self.open("a").flag("x")
+        for step in range(150_000):
+            flag.set(step % 2 == 0)
+        self.assertTrue(list(self.root.glob("*.run/*.spool.0")))
+        for path in [self.root, *self.root.rglob("*")]:
+            self.assertEqual(path.stat().st_mode & 0o077, 0, path)
+
+    def test_a_restart_continues_but_a_living_namesake_does_not(self) -> None:
+        self.open("a").close()
+        self.open("a")
+        self.assertEqual(len(self.histories()), 1)
+        self.open("a")
+        self.assertEqual(len(self.histories()), 2)
+
+    def test_every_bit_flip_and_truncation_taints_the_receiver(self) -> None:
+        for kind, taint_byte, taint_bit in ("direct", 6, 1), ("vector", 0, 0x80):
+            sender = self.open("sender", kind)
+            sender.flag("x").set(True)
+            stamp = sender.stamp()
+            number = int.from_bytes(stamp, "little")
+            damaged = [(number ^ 1 << bit).to_bytes(len(stamp), "little") for bit in range(8 * len(stamp))]
+            damaged += [stamp[:length] for length in range(1, len(stamp))]
+            for index, candidate in enumerate([stamp, *damaged]):
+                with self.open(f"{kind}-{index}", kind) as receiver:
+                    receiver.accept(candidate)
+                    self.assertEqual(bool(receiver.stamp()[taint_byte] & taint_bit), index > 0)
+
+    def test_stamps_are_unreadable_after_the_finish_or_a_receive_past_the_close(self) -> None:
+        probe = self.open("a")
+        probe.close()
+        probe.accept(probe.stamp())
+        self.assertEqual(probe.stamp(), UNREADABLE)
+
+        (self.histories()[0].parent / "finished").touch()
+        with self.assertLogs("cutwatch"):
+            self.assertEqual(self.open("b").stamp(), UNREADABLE)
+        self.assertEqual(len(self.histories()), 1)
+
+    def test_a_forked_child_leaves_its_parents_history_alone(self) -> None:
+        probe = self.open("a")
+        flag = probe.flag("x")
+        before = self.histories()[0].read_bytes()
+        child = os.fork()
+        if child == 0:
+            flag.set(True)
+            probe.close()
+            os._exit(0 if probe.stamp() == UNREADABLE else 1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(self.histories()[0].read_bytes(), before)
+
+    def test_an_interrupted_call_leaves_a_gap(self) -> None:
+        probe = self.open("a")
+        flag = probe.flag("x")
+        with mock.patch.object(Writer, "event", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, flag.set, True)
+        header = self.histories()[0].read_bytes()
+        counts_at = 128 + 32 * (header[64] & 1) + 24
+        self.assertEqual(header[counts_at] & 1, 1, "the state should say that records are being dropped")
+        self.assertEqual(probe.stamp(), UNREADABLE)
