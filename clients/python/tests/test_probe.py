@@ -1,4 +1,4 @@
-"""The probe's edges. The Java module "interop" holds its spool to the real reader and checker."""
+"""The probe's edges. PythonProbeTest, in Java, holds its spools to the real reader."""
 
 import os
 import tempfile
