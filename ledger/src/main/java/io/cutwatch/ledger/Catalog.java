@@ -40,7 +40,7 @@ final class Catalog {
     if (deletedRuns.contains(name)) {
       throw new BadInputException("run \"" + name + "\" was deleted, and a name is used only once");
     }
-    var run = new RunRecord(lastRunId + 1, name, command.nowMicros());
+    var run = new RunRecord(lastRunId + 1, name, command.nowMicros(), command.onlyTheseHosts());
     run.describe(command.roster(), command.hosts());
     run.addWatches(command.watches());
     hosts.forEach(run::hostRegistered);

@@ -32,14 +32,25 @@ public sealed interface Command {
    * Starts a run with its first watches, or not at all. Refused if the name was ever used.
    *
    * @param hosts must list their histories at the finish, besides those that are registered
+   * @param onlyTheseHosts registered hosts take no part, as when a trace is played
    */
   record StartRun(
       String run,
       @Nullable List<String> roster,
       List<String> hosts,
       List<WatchSpec> watches,
-      long nowMicros)
-      implements Command {}
+      long nowMicros,
+      boolean onlyTheseHosts)
+      implements Command {
+    public StartRun(
+        String run,
+        @Nullable List<String> roster,
+        List<String> hosts,
+        List<WatchSpec> watches,
+        long nowMicros) {
+      this(run, roster, hosts, watches, nowMicros, false);
+    }
+  }
 
   /**
    * Finishes a run. It may be repeated, to give the roster or more hosts. Refused if the roster

@@ -46,6 +46,7 @@ final class RunRecord {
   long detections;
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
   private final long startedMicros;
+  private final boolean onlyNamedHosts;
   private @Nullable Long finishedMicros;
   private @Nullable List<String> roster;
   private final Map<String, HostState> hosts = new TreeMap<>();
@@ -59,10 +60,12 @@ final class RunRecord {
   RunRecord(
       @JsonProperty("id") long id,
       @JsonProperty("name") String name,
-      @JsonProperty("startedMicros") long startedMicros) {
+      @JsonProperty("startedMicros") long startedMicros,
+      @JsonProperty("onlyNamedHosts") boolean onlyNamedHosts) {
     this.id = id;
     this.name = name;
     this.startedMicros = startedMicros;
+    this.onlyNamedHosts = onlyNamedHosts;
   }
 
   void describe(@Nullable List<String> givenRoster, List<String> namedHosts) {
@@ -180,7 +183,7 @@ final class RunRecord {
   }
 
   void hostRegistered(String host) {
-    if (finishedMicros == null && !hosts.containsKey(host)) {
+    if (finishedMicros == null && !onlyNamedHosts && !hosts.containsKey(host)) {
       setHost(host, HostState.REGISTERED);
     }
   }
