@@ -79,6 +79,10 @@ final class CheckSession implements AutoCloseable {
         saved.watchIds().forEach(outbox::open);
         return restored;
       }
+    } catch (HistoryUnreadable e) {
+      // A store that has just restarted has yet to learn again how much is confirmed.
+      pages.close();
+      throw e;
     } catch (IOException | RuntimeException e) {
       LOG.log(
           Level.WARNING, "Run {0} is checked afresh, as its checkpoint is unusable: {1}", run, e);

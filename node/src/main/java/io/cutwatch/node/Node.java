@@ -24,21 +24,25 @@ public final class Node implements AutoCloseable {
   private static final Duration ROUND = Duration.ofMillis(500);
   private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(8);
 
+  private static final int LEAST_VOTERS = 3;
+
   private final NodeConfig config;
   private final Resources resources;
+  private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
   private final CheckerHost host;
   private final Standby standby;
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private final AtomicBoolean serving = new AtomicBoolean();
+  private boolean entered;
 
   private Node(NodeConfig config, Resources resources) {
     this.config = config;
     this.resources = resources;
     Address self = config.listen();
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
-    RaftLedger ledger = resources.add(startLedger(config, data));
+    ledger = resources.add(startLedger(config, data));
     Membership cluster = new Membership(config, ledger);
     membership = cluster;
 
@@ -47,8 +51,7 @@ public final class Node implements AutoCloseable {
         new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
-    var local =
-        new LocalPeer(data.root(), store, checkers, () -> quorum(ledger.status(), serving.get()));
+    var local = new LocalPeer(data.root(), store, checkers, () -> quorum(ledger.status()));
     Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     standby =
@@ -100,11 +103,19 @@ public final class Node implements AutoCloseable {
         .toList();
   }
 
-  private static NodeHealth.Quorum quorum(LedgerStatus status, boolean serving) {
+  private NodeHealth.Quorum quorum(LedgerStatus status) {
+    String waitingFor =
+        status.waitingFor().isEmpty() && awaitsVote(status) ? "a vote" : status.waitingFor();
     return new NodeHealth.Quorum(
-        serving && status.leader() != null,
+        serving.get() && status.leader() != null,
         status.role() == LedgerStatus.Role.LEADER,
-        status.waitingFor());
+        waitingFor);
+  }
+
+  /** Until it has its vote back, the cluster cannot yet afford to lose another node. */
+  private boolean awaitsVote(LedgerStatus status) {
+    return status.role() == LedgerStatus.Role.OBSERVER
+        && (status.voters().contains(config.listen()) || status.voters().size() < LEAST_VOTERS);
   }
 
   private void run() {
@@ -120,10 +131,13 @@ public final class Node implements AutoCloseable {
 
   private void round() {
     try {
-      if (!serving.get()) {
+      if (!entered) {
         membership.enter();
         store.followLedger();
         host.start();
+        entered = true;
+      }
+      if (!serving.get() && !awaitsVote(ledger.status())) {
         serving.set(true);
         LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
       }

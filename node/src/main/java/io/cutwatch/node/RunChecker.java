@@ -33,8 +33,11 @@ final class RunChecker implements GrowthListener {
   private static final long CHECKPOINT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long BEHIND_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long FIRST_RETRY_MILLIS = 100;
-  private static final int MAX_RETRY_DOUBLINGS = 8;
+  private static final long FIRST_RETRY_MILLIS = 200;
+  private static final int MAX_RETRY_DOUBLINGS = 7;
+
+  /** A minute's worth. Bytes that a checkpoint rests on may be gone for good. */
+  private static final int UNREADABLE_TRIES = 300;
 
   /**
    * What a node's checkers share.
@@ -60,6 +63,7 @@ final class RunChecker implements GrowthListener {
   private volatile long caughtUpNanos = System.nanoTime() - BEHIND_NANOS;
   private volatile @Nullable String problem;
   private final AtomicInteger failures = new AtomicInteger();
+  private int unreadableTries;
 
   RunChecker(String run, Setting setting) {
     this.run = run;
@@ -163,10 +167,15 @@ final class RunChecker implements GrowthListener {
       check(session);
       return true;
     } catch (CheckSession.HistoryUnreadable e) {
-      if (problem == null && !stopped()) {
-        LOG.log(Level.WARNING, "Run {0} waits for the store: {1}", run, e.getMessage());
-      }
       problem = "waiting for the store: " + e.getMessage();
+      if (++unreadableTries % UNREADABLE_TRIES == 0) {
+        LOG.log(
+            Level.WARNING,
+            "Run {0} is checked afresh, as far as the store has it: {1}",
+            run,
+            e.getMessage());
+        eraseWorkspace();
+      }
     } catch (IOException | RuntimeException | Error e) {
       LOG.log(Level.ERROR, "The checker of run " + run + " failed, and starts afresh", e);
       problem = "the checker failed: " + e;
@@ -215,6 +224,7 @@ final class RunChecker implements GrowthListener {
     caughtUpNanos = System.nanoTime();
     problem = null;
     failures.set(0);
+    unreadableTries = 0;
   }
 
   private void answerProgress(CheckSession session) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Real nodes in this process, on loopback, with one host's shipper. */
 final class TestCluster implements AutoCloseable {
-  static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final Duration PATIENCE = Duration.ofSeconds(30);
 
   final List<Address> addresses;
   final Debugger client;
