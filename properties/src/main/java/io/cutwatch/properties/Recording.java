@@ -122,6 +122,7 @@ public final class Recording {
   private void play(Step step, Recorder recorder, Set<Fault> faults) {
     ScriptedProbe scripted = recorder.scripted;
     Probe probe = scripted.probe();
+    inflict(faults, recorder);
     if (step.op() instanceof Step.Restart) {
       // The dead process's last sign of life goes into the history, with a seal or without.
       if (live) {
@@ -134,7 +135,7 @@ public final class Recording {
       scripted.setWall(step.wallMicros());
       recorder.latestMicros = Math.max(recorder.latestMicros, step.wallMicros());
     }
-    inflict(faults, recorder);
+
     if (step.op() instanceof Step.SetFlag set) {
       if (set.flag().key() == null) {
         probe.flag(set.flag().name()).set(set.value());

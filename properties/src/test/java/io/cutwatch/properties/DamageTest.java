@@ -69,7 +69,7 @@ class DamageTest {
           try {
             new Trial(scenario, kind, faults).run(seed);
           } catch (AssertionError | RuntimeException e) {
-            throw new AssertionError(shape + faults.in(scenario) + "\n" + e, e);
+            throw new AssertionError(shape + faults.in(scenario), e);
           }
         });
   }

@@ -52,14 +52,7 @@ final class Seeds {
       Throwable cause = failure(property, smallest, seed);
       String shown = smallest.steps().size() > 100 ? smallest.watchesFile() : smallest.toString();
       throw new AssertionError(
-          "seed "
-              + seed
-              + ", shrunk to "
-              + smallest.steps().size()
-              + " steps:\n"
-              + shown
-              + cause.getMessage(),
-          cause);
+          "seed " + seed + ", shrunk to " + smallest.steps().size() + " steps:\n" + shown, cause);
     }
   }
 
