@@ -10,11 +10,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roster null to give it at the finish
  * @param hosts hosts that take part, besides those whose shippers the cluster knows
+ * @param onlyTheseHosts the run waits for no other host, whatever shippers the cluster knows
  */
-public record RunStart(@Nullable List<String> roster, List<String> hosts, List<WatchSpec> watches) {
+public record RunStart(
+    @Nullable List<String> roster,
+    List<String> hosts,
+    List<WatchSpec> watches,
+    boolean onlyTheseHosts) {
   public RunStart {
     hosts = Objects.requireNonNullElse(hosts, List.of());
     watches = Objects.requireNonNullElse(watches, List.of());
+  }
+
+  public RunStart(@Nullable List<String> roster, List<String> hosts, List<WatchSpec> watches) {
+    this(roster, hosts, watches, false);
+  }
+
+  /** For a run whose histories all come from one host, such as a trace's. */
+  public static RunStart onlyOn(
+      String host, @Nullable List<String> roster, List<WatchSpec> watches) {
+    return new RunStart(roster, List.of(host), watches, true);
   }
 
   public static RunStart watching(List<WatchSpec> watches) {

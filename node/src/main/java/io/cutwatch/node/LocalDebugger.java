@@ -76,7 +76,8 @@ class LocalDebugger implements Debugger {
             normalize(start.roster()),
             start.hosts(),
             normalizeWatches(start.watches()),
-            nowMicros()));
+            nowMicros(),
+            start.onlyTheseHosts()));
   }
 
   @Override
