@@ -1,18 +1,19 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Abandon;
-import picocli.CommandLine.ArgGroup;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.launch.ExitStatus;
-import java.io.IOException;
-import picocli.CommandLine.Mixin;
 import io.cutwatch.watch.Names;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+
 @Command(
     description =
         "Declare that history will never arrive. This is final: checking goes on past the gap, and"

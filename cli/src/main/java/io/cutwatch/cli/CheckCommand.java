@@ -1,34 +1,35 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.shipper.RecordedHistory;
-import io.cutwatch.wire.Address;
-import java.util.concurrent.Callable;
 import io.cutwatch.api.ClusterClient;
-import picocli.CommandLine.Command;
-import io.cutwatch.wire.Credential;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
-import io.cutwatch.node.EmbeddedNode;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import io.cutwatch.watch.Names;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.cutwatch.trace.PlayedHistory;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
-import io.cutwatch.shipper.Shipper;
-import io.cutwatch.probe.StampKind;
 import io.cutwatch.api.StoredHistory;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.report.Units;
+import io.cutwatch.shipper.RecordedHistory;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.trace.PlayedHistory;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.trace.TracePlayer;
-import io.cutwatch.report.Units;
+import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Watch;
-import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.WatchesFile;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     description = "Check a trace: play it through the probe and the checkers, and report.",
     footerHeading = "%nExamples:%n",
@@ -76,7 +77,8 @@ final class CheckCommand implements Callable<Integer> {
     return cluster == null ? checkEmbedded(run, played) : checkOn(cluster, run, played);
   }
 
-  private record Played(List<String> roster, List<WatchSpec> watches, List<PlayedHistory> histories) {}
+  private record Played(
+      List<String> roster, List<WatchSpec> watches, List<PlayedHistory> histories) {}
 
   private Played play(String run) throws IOException {
     List<Watch> watches = WatchesFile.read(watchesFile);

@@ -1,14 +1,15 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.api.Debugger;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.Detection;
+import io.cutwatch.watch.Names;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import io.cutwatch.api.Debugger;
-import io.cutwatch.model.Detection;
-import io.cutwatch.launch.ExitStatus;
-import java.io.IOException;
 import picocli.CommandLine.Mixin;
-import io.cutwatch.watch.Names;
 import picocli.CommandLine.Parameters;
+
 @Command(
     description =
         "Print the vector clock of one interval of a detection, as JSON. A report shows only the"

@@ -1,24 +1,25 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.wire.Address;
-import java.util.ArrayList;
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.launch.FreePorts;
-import java.io.IOException;
-import java.util.List;
 import io.cutwatch.launch.LocalCluster;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.Units;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     description = "Start or stop a cluster on this machine, or take a node out of any cluster.",
     subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Leave.class})

@@ -34,9 +34,26 @@ import picocli.CommandLine.Spec;
 final class Commands implements Runnable {
   private static final List<String> NAMES =
       List.of(
-          "demo", "check", "run", "cluster", "node", "ship", "credential", "start",
-          "finish", "runs", "delete", "watch", "abandon", "report", "status",
-          "verify", "clock", "soak", "soak-agent", "completion");
+          "demo",
+          "check",
+          "run",
+          "cluster",
+          "node",
+          "ship",
+          "credential",
+          "start",
+          "finish",
+          "runs",
+          "delete",
+          "watch",
+          "abandon",
+          "report",
+          "status",
+          "verify",
+          "clock",
+          "soak",
+          "soak-agent",
+          "completion");
 
   @Spec CommandSpec spec;
 

@@ -1,11 +1,12 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.wire.Credential;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import io.cutwatch.wire.Credential;
-import io.cutwatch.launch.ExitStatus;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
+
 @Command(
     description = "Create the credential that encrypts and authenticates a cluster's links.",
     footerHeading = "%nExample:%n",

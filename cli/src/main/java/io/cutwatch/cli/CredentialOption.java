@@ -11,7 +11,8 @@ final class CredentialOption {
       names = "--credential",
       paramLabel = "FILE",
       defaultValue = "${env:CUTWATCH_CREDENTIAL}",
-      description = "The cluster's credential, needed beyond loopback. Default: CUTWATCH_CREDENTIAL.")
+      description =
+          "The cluster's credential, needed beyond loopback. Default: CUTWATCH_CREDENTIAL.")
   @Nullable Path file;
 
   @Nullable Credential load() {

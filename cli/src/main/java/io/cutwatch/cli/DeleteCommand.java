@@ -1,12 +1,13 @@
 package io.cutwatch.cli;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.launch.ExitStatus;
 import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+
 @Command(
     description = "Delete a run with its histories and detections. Its name cannot be used again.",
     footerHeading = "%nExample:%n",

@@ -1,16 +1,17 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.RunFinish;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.cutwatch.api.RunFinish;
+
 @Command(
     description = "Say that a run's application has ended, so that its verdicts can be final.",
     footerHeading = "%nExamples:%n",
@@ -47,7 +48,8 @@ final class FinishCommand implements Callable<Integer> {
         debugger.finishRun(run, RunFinish.of(RosterOptions.seen(debugger, run)));
       }
       boolean hasRoster =
-          debugger.runs().stream().anyMatch(info -> info.name().equals(run) && info.roster() != null);
+          debugger.runs().stream()
+              .anyMatch(info -> info.name().equals(run) && info.roster() != null);
       Terminal.tell(
           hasRoster
               ? "finished; `cutwatch report` gives the verdicts"

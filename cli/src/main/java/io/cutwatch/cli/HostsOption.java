@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
+
 /** The option that names hosts which a run must hear from. */
 final class HostsOption {
   @Option(

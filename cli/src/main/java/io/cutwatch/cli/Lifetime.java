@@ -41,7 +41,8 @@ final class Lifetime {
    */
   static void onSignal(Runnable askToEnd) {
     if (ownsProcess) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> endGently(askToEnd), "cutwatch-signal"));
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> endGently(askToEnd), "cutwatch-signal"));
     }
   }
 

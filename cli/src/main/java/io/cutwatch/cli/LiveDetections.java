@@ -1,11 +1,12 @@
 package io.cutwatch.cli;
 
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import io.cutwatch.api.Debugger;
-import java.util.List;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Subscription;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
 /** Hands a run's detections to a printer as they come, each once and in order. */
 final class LiveDetections implements AutoCloseable {
   private static final int PAGE = 1_000;

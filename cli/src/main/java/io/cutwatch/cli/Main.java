@@ -23,7 +23,9 @@ public final class Main {
   public static void main(String[] arguments) {
     System.setOut(
         new PrintStream(
-            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16), true, UTF_8));
+            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16),
+            true,
+            UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
     Lifetime.begin();
     Lifetime.end(execute(arguments));

@@ -1,18 +1,19 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.wire.Address;
-import picocli.CommandLine.ArgGroup;
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.launch.ExitStatus;
-import java.util.List;
-import picocli.CommandLine.Mixin;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.Node;
 import io.cutwatch.node.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import io.cutwatch.wire.Address;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 @Command(
     description = "Run one node of a cluster, until it is stopped.",
     footerHeading = "%nExamples:%n",
@@ -66,7 +67,8 @@ final class NodeCommand implements Callable<Integer> {
             ? NodeConfig.Start.INITIALISE
             : mode.join ? NodeConfig.Start.JOIN : NodeConfig.Start.RESTART;
     List<Address> others = peers == null ? List.of(address) : Address.parseList(peers);
-    try (Node node = Node.start(new NodeConfig(address, directory, start, others, credential.load()))) {
+    try (Node node =
+        Node.start(new NodeConfig(address, directory, start, others, credential.load()))) {
       Lifetime.onSignal(node::close);
       Terminal.printLine("listening on " + address);
       node.awaitTermination();

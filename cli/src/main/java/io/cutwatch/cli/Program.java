@@ -1,14 +1,15 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.model.BadInputException;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
 /** The user's program, on this process's terminal. Closing it stops what is still running. */
 final class Program implements AutoCloseable {
   private static final Duration GRACE = Duration.ofSeconds(10);

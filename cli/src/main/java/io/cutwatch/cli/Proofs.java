@@ -1,17 +1,18 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.model.BadInputException;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.model.Detection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import io.cutwatch.watch.Names;
 import io.cutwatch.api.Reported;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
-import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.Names;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** The stored histories of a run, to derive the proofs of detections that were fetched before. */
 final class Proofs {
   private final Verifier verifier;

@@ -1,19 +1,20 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
-import java.time.Duration;
-import io.cutwatch.launch.ExitStatus;
-import java.io.IOException;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.TextReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     description = "Show a run's verdicts, detections and gaps, and exit with their status.",
     footerHeading = "%nExamples:%n",
@@ -75,7 +76,8 @@ final class ReportCommand implements Callable<Integer> {
         new LiveDetections(debugger, run, report.after, report.stopAtFirst, this::print)) {
       while (!live.hasEnded()
           && !System.out.checkError()
-          && (wait == null || wait.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) > 0)) {
+          && (wait == null
+              || wait.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) > 0)) {
         if (debugger.awaitVerdicts(run, SLICE)) {
           live.drain();
           break;

@@ -105,7 +105,8 @@ final class ReportOptions {
     int shown = limit == null ? usualLimit : limit;
     Report whole = debugger.report(run, 0);
     List<WatchReport> watches = new ArrayList<>();
-    for (WatchReport watch : onlyWatch == null ? whole.watches() : List.of(find(whole, onlyWatch))) {
+    for (WatchReport watch :
+        onlyWatch == null ? whole.watches() : List.of(find(whole, onlyWatch))) {
       int count = (int) Math.min(shown, watch.detectionCount());
       watches.add(
           new WatchReport(

@@ -45,7 +45,11 @@ final class RosterOptions {
 
   /** The processes that have a history, which is all of them once every host has listed its own. */
   static List<String> seen(Debugger debugger, String run) {
-    return debugger.histories(run).stream().map(StoredHistory::process).distinct().sorted().toList();
+    return debugger.histories(run).stream()
+        .map(StoredHistory::process)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static List<String> linesOf(Path file) {

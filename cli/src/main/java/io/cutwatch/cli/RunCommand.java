@@ -1,29 +1,30 @@
 package io.cutwatch.cli;
 
-import java.util.ArrayList;
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
-import java.time.Duration;
-import io.cutwatch.node.EmbeddedNode;
-import io.cutwatch.launch.ExitStatus;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import java.util.OptionalInt;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     description =
         "Run a program on this machine under an embedded node, report on it, and exit with the"
@@ -64,8 +65,10 @@ final class RunCommand implements Callable<Integer> {
     Lifetime.onSignal(() -> signalled = true);
     String run = ScratchDirectory.uniqueName("run");
     try (ScratchDirectory scratch = new ScratchDirectory();
-        Debugger node = EmbeddedNode.shipping(scratch.resolve("node"), scratch.resolve("spool"), run)) {
-      node.startRun(run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
+        Debugger node =
+            EmbeddedNode.shipping(scratch.resolve("node"), scratch.resolve("spool"), run)) {
+      node.startRun(
+          run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
       watchProgram(node, run, scratch.resolve("spool"));
       node.finishRun(run, RunFinish.of(roster));
       VerdictWait.await(node, run, VerdictWait.FOR_EVER, report.stopAtFirst);
@@ -83,7 +86,8 @@ final class RunCommand implements Callable<Integer> {
     if (stamps.kind != null) {
       environment.put(ProbeBuilder.STAMPS_VARIABLE, stamps.kind.toString());
     }
-    try (LiveDetections live = new LiveDetections(node, run, 0, report.stopAtFirst, this::announce);
+    try (LiveDetections live =
+            new LiveDetections(node, run, 0, report.stopAtFirst, this::announce);
         Program program = new Program(command, environment, report.json)) {
       while (!signalled && !live.hasEnded()) {
         OptionalInt status = program.awaitExit(POLL);

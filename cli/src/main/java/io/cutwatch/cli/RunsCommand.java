@@ -1,17 +1,18 @@
 package io.cutwatch.cli;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.RunInfo;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.report.Table;
+import io.cutwatch.report.Units;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.cutwatch.api.RunInfo;
-import io.cutwatch.report.Table;
-import io.cutwatch.report.Units;
+
 @Command(
     description = "List a cluster's runs.",
     footerHeading = "%nExample:%n",

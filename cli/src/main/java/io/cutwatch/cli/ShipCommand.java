@@ -1,20 +1,21 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.wire.Address;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import java.time.Duration;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.probe.spool.Host;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
+import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
-import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 @Command(
     description =
         "Send this host's spools to a cluster, until it is stopped. Run one on each host of the"

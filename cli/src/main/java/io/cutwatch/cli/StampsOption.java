@@ -1,8 +1,9 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.probe.StampKind;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import io.cutwatch.probe.StampKind;
+
 /** The option that picks a kind of stamp. */
 final class StampsOption {
   @Option(

@@ -1,19 +1,20 @@
 package io.cutwatch.cli;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.launch.ExitStatus;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     description = "Start a run on a cluster.",
     footerHeading = "%nExample:%n",

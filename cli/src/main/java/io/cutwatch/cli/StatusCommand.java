@@ -1,14 +1,15 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Status;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.report.StatusText;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import io.cutwatch.api.Debugger;
-import io.cutwatch.launch.ExitStatus;
-import java.io.IOException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.cutwatch.api.Status;
-import io.cutwatch.report.StatusText;
+
 @Command(
     description = "Show the health of nodes and hosts, and how far behind each watch is.",
     footerHeading = "%nExample:%n",

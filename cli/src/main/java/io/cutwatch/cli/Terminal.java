@@ -1,9 +1,9 @@
 package io.cutwatch.cli;
 
-import java.io.UncheckedIOException;
 import io.cutwatch.api.Json;
 import io.cutwatch.report.SafeText;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Results go to standard output, and everything else to standard error. */
 final class Terminal {

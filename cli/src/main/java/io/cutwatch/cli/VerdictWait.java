@@ -45,7 +45,9 @@ final class VerdictWait {
                     + Units.bytes(slowest.lagBytes())
                     + " of history to go and "
                     + Units.count(slowest.detections(), "detection")
-                    + (slowest.waitingFor().isEmpty() ? "" : "; waiting for " + slowest.waitingFor()))
+                    + (slowest.waitingFor().isEmpty()
+                        ? ""
+                        : "; waiting for " + slowest.waitingFor()))
         .orElse("checking");
   }
 }

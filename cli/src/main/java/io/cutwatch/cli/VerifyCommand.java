@@ -1,20 +1,21 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Reported;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.verify.Verification;
+import io.cutwatch.watch.Names;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import picocli.CommandLine.Mixin;
-import io.cutwatch.watch.Names;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.cutwatch.api.Reported;
-import io.cutwatch.verify.Verification;
+
 @Command(
     description = {
       "Recheck the proofs of detections against the stored histories, without the checkers.",

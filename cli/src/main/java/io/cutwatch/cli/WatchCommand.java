@@ -1,27 +1,28 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.model.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.launch.ExitStatus;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
-import io.cutwatch.watch.Names;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 import io.cutwatch.api.RunInfo;
-import java.util.Set;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
+import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Watch;
-import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.WatchesFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     description = "Add, list, re-arm or remove a run's watches.",
     subcommands = {

@@ -1,0 +1,114 @@
+package io.cutwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that manage runs, against three real nodes. */
+@Timeout(180)
+class ClusterIT {
+  @TempDir static Path directory;
+  private static String cluster;
+
+  @BeforeAll
+  static void up() {
+    cluster = local("up").out().strip();
+  }
+
+  @AfterAll
+  static void down() {
+    assertThat(local("down").err()).contains("stopped 3 nodes");
+  }
+
+  @Test
+  void aLiveRunFromStartToDeletion() throws Exception {
+    Path spool = directory.resolve("spool");
+    try (Running shipper =
+        Running.cutwatch(directory, "ship", "--cluster", cluster, "--spool", spool)) {
+      shipper.awaitOutput("shipping");
+      on("start", "live").expect(0);
+      on("watch", "add", "live", "split", "leader@b AND leader@c").expect(0);
+      try (Running follow =
+          Running.cutwatch(
+              directory, "report", "live", "--follow", "--json", "--cluster", cluster)) {
+        ProcessBuilder program = new ProcessBuilder(TwoLeaders.command());
+        program.environment().put("CUTWATCH_RUN", "live");
+        program.environment().put("CUTWATCH_SPOOL", spool.toString());
+        try (Running running = new Running(program, directory)) {
+          running.outcome().expect(0);
+        }
+        follow.awaitOutput("term 2");
+        assertThat(on("status").expect(0).out()).contains("leader", "connected", "split");
+        on("finish", "live", "--roster-seen").expect(0);
+        assertThat(follow.outcome().expect(1).json().get("watch").asText()).isEqualTo("split");
+      }
+      shipper.process.toHandle().destroy();
+      shipper.outcome().expect(0);
+    }
+
+    on("watch", "add", "live", "late", "leader@a AND leader@b").expect(0);
+    assertThat(on("watch", "add", "live", "x", "leader@z").expect(2).err()).contains("roster");
+    on("report", "live", "--watch", "late", "--wait", "1m").expect(0);
+    on("watch", "rearm", "live", "split").expect(0);
+    JsonNode report = on("report", "live", "--json", "--wait", "1m").expect(1).json();
+    assertThat(report.at("/watches/0/detections")).hasSize(1);
+    assertThat(on("verify", "live").expect(0).out()).contains("Detection 1 of split: verified");
+    assertThat(on("clock", "live", 1, "b").expect(0).json().has("b")).isTrue();
+
+    on("watch", "remove", "live", "split").expect(0);
+    assertThat(on("watch", "list", "live").out()).contains("late").doesNotContain("split");
+    on("delete", "live").expect(0);
+    assertThat(on("runs").expect(0).out()).doesNotContain("live");
+    on("report", "live").expect(2);
+  }
+
+  @Test
+  void aProcessThatNeverAppearsIsAGapUntilAndAfterItIsAbandoned() throws IOException {
+    on("start", "absent", "--roster", "ghost").expect(0);
+    on("watch", "add", "absent", "w", "up@ghost").expect(0);
+    on("finish", "absent").expect(0);
+    assertThat(on("report", "absent").expect(3).out()).contains("ghost", "late");
+    on("abandon", "absent", "--process", "ghost").expect(0);
+    assertThat(on("report", "absent", "--wait", "1m").expect(3).out()).contains("ghost", "lost");
+  }
+
+  @Test
+  void aCheckAgreesWithAnEmbeddedOneAndOutlastsARestartOfTheCluster() throws IOException {
+    String unfinished = CheckCommandTest.HANDOVER.replace("{\"p\":\"relay\",\"op\":\"end\"}", "");
+    Path trace = Files.writeString(directory.resolve("trace.jsonl"), unfinished);
+    Path watches =
+        Files.writeString(
+            directory.resolve("watches.yaml"),
+            "ordered: leader[17]@a AND leader[17]@b\nsplit: leader[17]@b AND leader[17]@c\n");
+    JsonNode embedded = Outcome.of("check", trace, "--watches", watches, "--json").json();
+    JsonNode remote =
+        on("check", trace, "--watches", watches, "--json", "--run", "kept").expect(1).json();
+    assertThat(remote.findValues("verdict")).isEqualTo(embedded.findValues("verdict"));
+    assertThat(remote.findValues("gaps")).isEqualTo(embedded.findValues("gaps"));
+    assertThat(remote.findValues("interval")).isEqualTo(embedded.findValues("interval"));
+
+    local("down");
+    on("report", "kept", "--patience", "200ms").expect(4);
+    assertThat(local("up").out().strip()).isEqualTo(cluster);
+    assertThat(on("report", "kept", "--json").expect(1).json().findValues("cut"))
+        .isEqualTo(remote.findValues("cut"));
+  }
+
+  private static Outcome local(String upOrDown) {
+    return Outcome.of("cluster", upOrDown, "--dir", directory.resolve("cluster")).expect(0);
+  }
+
+  private static Outcome on(Object... arguments) {
+    return Outcome.of(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster)).toArray());
+  }
+}

@@ -1,0 +1,140 @@
+package io.cutwatch.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.launch.Launcher;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The packaged command, through its launcher script. */
+@Timeout(120)
+class LauncherIT {
+  @TempDir Path directory;
+  private Path watches;
+
+  @BeforeEach
+  void writeWatches() throws IOException {
+    watches =
+        Files.writeString(
+            directory.resolve("watches.yaml"),
+            "ordered: leader@a AND leader@b\nsplit: leader@b AND leader@c\n");
+  }
+
+  @Test
+  void theArchiveChecksStandardInputInAnyLocale() throws Exception {
+    String script =
+        """
+        mkdir 'a b' && tar xzf "$1" -C 'a b' && ln -s 'a b'/*/bin/cutwatch link &&
+        name=$(printf '\\303\\251') && echo "$name: up@$name" > "$name.yaml" &&
+        echo '{"p":"\\u00e9","op":"set","flag":"up","value":true}' |
+          LC_ALL=C ./link check - --watches "$name.yaml" --json
+        """;
+    ProcessBuilder shell =
+        new ProcessBuilder("sh", "-c", script, "sh", System.getProperty("cutwatch.archive"));
+    try (Running check = new Running(shell.directory(directory.toFile()), directory)) {
+      Outcome outcome = check.outcome().expect(1);
+      assertThat(outcome.json().at("/watches/0/name").asText()).isEqualTo("é");
+      assertThat(outcome.err()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"check", "node"})
+  void aJvmThatCannotStartIsTheDebuggersFailure(String name) throws Exception {
+    ProcessBuilder command = Launcher.command(name, "--help");
+    command.environment().put("CUTWATCH_JAVA_OPTS", "-Xmx1k");
+    try (Running running = new Running(command, directory)) {
+      assertThat(running.outcome().expect(4).out()).isEmpty();
+    }
+  }
+
+  @Test
+  void aKilledJvmIsTheDebuggersFailure() throws Exception {
+    try (Running check = Running.cutwatch(directory, "check", "-", "--watches", watches)) {
+      jvmOf(check).destroyForcibly();
+      check.outcome().expect(4);
+    }
+  }
+
+  @Test
+  void aSignalReachesTheJvm() throws Exception {
+    try (Running check = Running.cutwatch(directory, "check", "-", "--watches", watches)) {
+      ProcessHandle jvm = jvmOf(check);
+      check.process.toHandle().destroy();
+      check.outcome().expect(128 + 15);
+      assertThat(jvm.isAlive()).isFalse();
+    }
+  }
+
+  @Test
+  void runReportsOnAProgramAndKeepsItsOutputOutOfTheJson() throws Exception {
+    try (Running run = run(TwoLeaders.command(), "--json")) {
+      Outcome outcome = run.outcome().expect(1);
+      assertThat(outcome.json().findValuesAsText("verdict"))
+          .containsExactly("never-held", "detected");
+      assertThat(outcome.err()).contains("the program's own output");
+    }
+  }
+
+  @Test
+  void runStopsTheProgramAtTheFirstDetection() throws Exception {
+    try (Running run = run(TwoLeaders.command("and-wait"), "--stop-at-first")) {
+      assertThat(run.outcome().expect(1).out()).contains("split: DETECTED", "term 2");
+    }
+  }
+
+  @Test
+  void runStillReportsAfterASignal() throws Exception {
+    try (Running run = run(TwoLeaders.command("and-wait"))) {
+      run.awaitOutput("Detection 1 of split");
+      run.process.toHandle().destroy();
+      assertThat(run.outcome().expect(1).out()).contains("ordered: never-held");
+    }
+  }
+
+  @Test
+  void runRefusesAnUnknownProcessAndStillAnswersTheOtherWatches() throws Exception {
+    Files.writeString(watches, "ordered: leader@a AND leader@b\ntypo: leader@nobody\n");
+    try (Running run = run(TwoLeaders.command())) {
+      Outcome outcome = run.outcome().expect(2);
+      assertThat(outcome.err()).contains("watches.yaml:2: ");
+      assertThat(outcome.out()).contains("ordered: never-held");
+    }
+  }
+
+  @Test
+  void aProgramWithNoProbeProvesNothing() throws Exception {
+    try (Running run = run(List.of("sh", "-c", "exit 7"))) {
+      assertThat(run.outcome().expect(3).err()).contains("exited with status 7", "opened a probe");
+    }
+  }
+
+  private Running run(List<String> program, String... options) throws IOException {
+    List<Object> arguments = new ArrayList<>(List.of("run", "--watches", watches));
+    arguments.addAll(List.of(options));
+    arguments.add("--");
+    arguments.addAll(program);
+    return Running.cutwatch(directory, arguments.toArray());
+  }
+
+  /**
+   * The JVM of a check, once it is reading: more than a pipe holds has been taken from its input.
+   */
+  private static ProcessHandle jvmOf(Running check) throws IOException {
+    OutputStream input = check.process.getOutputStream();
+    input.write("\n".repeat(1 << 20).getBytes(UTF_8));
+    input.flush();
+    return check.process.children().findAny().orElseThrow();
+  }
+}
