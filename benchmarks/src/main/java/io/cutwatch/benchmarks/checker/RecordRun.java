@@ -1,0 +1,68 @@
+package io.cutwatch.benchmarks.checker;
+
+import io.cutwatch.probe.Flag;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Records a simulated run for {@link ReplayRun}. Arguments: directory, shape, seconds, seed. */
+public final class RecordRun {
+  private static final int PILE_INTERVALS_PER_TICK = 250;
+
+  private RecordRun() {}
+
+  public static void main(String[] args) throws IOException {
+    Path directory = Files.createDirectories(Path.of(args[0]));
+    Shape shape = Shape.valueOf(args[1].toUpperCase(Locale.ROOT));
+    double seconds = Double.parseDouble(args[2]);
+    World world = new World(shape.processes, Long.parseLong(args[3]));
+    if (shape == Shape.PILE) {
+      pile(world, seconds, directory);
+      return;
+    }
+    Service service = new Service(world, shape);
+    service.run(seconds);
+    world.finish(directory);
+    new Recording(
+            shape.processes,
+            world.messages,
+            service.changes,
+            Service.WATCHES,
+            world.lengths,
+            service.expected)
+        .write(directory);
+  }
+
+  /** A million intervals a second wait. The sleeper wakes to a message from the middle of them. */
+  private static void pile(World world, double seconds, Path directory) throws IOException {
+    Flag busy = world.probe(0).flag("busy");
+    Flag awake = world.probe(1).flag("awake");
+    long ticks = (long) (seconds * 1e6 / World.TICK_MICROS);
+    long intervals = 0;
+    long earliest = 0;
+    Runnable letter = () -> {};
+    for (long tick = 0; tick < ticks; tick++) {
+      for (int i = 0; i < PILE_INTERVALS_PER_TICK; i++, intervals++) {
+        busy.set(true);
+        busy.set(false);
+      }
+      if (tick == ticks / 2) {
+        letter = world.letter(0, 1);
+        earliest = intervals + 1;
+      }
+      world.tick();
+    }
+    letter.run();
+    awake.set(true);
+    world.finish(directory);
+    Map<String, String> watches =
+        new TreeMap<>(Map.of("named", "busy@p0 AND awake@p1", "any", "busy@$a AND awake@$b"));
+    String cut = " null [" + earliest + ", 1]";
+    List<String> expected = List.of("named" + cut, "any" + cut);
+    new Recording(2, 1, 2 * intervals, watches, world.lengths, expected).write(directory);
+  }
+}
