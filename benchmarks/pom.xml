@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>cutwatch-benchmarks</artifactId>
-  <description>JMH benchmarks of the probe, beside other ways to record an event.</description>
+  <description>Benchmarks of the probe and the checker.</description>
 
   <properties>
     <jmh.version>1.37</jmh.version>
@@ -17,6 +17,11 @@
     <dependency>
       <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-probe</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

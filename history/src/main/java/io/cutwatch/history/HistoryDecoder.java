@@ -36,7 +36,10 @@ public final class HistoryDecoder {
   /** What {@link #keyNumber} gives for a key that is not a canonical decimal. */
   public static final long TEXT_KEY = -1;
 
-  private static final long MAX_TIME = 1L << 56;
+  /** A time that was heard fits in this many bits, as it does in a stamp. */
+  public static final int TIME_BITS = 47;
+
+  private static final long MAX_TIME = (1L << TIME_BITS) - 1;
 
   private byte[] bytes = {};
   private int at;

@@ -11,11 +11,11 @@ import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /** A checker's scratch space in a file, which is made only once it is used. */
-final class DiskPageFile implements PageFile, AutoCloseable {
+public final class DiskPageFile implements PageFile, AutoCloseable {
   private final Path path;
   private @Nullable FileChannel channel;
 
-  DiskPageFile(Path path) {
+  public DiskPageFile(Path path) {
     this.path = path;
   }
 

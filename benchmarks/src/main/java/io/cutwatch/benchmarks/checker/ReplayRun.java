@@ -48,7 +48,7 @@ public final class ReplayRun implements Findings {
     try (DiskPageFile file = new DiskPageFile(scratch)) {
       Checker checker = new Checker(replay::read, file, MEMORY_BYTES, replay);
       replay.play(checker, args[1].equals("live"));
-      replay.print(cpuNanos() - before, Files.size(scratch));
+      replay.print(cpuNanos() - before, scratch.toFile().length());
       // Keeps the checker in the heap that was just measured.
       checker.watchNames();
     } finally {

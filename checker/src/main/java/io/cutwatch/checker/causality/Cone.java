@@ -2,6 +2,8 @@ package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Block;
 import io.cutwatch.checker.index.Blocks;
+import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
@@ -27,7 +29,11 @@ public final class Cone {
 
   private static final int TURN_EFFORT = 20;
 
+  private static final int MAX_WITNESSES = 8;
+
   private final RunIndex run;
+  private final Frontier frontier;
+  private final long[] witnesses = new long[MAX_WITNESSES];
   private final Stretches unscanned = new Stretches();
 
   /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
@@ -43,6 +49,9 @@ public final class Cone {
   private long danglingVersion;
   private long newestPoint;
 
+  /** The newest point's timeline, until a question has had to search. */
+  private @Nullable Timeline unsearched;
+
   /** Anything before this time may be in the cone, by way of records that a spool dropped. */
   private long droppedBefore;
 
@@ -50,6 +59,7 @@ public final class Cone {
 
   public Cone(RunIndex run) {
     this.run = run;
+    frontier = run.frontier();
   }
 
   public void clear() {
@@ -61,6 +71,7 @@ public final class Cone {
     unscanned.clear();
     dangling.clear();
     newestPoint = 0;
+    unsearched = null;
     droppedBefore = 0;
   }
 
@@ -72,21 +83,60 @@ public final class Cone {
   /** Adds a point, which must have been read, with its past. */
   public void add(Timeline timeline, long time) {
     refresh();
-    newestPoint = Math.max(newestPoint, time);
+    if (time > newestPoint) {
+      newestPoint = time;
+      unsearched = timeline;
+    }
     reach(timeline.number(), time);
-    enqueue(timeline, time);
+    enqueue(timeline.number(), time);
   }
 
   /** Whether the records read so far put this time of the timeline in the cone. */
   public boolean reaches(Timeline timeline, long time) {
     refresh();
     int target = timeline.number();
-    if (reached[target] < time && time <= run.frontier().lastHeard(target)) {
-      while (reached[target] < time && unscanned.topNewest() > time) {
-        scanNewest(time);
+    if (reached[target] < time && time <= frontier.lastHeard(target)) {
+      if (unsearched != null && unsearched.isDirect()) {
+        follow(target, Trigger.find(run, unsearched, newestPoint, target, time));
       }
+      search(target, time);
     }
     return reached[target] >= time;
+  }
+
+  private void search(int target, long time) {
+    int witnessCount = -1;
+    while (reached[target] < time && unscanned.topNewest() > time) {
+      unsearched = null;
+      witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
+      scanNewest(time);
+      for (int i = 0; i < witnessCount; i++) {
+        if (reached[Heard.timeline(witnesses[i])] >= Heard.time(witnesses[i])) {
+          follow(target, frontier.lastHeard(target));
+        }
+      }
+    }
+  }
+
+  /**
+   * A process that fell silent long ago is hard to find by going back. Whoever heard its last word
+   * is easy to find, unless that one fell silent too, and so on.
+   */
+  private int findWitnesses(int target) {
+    int count = 0;
+    long witness = frontier.lastHearer(target);
+    while (count < MAX_WITNESSES && Heard.time(witness) <= newestPoint) {
+      int hearer = Heard.timeline(witness);
+      if (!run.numbered(hearer).isDirect()) {
+        break;
+      }
+      witnesses[count++] = witness;
+      if (frontier.lastHeard(hearer) < Heard.time(witness)) {
+        break;
+      }
+      witness = frontier.lastHearer(hearer);
+    }
+    return count;
   }
 
   /** As {@link #reaches}, but says NO only if no missing record could change that. */
@@ -148,7 +198,7 @@ public final class Cone {
     }
     if (danglingVersion != run.version()) {
       danglingVersion = run.version();
-      dangling.forEach(timeline -> enqueue(timeline, reached[timeline.number()]));
+      dangling.forEach(timeline -> enqueue(timeline.number(), reached[timeline.number()]));
       dangling.removeIf(timeline -> reached[timeline.number()] <= timeline.known());
     }
   }
@@ -162,27 +212,30 @@ public final class Cone {
     }
   }
 
-  private void reachAndFollow(int sender, long time) {
+  private void note(long heard) {
+    reach(Heard.timeline(heard), Heard.time(heard));
+  }
+
+  private void follow(long heard) {
+    follow(Heard.timeline(heard), Heard.time(heard));
+  }
+
+  private void follow(int sender, long time) {
     long before = reached[sender];
     if (time > before) {
       reach(sender, time);
-      Timeline timeline = run.numbered(sender);
-      if (time > timeline.known() && before <= timeline.known()) {
-        dangling.add(timeline);
+      if (time > frontier.known(sender) && before <= frontier.known(sender)) {
+        dangling.add(run.numbered(sender));
       }
-      enqueue(timeline, time);
+      enqueue(sender, time);
     }
   }
 
-  private void enqueue(Timeline timeline, long time) {
-    int number = timeline.number();
-    long newest = Math.min(time, timeline.known());
-    if (newest > queued[number]) {
-      unscanned.add(number, queued[number], newest);
-      queued[number] = newest;
-      if (timeline.isDirect()) {
-        droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
-      }
+  private void enqueue(int timeline, long time) {
+    long newest = Math.min(time, frontier.known(timeline));
+    if (newest > queued[timeline]) {
+      unscanned.add(timeline, queued[timeline], newest);
+      queued[timeline] = newest;
     }
   }
 
@@ -193,7 +246,10 @@ public final class Cone {
     long newest = unscanned.topNewest();
     unscanned.removeTop();
     run.effort().spend(TURN_EFFORT + RECORDS_PER_TURN);
-    boolean follow = timeline.isDirect();
+    boolean direct = timeline.isDirect();
+    if (direct && newest > run.wholeThrough()) {
+      droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
+    }
     Blocks blocks = timeline.blocks();
     Block block = blocks.at(newest);
     int left = RECORDS_PER_TURN;
@@ -210,17 +266,17 @@ public final class Cone {
           return;
         }
         previous = at;
-        if (follow) {
-          reachAndFollow(block.sender(i), block.sentAt(i));
+        if (direct) {
+          follow(block.heard(i));
         } else {
-          reach(block.sender(i), block.sentAt(i));
+          note(block.heard(i));
         }
       }
       if (block.startTime() < after) {
         return;
       }
       if (block.summary() != Scratch.NULL) {
-        blocks.readSummary(block.summary(), follow ? this::reachAndFollow : this::reach);
+        run.summaries().read(block.summary(), direct ? this::follow : this::note);
         return;
       }
       block = blocks.get(block.number() - 1);

@@ -5,66 +5,59 @@ import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A few hundred consecutive records of one history, decoded: what it heard, and its events. */
+/**
+ * A few hundred consecutive records of one history, decoded into one array that is later reused.
+ *
+ * <pre>
+ * from the front, for each receive:  own time, {@link Heard sender and its time}
+ * from the back, for each event:     time, wall time, flag and type, detail
+ * </pre>
+ *
+ * <p>The detail is a numeric key or, for a restart, when the predecessor was last seen alive.
+ */
 public final class Block {
-  static final int RECORDS = 512;
-  private static final int FIRST_CAPACITY = 16;
-  private static final int HEARD_BYTES = 20;
-  private static final int EVENT_BYTES = 28;
+  static final int WORDS = 1024;
+  static final long[] NO_WORDS = {};
+
+  private static final int FIRST_WORDS = 32;
+  private static final int HEARD_WORDS = 2;
+  private static final int EVENT_WORDS = 4;
+  private static final int WALL = 1;
+  private static final int KIND = 2;
+  private static final int DETAIL = 3;
+  private static final int TYPE_BITS = 4;
   private static final int TEXT_BYTES = 56;
   private static final int OWN_BYTES = 256;
-  private static final int TYPE_BITS = 4;
 
   /** Where a block starts, and the decoder's state there. */
   record Start(long offset, long time, long position, long wall, long summary) {}
 
   final long number;
   final Start start;
+  private final long startTime;
   boolean used;
 
+  private long[] words;
   private int heardCount;
-  private long[] heardAt;
-  private int[] senders;
-  private long[] sentAt;
-
   private int eventCount;
-  private long[] times;
-  private long[] walls;
-  private int[] kinds;
-
-  /** A numeric key or, for a restart, when the predecessor was last seen alive. */
-  private long[] details;
+  private boolean evicted;
 
   private @Nullable String @Nullable [] keys;
   private @Nullable String @Nullable [] notes;
   private @Nullable String nextNote;
   private int textBytes;
 
-  /** {@code like} is a neighbour, whose counts are a good guess at this block's. */
-  Block(long number, Start start, @Nullable Block like) {
+  Block(long number, Start start, long[] words) {
     this.number = number;
     this.start = start;
-    int heard = like == null ? 0 : Math.min(RECORDS, like.heardCount + FIRST_CAPACITY);
-    int events = like == null ? 0 : Math.min(RECORDS, like.eventCount + like.eventCount / 4);
-    heardAt = new long[heard];
-    senders = new int[heard];
-    sentAt = new long[heard];
-    times = new long[events];
-    walls = new long[events];
-    kinds = new int[events];
-    details = new long[events];
+    this.words = words;
+    startTime = start.time();
   }
 
-  void addHeard(long at, int sender, long senderTime) {
-    if (heardCount == heardAt.length) {
-      int capacity = Math.max(FIRST_CAPACITY, 2 * heardCount);
-      heardAt = Arrays.copyOf(heardAt, capacity);
-      senders = Arrays.copyOf(senders, capacity);
-      sentAt = Arrays.copyOf(sentAt, capacity);
-    }
-    heardAt[heardCount] = at;
-    senders[heardCount] = sender;
-    sentAt[heardCount++] = senderTime;
+  void addHeard(long at, long heard) {
+    makeRoom(HEARD_WORDS);
+    words[HEARD_WORDS * heardCount] = at;
+    words[HEARD_WORDS * heardCount++ + 1] = heard;
   }
 
   void addNote(String note) {
@@ -72,17 +65,12 @@ public final class Block {
   }
 
   void addEvent(int type, int flag, HistoryDecoder record, long wallBefore) {
-    if (eventCount == times.length) {
-      int capacity = Math.max(FIRST_CAPACITY, 2 * eventCount);
-      times = Arrays.copyOf(times, capacity);
-      walls = Arrays.copyOf(walls, capacity);
-      kinds = Arrays.copyOf(kinds, capacity);
-      details = Arrays.copyOf(details, capacity);
-    }
-    times[eventCount] = record.time();
-    walls[eventCount] = record.wall();
-    kinds[eventCount] = flag << TYPE_BITS | type;
-    details[eventCount] = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
+    makeRoom(EVENT_WORDS);
+    int at = wordOf(eventCount);
+    words[at] = record.time();
+    words[at + WALL] = record.wall();
+    words[at + KIND] = flag << TYPE_BITS | type;
+    words[at + DETAIL] = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
     if (FlagNames.isKeyed(flag) && record.keyNumber() == HistoryDecoder.TEXT_KEY) {
       keys = with(keys, record.text());
     }
@@ -93,10 +81,24 @@ public final class Block {
     eventCount++;
   }
 
+  private int usedWords() {
+    return HEARD_WORDS * heardCount + EVENT_WORDS * eventCount;
+  }
+
+  private void makeRoom(int needed) {
+    if (usedWords() + needed > words.length) {
+      long[] larger = new long[Math.max(FIRST_WORDS, 2 * words.length)];
+      int back = EVENT_WORDS * eventCount;
+      System.arraycopy(words, 0, larger, 0, HEARD_WORDS * heardCount);
+      System.arraycopy(words, words.length - back, larger, larger.length - back, back);
+      words = larger;
+    }
+  }
+
   private @Nullable String[] with(@Nullable String @Nullable [] texts, String text) {
-    @Nullable String[] roomy = texts == null ? new String[times.length] : texts;
-    if (roomy.length < times.length) {
-      roomy = Arrays.copyOf(roomy, times.length);
+    @Nullable String[] roomy = texts == null ? new String[0] : texts;
+    if (eventCount >= roomy.length) {
+      roomy = Arrays.copyOf(roomy, 2 * eventCount + 2);
     }
     roomy[eventCount] = text;
     textBytes += TEXT_BYTES + 2 * text.length();
@@ -105,14 +107,25 @@ public final class Block {
 
   /** A note stays in the block of its event. */
   boolean isFull() {
-    return heardCount + eventCount >= RECORDS && nextNote == null;
+    return usedWords() > WORDS - EVENT_WORDS && nextNote == null;
   }
 
   long bytes() {
-    return OWN_BYTES
-        + (long) heardAt.length * HEARD_BYTES
-        + (long) times.length * EVENT_BYTES
-        + textBytes;
+    return OWN_BYTES + (long) words.length * Long.BYTES + textBytes;
+  }
+
+  /** Gives up its array. Whoever still holds the block must fetch it again. */
+  long[] evict() {
+    long[] freed = words;
+    words = NO_WORDS;
+    keys = null;
+    notes = null;
+    evicted = true;
+    return freed;
+  }
+
+  boolean isEvicted() {
+    return evicted;
   }
 
   public long number() {
@@ -121,7 +134,7 @@ public final class Block {
 
   /** Earlier blocks hold no event after this time, and nothing heard after the next. */
   public long startTime() {
-    return start.time();
+    return startTime;
   }
 
   /** Where the summary of all that earlier blocks heard is in scratch, if there is one. */
@@ -134,19 +147,15 @@ public final class Block {
   }
 
   public int heardThrough(long time) {
-    return countAtMost(heardAt, heardCount, time);
+    return countAtMost(0, HEARD_WORDS, heardCount, time);
   }
 
   public long heardAt(int index) {
-    return heardAt[index];
+    return words[HEARD_WORDS * index];
   }
 
-  public int sender(int index) {
-    return senders[index];
-  }
-
-  public long sentAt(int index) {
-    return sentAt[index];
+  public long heard(int index) {
+    return words[HEARD_WORDS * index + 1];
   }
 
   int eventCount() {
@@ -154,23 +163,27 @@ public final class Block {
   }
 
   int eventsThrough(long time) {
-    return countAtMost(times, eventCount, time);
+    return countAtMost(wordOf(0), -EVENT_WORDS, eventCount, time);
+  }
+
+  private int wordOf(int event) {
+    return words.length - EVENT_WORDS * (event + 1);
   }
 
   long time(int event) {
-    return times[event];
+    return words[wordOf(event)];
   }
 
   long wall(int event) {
-    return walls[event];
+    return words[wordOf(event) + WALL];
   }
 
   int type(int event) {
-    return kinds[event] & ((1 << TYPE_BITS) - 1);
+    return (int) words[wordOf(event) + KIND] & ((1 << TYPE_BITS) - 1);
   }
 
   int flag(int event) {
-    return kinds[event] >>> TYPE_BITS;
+    return (int) words[wordOf(event) + KIND] >>> TYPE_BITS;
   }
 
   /** Empty for a flag without keys. */
@@ -179,7 +192,7 @@ public final class Block {
       return "";
     }
     String text = textAt(keys, event);
-    return text != null ? text : Long.toString(details[event]);
+    return text != null ? text : Long.toString(words[wordOf(event) + DETAIL]);
   }
 
   @Nullable String note(int event) {
@@ -188,19 +201,25 @@ public final class Block {
 
   /** The event's wall time, except that what a restart ends had ended with the old process. */
   long lastAlive(int event) {
-    return type(event) == HistoryFormat.RESTART ? details[event] : walls[event];
+    return words[wordOf(event) + (type(event) == HistoryFormat.RESTART ? DETAIL : WALL)];
   }
 
   private static @Nullable String textAt(@Nullable String @Nullable [] texts, int event) {
     return texts == null || event >= texts.length ? null : texts[event];
   }
 
-  private static int countAtMost(long[] sorted, int count, long bound) {
-    int low = 0;
+  /** Gallops from the end, since most questions are about the newest records. */
+  private int countAtMost(int first, int step, int count, long bound) {
     int high = count;
+    int low = count - 1;
+    for (int stride = 4; low >= 0 && words[first + step * low] > bound; stride *= 2) {
+      high = low;
+      low -= stride;
+    }
+    low = Math.max(0, low + 1);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (sorted[middle] <= bound) {
+      if (words[first + step * middle] <= bound) {
         low = middle + 1;
       } else {
         high = middle;

@@ -13,6 +13,7 @@ final class BlockCache {
   private final Long2ObjectHashMap<Block> blocks = new Long2ObjectHashMap<>();
   private final ArrayDeque<Entry> oldestFirst = new ArrayDeque<>();
   private long bytesLeft;
+  private long[] spare = Block.NO_WORDS;
 
   BlockCache(long bytes) {
     bytesLeft = bytes;
@@ -36,11 +37,19 @@ final class BlockCache {
       } else {
         blocks.remove(oldest.key);
         bytesLeft += oldest.block.bytes();
+        spare = oldest.block.evict();
       }
     }
     Entry entry = new Entry(key(timeline, block.number), block);
     blocks.put(entry.key, block);
     oldestFirst.add(entry);
+  }
+
+  /** An array for a new block. Reusing the last one evicted keeps the collector out of it. */
+  long[] takeWords() {
+    long[] words = spare.length == Block.WORDS ? spare : new long[Block.WORDS];
+    spare = Block.NO_WORDS;
+    return words;
   }
 
   private static long key(int timeline, long number) {

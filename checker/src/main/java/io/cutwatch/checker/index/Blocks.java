@@ -20,15 +20,13 @@ import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Random access to one history, by time or position. Only the place and state at which each block
  * starts is kept; an old block is decoded again from the store when it is needed.
  *
- * <p>Every so often a block also has a <em>summary</em>: for each peer, the latest time heard in
- * all earlier blocks (Fowler and Zwaenepoel's dependency vector). A search therefore never goes
- * further back than the nearest summary, however old the thing that it looks for.
+ * <p>Every so often a block also has a {@link Summaries summary} of all earlier blocks. A search
+ * therefore never goes further back than the nearest summary, however old the thing that it seeks.
  */
 public final class Blocks {
   /** Keeps summaries to half a byte for each record. */
@@ -41,12 +39,6 @@ public final class Blocks {
   private static final int SUMMARY = 4;
   private static final int START_WORDS = 5;
 
-  /** Takes one entry of a summary. */
-  @FunctionalInterface
-  public interface Hearer {
-    void heard(int sender, long sentAt);
-  }
-
   private final RunIndex run;
   private final Scratch scratch;
   private final Lists lists;
@@ -57,12 +49,11 @@ public final class Blocks {
 
   private int peerCount;
   private int[] peers = {};
-  private long[] lastHeard = {};
   private int flagCount;
   private int[] flags = {};
   private long recordsSinceSummary;
 
-  private Block tail = new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), null);
+  private Block tail = new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), Block.NO_WORDS);
   private Block beforeTail = tail;
 
   Blocks(RunIndex run, long history, int timeline) {
@@ -76,14 +67,13 @@ public final class Blocks {
   void open(long offset, HistoryDecoder state) {
     direct = state.direct();
     starts = lists.create();
-    tail = begin(0, offset, state, writeSummary());
+    tail = begin(0, offset, state, run.summaries().write());
     beforeTail = tail;
   }
 
   void addPeer(int sender) {
     if (peerCount == peers.length) {
-      peers = Arrays.copyOf(peers, 2 * peerCount + 2);
-      lastHeard = Arrays.copyOf(lastHeard, peers.length);
+      peers = Arrays.copyOf(peers, peerCount + peerCount / 4 + 4);
     }
     peers[peerCount++] = sender;
   }
@@ -97,10 +87,13 @@ public final class Blocks {
 
   /** Adds a HEARD record, and returns its sender. */
   int addHeard(HistoryDecoder record) {
-    int peer = checked(record.argument(), peerCount);
-    lastHeard[peer] = Math.max(lastHeard[peer], record.sentAt());
-    tail.addHeard(record.heardAt(), peers[peer], record.sentAt());
-    return peers[peer];
+    return addHeardTo(tail, record);
+  }
+
+  private int addHeardTo(Block block, HistoryDecoder record) {
+    int sender = peers[checked(record.argument(), peerCount)];
+    block.addHeard(record.heardAt(), Heard.of(sender, record.sentAt()));
+    return sender;
   }
 
   /** Adds any other record, and returns the flag that it changes. */
@@ -140,7 +133,7 @@ public final class Blocks {
     recordsSinceSummary += tail.heardCount() + tail.eventCount();
     long summary = tail.heardCount() == 0 ? tail.summary() : NULL;
     if (summary == NULL && recordsSinceSummary >= (long) RECORDS_PER_SUMMARY_ENTRY * peerCount) {
-      summary = writeSummary();
+      summary = summarise();
     }
     run.cache().add(timeline, tail);
     beforeTail = tail;
@@ -153,24 +146,20 @@ public final class Blocks {
     scratch.set(entry + OFFSET, offset);
     scratch.set(entry + WALL, state.wall());
     scratch.set(entry + SUMMARY, summary);
-    return new Block(number, startOf(number), number == 0 ? null : tail);
+    return new Block(number, startOf(number), number == 0 ? Block.NO_WORDS : run.cache().takeWords());
   }
 
-  private long writeSummary() {
+  private long summarise() {
     recordsSinceSummary = 0;
-    long summary = scratch.allocate(Arena.INDEX, 1L + peerCount);
-    scratch.set(summary, peerCount);
-    for (int peer = 0; peer < peerCount; peer++) {
-      scratch.set(summary + 1 + peer, lastHeard[peer]);
-    }
-    return summary;
-  }
-
-  public void readSummary(long summary, Hearer hearer) {
-    int count = (int) scratch.get(summary);
-    run.effort().spend(count);
-    for (int peer = 0; peer < count; peer++) {
-      hearer.heard(peers[peer], scratch.get(summary + 1 + peer));
+    Summaries summaries = run.summaries();
+    for (Block block = tail; ; block = get(block.number - 1)) {
+      for (int i = 0; i < block.heardCount(); i++) {
+        summaries.include(block.heard(i));
+      }
+      if (block.summary() != NULL) {
+        summaries.read(block.summary(), summaries::include);
+        return summaries.write();
+      }
     }
   }
 
@@ -180,7 +169,7 @@ public final class Blocks {
       return tail;
     }
     if (time > beforeTail.startTime()) {
-      return beforeTail;
+      return get(beforeTail.number);
     }
     return get(Math.max(0, lists.countAtMost(starts, TIME, time - 1) - 1));
   }
@@ -201,12 +190,15 @@ public final class Blocks {
   }
 
   public Block get(long number) {
-    if (number >= beforeTail.number) {
-      return number == tail.number ? tail : beforeTail;
+    if (number == tail.number) {
+      return tail;
+    }
+    if (number == beforeTail.number && !beforeTail.isEvicted()) {
+      return beforeTail;
     }
     Block block = run.cache().get(timeline, number);
     if (block == null) {
-      block = decode(number, lists.get(starts, number + 1, OFFSET), tail);
+      block = decode(number, lists.get(starts, number + 1, OFFSET), run.cache().takeWords());
       run.cache().add(timeline, block);
     }
     return block;
@@ -222,7 +214,7 @@ public final class Blocks {
         scratch.get(entry + SUMMARY));
   }
 
-  private Block decode(long number, long endOffset, @Nullable Block like) {
+  private Block decode(long number, long endOffset, long[] words) {
     Block.Start start = startOf(number);
     byte[] bytes = new byte[Math.toIntExact(endOffset - start.offset())];
     if (bytes.length > 0) {
@@ -232,11 +224,11 @@ public final class Blocks {
     HistoryDecoder record = new HistoryDecoder();
     record.resume(direct, start.time(), start.position(), start.wall());
     record.feed(bytes, 0, bytes.length);
-    Block block = new Block(number, start, like);
+    Block block = new Block(number, start, words);
     long wallBefore = record.wall();
     for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
       if (type == HistoryDecoder.HEARD) {
-        block.addHeard(record.heardAt(), peers[(int) record.argument()], record.sentAt());
+        addHeardTo(block, record);
       } else {
         addTo(block, type, record, wallBefore);
         wallBefore = record.wall();
@@ -247,7 +239,7 @@ public final class Blocks {
 
   void save(Saver out) {
     out.put(starts).put(direct).put(recordsSinceSummary);
-    out.put(peers, peerCount).put(lastHeard, peerCount).put(flags, flagCount);
+    out.put(peers, peerCount).put(flags, flagCount);
   }
 
   void load(Loader in, long readBytes) {
@@ -255,12 +247,11 @@ public final class Blocks {
     direct = in.nextBoolean();
     recordsSinceSummary = in.nextLong();
     peers = in.nextInts();
-    lastHeard = in.nextLongs();
     flags = in.nextInts();
     peerCount = peers.length;
     flagCount = flags.length;
     if (starts != NULL) {
-      tail = decode(lists.size(starts) - 1, readBytes, null);
+      tail = decode(lists.size(starts) - 1, readBytes, Block.NO_WORDS);
       beforeTail = tail;
     }
   }

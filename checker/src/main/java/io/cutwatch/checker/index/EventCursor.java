@@ -42,37 +42,40 @@ public final class EventCursor {
   }
 
   public long time() {
-    return block.time(event);
-  }
-
-  public long wall() {
-    return block.wall(event);
+    return loaded().time(event);
   }
 
   /** {@link FlagNames#NONE} unless the event changes a flag. */
   public int flag() {
-    return block.flag(event);
+    return loaded().flag(event);
   }
 
   public String key() {
-    return block.key(event);
+    return loaded().key(event);
   }
 
   public boolean raises() {
-    return block.type(event) == HistoryFormat.RAISE;
+    return loaded().type(event) == HistoryFormat.RAISE;
   }
 
   /** Whether the event ends every interval: a restart, or either end of a gap. */
   public boolean splits() {
-    return clearsFlags() || block.type(event) == HistoryFormat.RESUME;
+    return clearsFlags() || loaded().type(event) == HistoryFormat.RESUME;
   }
 
   public boolean clearsFlags() {
-    return opensGap() || block.type(event) == HistoryFormat.RESTART;
+    return opensGap() || loaded().type(event) == HistoryFormat.RESTART;
   }
 
   public boolean opensGap() {
-    return block.type(event) == HistoryFormat.GAP;
+    return loaded().type(event) == HistoryFormat.GAP;
+  }
+
+  private Block loaded() {
+    if (block.isEvicted()) {
+      block = timeline.blocks().get(block.number);
+    }
+    return block;
   }
 
   public void save(Saver out) {

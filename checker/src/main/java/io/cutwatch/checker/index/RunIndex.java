@@ -18,6 +18,7 @@ public final class RunIndex {
   private final Scratch scratch;
   private final BlockCache cache;
   private final Effort effort;
+  private final Summaries summaries;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier = new Frontier();
 
@@ -35,11 +36,15 @@ public final class RunIndex {
     this.scratch = scratch;
     cache = new BlockCache(cacheBytes);
     effort = new Effort(scratch);
+    summaries = new Summaries(scratch, effort);
   }
 
   public Timeline timeline(long history) {
     Timeline timeline = byHistory.get(history);
     if (timeline == null) {
+      if (timelines.size() == Heard.MAX_TIMELINES) {
+        throw new IllegalStateException("a run can have " + Heard.MAX_TIMELINES + " histories");
+      }
       timeline = new Timeline(this, history, timelines.size());
       timelines.add(timeline);
       byHistory.put(history, timeline);
@@ -118,6 +123,10 @@ public final class RunIndex {
 
   public Frontier frontier() {
     return frontier;
+  }
+
+  public Summaries summaries() {
+    return summaries;
   }
 
   public Effort effort() {

@@ -68,7 +68,7 @@ public final class Timeline {
       long wallBefore = record.wall();
       for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
         if (type == HistoryDecoder.HEARD) {
-          frontier.heard(blocks.addHeard(record), record.sentAt(), record.heardAt());
+          frontier.heard(blocks.addHeard(record), record.sentAt(), number, record.heardAt());
         } else {
           take(type, blocks.add(type, record, wallBefore));
           wallBefore = record.wall();

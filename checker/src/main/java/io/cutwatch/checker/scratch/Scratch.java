@@ -24,15 +24,17 @@ public final class Scratch {
   private static final int MIN_FRAMES = 4;
   private static final int CHARS_PER_WORD = 4;
 
-  private static final class Frame {
-    final long[] words = new long[PAGE_WORDS];
-    int page;
-    boolean used;
-    boolean dirty;
-  }
+  /** Frames lie in slabs, so that reaching a word misses the processor's cache only once. */
+  private static final int SLAB_SHIFT = 15;
+
+  private static final int SLAB_WORDS = 1 << SLAB_SHIFT;
+  private static final byte USED = 1;
+  private static final byte DIRTY = 2;
 
   private final ShadowedFile file;
-  private final Frame[] frames;
+  private final long[][] slabs;
+  private final int[] pageIn;
+  private final byte[] marks;
   private int frameCount;
   private int hand;
 
@@ -45,17 +47,20 @@ public final class Scratch {
 
   public Scratch(PageFile file, long memoryBytes) {
     this.file = new ShadowedFile(file);
-    frames = new Frame[(int) Math.max(MIN_FRAMES, memoryBytes / (PAGE_WORDS * Long.BYTES))];
+    int frames = (int) Math.max(MIN_FRAMES, memoryBytes / (PAGE_WORDS * Long.BYTES));
+    slabs = new long[(frames >> (SLAB_SHIFT - PAGE_SHIFT)) + 1][];
+    pageIn = new int[frames];
+    marks = new byte[frames];
   }
 
   public long get(long address) {
-    return frameAt(address).words[(int) address & (PAGE_WORDS - 1)];
+    int word = locate(address, USED);
+    return slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)];
   }
 
   public void set(long address, long value) {
-    Frame frame = frameAt(address);
-    frame.dirty = true;
-    frame.words[(int) address & (PAGE_WORDS - 1)] = value;
+    int word = locate(address, USED | DIRTY);
+    slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)] = value;
   }
 
   @SuppressWarnings("EnumOrdinal") // An array beats a map here, and the checkpoint has a version.
@@ -107,7 +112,7 @@ public final class Scratch {
 
   public void save(Saver out) {
     for (int i = 0; i < frameCount; i++) {
-      writeBack(frames[i]);
+      writeBack(i);
     }
     file.save(out);
     out.put(pageCount).put(arenaNext, arenaNext.length);
@@ -142,47 +147,47 @@ public final class Scratch {
     return address;
   }
 
-  private Frame frameAt(long address) {
+  private int locate(long address, int mark) {
     int page = (int) (address >>> PAGE_SHIFT);
-    int index = frameOf[page];
-    Frame frame = index == 0 ? bringIn(page) : frames[index - 1];
-    frame.used = true;
-    return frame;
+    int frame = frameOf[page] - 1;
+    if (frame < 0) {
+      frame = bringIn(page);
+    }
+    marks[frame] |= (byte) mark;
+    return frame << PAGE_SHIFT | ((int) address & (PAGE_WORDS - 1));
   }
 
-  private Frame bringIn(int page) {
+  private int bringIn(int page) {
     misses++;
-    int index = frameCount < frames.length ? newFrame() : evict();
-    Frame frame = frames[index];
-    file.read(page, frame.words);
-    frame.page = page;
-    frameOf[page] = index + 1;
+    int frame = frameCount < marks.length ? frameCount++ : evict();
+    int word = frame << PAGE_SHIFT;
+    if (slabs[word >>> SLAB_SHIFT] == null) {
+      slabs[word >>> SLAB_SHIFT] = new long[SLAB_WORDS];
+    }
+    file.read(page, slabs[word >>> SLAB_SHIFT], word & (SLAB_WORDS - 1));
+    pageIn[frame] = page;
+    frameOf[page] = frame + 1;
     return frame;
-  }
-
-  private int newFrame() {
-    frames[frameCount] = new Frame();
-    return frameCount++;
   }
 
   /** The clock algorithm: takes the first frame not used since the hand last passed it. */
   private int evict() {
     while (true) {
-      hand = (hand + 1) % frames.length;
-      Frame frame = frames[hand];
-      if (!frame.used) {
-        writeBack(frame);
-        frameOf[frame.page] = 0;
+      hand = (hand + 1) % marks.length;
+      if ((marks[hand] & USED) == 0) {
+        writeBack(hand);
+        frameOf[pageIn[hand]] = 0;
         return hand;
       }
-      frame.used = false;
+      marks[hand] &= ~USED;
     }
   }
 
-  private void writeBack(Frame frame) {
-    if (frame.dirty) {
-      file.write(frame.page, frame.words);
-      frame.dirty = false;
+  private void writeBack(int frame) {
+    if ((marks[frame] & DIRTY) != 0) {
+      int word = frame << PAGE_SHIFT;
+      file.write(pageIn[frame], slabs[word >>> SLAB_SHIFT], word & (SLAB_WORDS - 1));
+      marks[frame] &= ~DIRTY;
     }
   }
 }

@@ -35,19 +35,19 @@ final class ShadowedFile {
     this.file = file;
   }
 
-  void read(int page, long[] into) {
+  void read(int page, long[] into, int at) {
     if (page >= slots.length || slots[page] == NO_SLOT) {
-      Arrays.fill(into, 0);
+      Arrays.fill(into, at, at + Scratch.PAGE_WORDS, 0);
       return;
     }
     file.read(offsetOf(slots[page]), bytes.clear());
     if (checksum() != checksums[page]) {
       throw new IllegalStateException("the checker's scratch file is damaged");
     }
-    words.get(0, into);
+    words.get(0, into, at, Scratch.PAGE_WORDS);
   }
 
-  void write(int page, long[] from) {
+  void write(int page, long[] from, int at) {
     if (page >= slots.length) {
       slots = Arrays.copyOf(slots, page + page / 2 + 1);
       checksums = Arrays.copyOf(checksums, slots.length);
@@ -57,7 +57,7 @@ final class ShadowedFile {
       taken.set(firstFree);
       slots[page] = firstFree;
     }
-    words.put(0, from);
+    words.put(0, from, at, Scratch.PAGE_WORDS);
     checksums[page] = checksum();
     file.write(offsetOf(slots[page]), bytes.clear());
   }
