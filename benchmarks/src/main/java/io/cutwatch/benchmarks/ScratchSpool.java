@@ -15,7 +15,7 @@ import java.util.List;
 
 /** Real probes on a temporary spool, and the one thing that a shipper does for them. */
 final class ScratchSpool implements AutoCloseable {
-  private static final String RUN = "benchmark";
+  static final String RUN = "benchmark";
 
   /** Never reached, so that no figure is that of a probe which drops its records. */
   private static final long NO_LIMIT = Long.MAX_VALUE;

@@ -136,29 +136,32 @@ final class DirectProbe extends RecordingProbe implements Channel {
   private void hear(long sender, long sentAt) {
     int peer = peers.indexOf(sender);
     if (peer == PeerTable.ABSENT) {
-      hearStranger(sender, sentAt);
-    } else if (sentAt > peers.time(peer) && writer.heard(peers.number(peer), sentAt, 1)) {
+      peer = meet(sender, sentAt);
+    }
+    if (peer != PeerTable.ABSENT
+        && sentAt > peers.time(peer)
+        && writer.heard(peers.number(peer), sentAt, 1)) {
       peers.setTime(peer, sentAt);
     }
   }
 
-  private void hearStranger(long sender, long sentAt) {
+  /** Returns a new peer's index, or deals with the stamp itself if there can be none. */
+  private int meet(long sender, long sentAt) {
     if (sender == id) {
       if (sentAt > state.time) {
         event(DAMAGE); // This process never made that stamp.
       }
-      return;
+      return PeerTable.ABSENT;
     }
     int number = writer.peer(sender);
     if (number == UNNUMBERED) {
       writer.heard(number, sentAt, 1); // In a gap: only the time moves.
-      return;
+      return PeerTable.ABSENT;
     }
     if (peers.isFull()) {
       peers.clear(); // Forgetting costs a second PEER record for those that come back.
     }
-    peers.add(sender, number);
-    hear(sender, sentAt);
+    return peers.add(sender, number);
   }
 
   /** {@link Hash#of} over the two words, with the result left in the high half. */

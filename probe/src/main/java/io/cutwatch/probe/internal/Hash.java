@@ -15,7 +15,7 @@ public final class Hash {
   }
 
   /** Folds in little-endian words, the last one padded with zeros. */
-  static long of(long seed, byte[] bytes, int length) {
+  public static long of(long seed, byte[] bytes, int length) {
     long hash = seed + length;
     int at = 0;
     for (; at + Long.BYTES <= length; at += Long.BYTES) {
