@@ -14,7 +14,9 @@ public interface Faults {
     SPOOL_FULL,
     SPOOL_FREED,
     /** Nothing of the history from here on reaches the store. */
-    CUT_OFF
+    CUT_OFF,
+    /** Nothing of the history reaches the store at all, and its host never lists it. */
+    HOST_LOST
   }
 
   Set<Fault> before(Step step);

@@ -11,23 +11,27 @@ import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds findings to the oracle as they appear, for a run in which history may be late but none is
  * lost. Every method throws {@link AssertionError} at a wrong one.
  */
 public final class Judge {
+  private final List<Step> steps;
   private final Map<String, Answer> answers;
   private final Map<List<Object>, String> instanceIds = new HashMap<>();
   private final Map<List<String>, Match> matchesById = new HashMap<>();
 
   public Judge(Scenario scenario) {
+    steps = scenario.steps();
     answers = Oracle.answers(scenario);
   }
 
@@ -53,6 +57,7 @@ public final class Judge {
     for (CutEntry entry : detection.cut()) {
       Interval truth = requireNonNull(match.cut().get(entry.process()));
       require(entry.from() == truth.from(), "wrong from", detection);
+      require(Objects.equals(entry.note(), noteAtStartOf(truth)), "wrong note", detection);
       require(
           Objects.equals(entry.startMicros(), truth.startMicros()), "wrong start time", detection);
       require(
@@ -84,6 +89,13 @@ public final class Judge {
     return answer(watch).matches().stream()
         .filter(match -> !instanceIds.containsKey(List.of(watch, match.instance())))
         .toList();
+  }
+
+  private @Nullable String noteAtStartOf(Interval interval) {
+    Step start = interval.from() == 0 ? null : steps.get(interval.startStep());
+    return start != null && start.op() instanceof Step.SetFlag
+        ? Recording.noteFor(start.wallMicros())
+        : null;
   }
 
   private static Claim claim(CutEntry entry) {

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The histories that real probes write for a scenario. */
 public final class Recording {
@@ -89,6 +90,11 @@ public final class Recording {
       flagNames.forEach(scripted.probe()::flag);
       recorders.put(process, new Recorder(scripted));
     }
+    for (Step step : scenario.steps()) {
+      // A lost host takes the earlier steps of its process with it.
+      requireNonNull(recorders.get(step.process())).followsFault |=
+          faults.before(step).contains(Fault.HOST_LOST);
+    }
     for (int i = 0; i < scenario.steps().size(); i++) {
       Step step = scenario.steps().get(i);
       Recorder recorder = requireNonNull(recorders.get(step.process()));
@@ -110,6 +116,11 @@ public final class Recording {
   /** Whether a fault happened before the step with this index, causally. */
   public boolean followsFault(int step) {
     return step >= 0 && followsFault.get(step);
+  }
+
+  /** Some changes of a flag carry a note. */
+  static @Nullable String noteFor(@Nullable Long wallMicros) {
+    return wallMicros != null && wallMicros % 70 == 0 ? "at " + wallMicros : null;
   }
 
   /** In a live run, a watch on a flag that nobody declared would end incomplete. */
@@ -138,9 +149,11 @@ public final class Recording {
 
     if (step.op() instanceof Step.SetFlag set) {
       if (set.flag().key() == null) {
-        probe.flag(set.flag().name()).set(set.value());
+        probe.flag(set.flag().name()).set(set.value(), noteFor(step.wallMicros()));
       } else {
-        probe.keyedFlag(set.flag().name()).set(set.flag().key(), set.value());
+        probe
+            .keyedFlag(set.flag().name())
+            .set(set.flag().key(), set.value(), noteFor(step.wallMicros()));
       }
     } else if (step.op() instanceof Step.Send send) {
       messages.put(send.message(), new Message(probe.stamp(), recorder.followsFault));
@@ -168,6 +181,9 @@ public final class Recording {
     if (faults.contains(Fault.CUT_OFF)) {
       recorder.cutOffAt = Math.min(recorder.cutOffAt, recorder.scripted.length());
       recorder.followsFault = true;
+    }
+    if (faults.contains(Fault.HOST_LOST)) {
+      recorder.cutOffAt = 0;
     }
     if (faults.contains(Fault.SPOOL_FREED)) {
       recorder.scripted.endGap();

@@ -28,10 +28,13 @@ import org.junit.jupiter.params.provider.EnumSource;
  * match that the faults cannot touch is still found.
  */
 class DamageTest {
+  /** These lose nothing until a user abandons what is missing. */
+  private static final Set<Fault> LATENESS = Set.of(Fault.CUT_OFF, Fault.HOST_LOST);
+
   @ParameterizedTest
   @EnumSource
   void historiesThatAreCutOff(StampKind kind) {
-    check(kind, Set.of(Fault.CUT_OFF));
+    check(kind, LATENESS);
   }
 
   @ParameterizedTest
@@ -87,7 +90,7 @@ class DamageTest {
       this.kind = kind;
       recording = new Recording(scenario, kind, faults);
       judge = new Judge(scenario);
-      anythingLost = !faults.kinds().equals(Set.of(Fault.CUT_OFF));
+      anythingLost = !faults.kinds().equals(LATENESS);
     }
 
     void run(long seed) {
@@ -156,15 +159,17 @@ class DamageTest {
 
     /** No fault is in the past of a start. A watch on wall times needs the ends too. */
     private boolean isUntouched(Match match, Watch watch) {
-      boolean cutIsWhole =
+      List<History> cut =
           recording.histories().stream()
               .filter(history -> match.cut().containsKey(history.process()))
-              .allMatch(History::whole);
+              .toList();
+      boolean cutIsWhole = cut.stream().allMatch(History::whole);
       // Vector stamps need no other process's history.
       if (kind == StampKind.VECTOR && cutIsWhole && !anythingLost) {
         return true;
       }
-      return match.cut().values().stream()
+      return cut.stream().allMatch(history -> history.bytes().length > 0)
+          && match.cut().values().stream()
               .noneMatch(interval -> recording.followsFault(interval.startStep()))
           && (cutIsWhole || (watch.withinMicros() == null && watch.sinceMicros() == null));
     }

@@ -49,6 +49,7 @@ final class Host implements Findings {
   private byte[] storedCheckpoint;
   private byte[] pendingCheckpoint;
   private boolean room = true;
+  private boolean backlog;
   private long nowNanos;
 
   Host(Random random, Recording recording, Share share, Consumer<Detection> detections) {
@@ -63,13 +64,18 @@ final class Host implements Findings {
     onConclusion = listener;
   }
 
+  /** Has {@link #play} take no step until all has been handed over. */
+  void buildUpBacklog() {
+    backlog = true;
+  }
+
   /** Hands over everything, shuffled, except that the facts keep their order. */
   void play(List<WatchSpec> specs, List<RunFacts> factsInOrder) {
     List<Runnable> inputs = growths();
     Iterator<RunFacts> nextFacts = factsInOrder.iterator();
     factsInOrder.forEach(each -> insert(inputs, () -> tell(nextFacts.next())));
     specs.forEach(spec -> insert(inputs, () -> addWatch(spec)));
-    int stepsBetween = List.of(0, 1, 3, 50).get(random.nextInt(4));
+    int stepsBetween = backlog ? 0 : List.of(0, 1, 3, 50).get(random.nextInt(4));
     double upsetRate = random.nextInt(3) * 6.0 / inputs.size();
     boolean pressure = random.nextInt(3) == 0;
     for (Runnable input : inputs) {

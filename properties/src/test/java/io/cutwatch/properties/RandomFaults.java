@@ -14,7 +14,12 @@ record RandomFaults(long seed, Set<Fault> kinds, int oneStepIn) implements Fault
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     for (Fault fault : kinds) {
       long hash = (seed * 31 + fault.ordinal()) * 1_000_003 + step.toJson().hashCode();
-      int odds = fault == Fault.SPOOL_FREED ? Math.min(oneStepIn, 6) : oneStepIn;
+      int odds =
+          switch (fault) {
+            case SPOOL_FREED -> Math.min(oneStepIn, 6);
+            case HOST_LOST -> 4 * oneStepIn;
+            default -> oneStepIn;
+          };
       if (new SplittableRandom(hash).nextInt(odds) == 0
           && (fault != Fault.BAD_STAMP || step.op() instanceof Step.Receive)) {
         faults.add(fault);

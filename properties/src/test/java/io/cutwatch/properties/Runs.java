@@ -3,6 +3,7 @@ package io.cutwatch.properties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
@@ -25,10 +26,12 @@ final class Runs {
   /** The roster is given, then the run finishes, then its one host lists the histories. */
   static List<RunFacts> facts(Recording recording) {
     List<String> roster = roster(recording);
+    List<String> lostHosts =
+        recording.histories().stream().anyMatch(Runs::isOnLostHost) ? List.of("lost") : List.of();
     return List.of(
         new RunFacts(1, roster, false, List.of(), List.of(), List.of()),
         new RunFacts(2, roster, true, List.of("host"), List.of(), List.of()),
-        new RunFacts(3, roster, true, List.of(), listed(recording), List.of()));
+        new RunFacts(3, roster, true, lostHosts, listed(recording), List.of()));
   }
 
   /** The user abandons what was cut off. */
@@ -36,7 +39,11 @@ final class Runs {
     List<RunFacts.Loss> losses =
         recording.histories().stream()
             .filter(History::cutOff)
-            .map(history -> new RunFacts.Loss(history.id(), history.name(), "abandoned"))
+            .map(
+                history ->
+                    isOnLostHost(history)
+                        ? new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned")
+                        : new RunFacts.Loss(history.id(), history.name(), "abandoned"))
             .toList();
     return new RunFacts(4, roster(recording), true, List.of(), listed(recording), losses);
   }
@@ -75,12 +82,17 @@ final class Runs {
         .orElseThrow();
   }
 
+  private static boolean isOnLostHost(History history) {
+    return history.bytes().length == 0;
+  }
+
   private static List<String> roster(Recording recording) {
     return recording.histories().stream().map(History::name).distinct().toList();
   }
 
   private static List<RunFacts.Listed> listed(Recording recording) {
     return recording.histories().stream()
+        .filter(history -> !isOnLostHost(history))
         .map(
             history ->
                 new RunFacts.Listed(

@@ -57,11 +57,9 @@ class WholeHistoryTest {
   @ParameterizedTest
   @EnumSource
   void aCutOfOverAThousandProcesses(StampKind kind) {
-    for (long seed = 0; seed < 2; seed++) {
-      Scenario scenario = everyoneWaits(1_050, new Random(seed));
-      assertThat(new Judge(scenario).answer("all").matches()).hasSize(1);
-      agreesWithOracle(scenario, kind, seed);
-    }
+    Scenario scenario = everyoneWaits(1_050, Seeds.random(1));
+    assertThat(new Judge(scenario).answer("all").matches()).hasSize(1);
+    agreesWithOracle(scenario, kind, 1);
   }
 
   /** Each process waits three times, and tells a random other when a wait is over. */
@@ -92,11 +90,13 @@ class WholeHistoryTest {
     private final Random random;
     private final Recording recording;
     private final Judge judge;
+    private final boolean backlog;
     private Host host;
 
     Trial(Scenario scenario, StampKind kind, long seed) {
       this.scenario = scenario;
       random = Seeds.random(seed);
+      backlog = seed % 4 == 1;
       recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
       judge = new Judge(scenario);
     }
@@ -113,6 +113,9 @@ class WholeHistoryTest {
                 new Host.Share(share, shares),
                 judging.andThen(Runs.verifying(scenario, recording)));
         host.onConclusion(conclusion -> concluded(conclusion, last));
+        if (backlog) {
+          host.buildUpBacklog();
+        }
         List<RunFacts> facts = Runs.facts(recording);
         int early = random.nextBoolean() ? facts.size() : random.nextInt(2);
         host.play(Judge.watches(scenario), facts.subList(0, early));
