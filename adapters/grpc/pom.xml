@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
-      <artifactId>grpc-stub</artifactId>
+      <artifactId>grpc-services</artifactId>
       <version>${grpc.version}</version>
       <scope>test</scope>
     </dependency>

@@ -20,6 +20,8 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   /** Enough for a round-robin balancer to come round to the right one of this many servers. */
   private static final int TRIES_WITHOUT_PAUSE = 32;
 
+  private static final long PAUSE_STEP_MILLIS = 5;
+
   private final Channel channel;
   private final MethodDescriptor<Notice, Notice> method;
   private final CallOptions options;
@@ -78,8 +80,8 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
       // It reached another server, or overtook its call.
       attempt();
     } else {
-      CompletableFuture.delayedExecutor(1L << (tries - TRIES_WITHOUT_PAUSE), TimeUnit.MILLISECONDS)
-          .execute(this::attempt);
+      long pauseMillis = PAUSE_STEP_MILLIS * (tries - TRIES_WITHOUT_PAUSE + 1);
+      CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS).execute(this::attempt);
     }
   }
 }

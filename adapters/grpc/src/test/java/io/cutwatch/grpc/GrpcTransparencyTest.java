@@ -10,11 +10,22 @@ import io.cutwatch.probe.Probe;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.stub.BlockingClientCall;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
@@ -95,6 +106,34 @@ class GrpcTransparencyTest {
       assertThat(stream.read()).isEqualTo("hello");
       stream.halfClose();
       assertThat(stream.read()).isNull();
+    }
+  }
+
+  @Test
+  void generatedProtobufServicesAndStubsWork() throws Exception {
+    HealthStatusManager health = new HealthStatusManager();
+    Server listening =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .addService(GrpcStamps.service(server, health.getHealthService()))
+            .build()
+            .start();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(listening.getListenSockets().get(0))
+            .usePlaintext()
+            .intercept(GrpcStamps.client(client))
+            .build();
+    try {
+      HealthGrpc.HealthBlockingStub stub = HealthGrpc.newBlockingStub(channel);
+      HealthCheckRequest request = HealthCheckRequest.newBuilder().setService("ledger").build();
+      health.setStatus("ledger", ServingStatus.SERVING);
+      assertThat(stub.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+      Iterator<HealthCheckResponse> changes = stub.watch(request);
+      assertThat(changes.next().getStatus()).isEqualTo(ServingStatus.SERVING);
+      health.setStatus("ledger", ServingStatus.NOT_SERVING);
+      assertThat(changes.next().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+    } finally {
+      channel.shutdownNow();
+      listening.shutdownNow();
     }
   }
 

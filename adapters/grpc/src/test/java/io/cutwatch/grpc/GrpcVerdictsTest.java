@@ -14,6 +14,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -143,6 +144,30 @@ class GrpcVerdictsTest {
         },
         Verdict.DETECTED,
         2);
+  }
+
+  @Test
+  void aStreamWhoseNoticeIsNeverAnsweredGoesOnAndIsCounted() throws Exception {
+    ServerInterceptor swallowNotices =
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            boolean notice = call.getMethodDescriptor().getFullMethodName().contains("Notice");
+            return notice ? new ServerCall.Listener<>() {} : next.startCall(call, headers);
+          }
+        };
+    assertOutcome(
+        handover -> {
+          ServerCallHandler<String, String> server = closingServer(on("two", handover::take));
+          try (Loopback link =
+              new Loopback(
+                  handover.giver(), handover.taker(), BIDI_STREAMING, server, 1, swallowNotices)) {
+            talk(link, BIDI_STREAMING, on("two", handover::release), event -> {});
+          }
+        },
+        Verdict.DETECTED,
+        List.of("one", "two", "half-close").size());
   }
 
   private static void clientGives(

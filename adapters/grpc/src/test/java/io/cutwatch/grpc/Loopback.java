@@ -11,6 +11,8 @@ import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.NameResolverRegistry;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -65,7 +67,8 @@ final class Loopback implements AutoCloseable {
       @Nullable Probe server,
       MethodType type,
       ServerCallHandler<String, String> handler,
-      int serverCount)
+      int serverCount,
+      ServerInterceptor... outsideTheAdapter)
       throws IOException {
     method =
         MethodDescriptor.newBuilder(TEXT, TEXT)
@@ -75,9 +78,11 @@ final class Loopback implements AutoCloseable {
     ServerServiceDefinition service =
         ServerServiceDefinition.builder("test.Tokens").addMethod(method, handler).build();
     for (int i = 0; i < serverCount; i++) {
+      ServerServiceDefinition served =
+          server == null ? service : GrpcStamps.service(server, service);
       servers.add(
           NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
-              .addService(server == null ? service : GrpcStamps.service(server, service))
+              .addService(ServerInterceptors.intercept(served, outsideTheAdapter))
               .build()
               .start());
     }

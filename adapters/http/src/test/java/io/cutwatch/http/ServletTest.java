@@ -35,6 +35,7 @@ class ServletTest {
     "close the writer, 200, 5",
     "reset, 200, 0",
     "redirect, 302, 0",
+    "redirect for good, 308, 0",
     "send an error, 409,",
     "throw, 500,",
     "complete later, 200, 0",
@@ -99,6 +100,7 @@ class ServletTest {
         release.run();
         switch (how) {
           case "redirect" -> response.sendRedirect("/elsewhere");
+          case "redirect for good" -> response.sendRedirect("/elsewhere", 308);
           case "send an error" -> response.sendError(409);
           default -> throw new IllegalStateException("a failure that the test planted");
         }

@@ -52,6 +52,24 @@ final class StampedResponse extends HttpServletResponseWrapper {
   }
 
   @Override
+  public void sendRedirect(String location, int status) throws IOException {
+    restamp();
+    super.sendRedirect(location, status);
+  }
+
+  @Override
+  public void sendRedirect(String location, boolean clear) throws IOException {
+    restamp();
+    super.sendRedirect(location, clear);
+  }
+
+  @Override
+  public void sendRedirect(String location, int status, boolean clear) throws IOException {
+    restamp();
+    super.sendRedirect(location, status, clear);
+  }
+
+  @Override
   public void setContentLength(int length) {
     restamp();
     super.setContentLength(length);
