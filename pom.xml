@@ -15,6 +15,7 @@
     <module>wire</module>
     <module>store</module>
     <module>shipper</module>
+    <module>simulation</module>
     <module>watch</module>
     <module>checker</module>
     <module>trace</module>

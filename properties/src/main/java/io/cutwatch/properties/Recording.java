@@ -71,6 +71,7 @@ public final class Recording {
   private final Map<String, Recorder> recorders = new LinkedHashMap<>();
   private final Map<String, Message> messages = new HashMap<>();
   private final BitSet followsFault = new BitSet();
+  private final List<Long> lengths = new ArrayList<>();
   private final List<History> histories = new ArrayList<>();
 
   public static Recording of(Scenario scenario, StampKind kind) {
@@ -100,6 +101,7 @@ public final class Recording {
       Recorder recorder = requireNonNull(recorders.get(step.process()));
       play(step, recorder, faults.before(step));
       followsFault.set(i, recorder.followsFault);
+      lengths.add(recorder.scripted.length());
     }
     recorders.forEach((process, recorder) -> keep(process, faults.nameOf(process), recorder));
   }
@@ -111,6 +113,11 @@ public final class Recording {
 
   public History history(long id) {
     return histories.stream().filter(history -> history.id() == id).findAny().orElseThrow();
+  }
+
+  /** The length of its process's history after the step with this index. */
+  public long lengthAfter(int step) {
+    return lengths.get(step);
   }
 
   /** Whether a fault happened before the step with this index, causally. */

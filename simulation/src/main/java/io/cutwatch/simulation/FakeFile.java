@@ -1,0 +1,87 @@
+package io.cutwatch.simulation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+
+/** A file's bytes as programs see them, and as they are on the platter. */
+final class FakeFile {
+  private static final class Write {
+    final int position;
+    final byte[] bytes;
+
+    Write(int position, byte[] bytes) {
+      this.position = position;
+      this.bytes = bytes;
+    }
+  }
+
+  byte[] visible = {};
+
+  private byte[] durable = {};
+  private final List<Write> unsynced = new ArrayList<>();
+
+  void write(int position, byte[] bytes) {
+    visible = overlay(visible, position, bytes);
+    unsynced.add(new Write(position, bytes.clone()));
+  }
+
+  void sync() {
+    syncAllBut(0);
+  }
+
+  void syncAllBut(int lastWrites) {
+    while (unsynced.size() > lastWrites) {
+      Write write = unsynced.remove(0);
+      durable = overlay(durable, write.position, write.bytes);
+    }
+  }
+
+  /** What might be left after a power loss: each unsynced write whole, torn, garbled or gone. */
+  FakeFile afterPowerLoss(Random random) {
+    byte[] left = durable.clone();
+    for (Write write : unsynced) {
+      byte[] bytes = write.bytes;
+      switch (random.nextInt(5)) {
+        case 0 -> bytes = write.bytes;
+        case 1 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length + 1));
+        case 2 -> {
+          bytes = bytes.clone();
+          Arrays.fill(bytes, random.nextInt(bytes.length + 1), bytes.length, (byte) 0x55);
+        }
+        default -> bytes = new byte[0];
+      }
+      left = overlay(left, write.position, bytes);
+    }
+    FakeFile file = new FakeFile();
+    file.replace(left);
+    return file;
+  }
+
+  void corrupt(Random random) {
+    byte[] bytes = visible.clone();
+    if (random.nextInt(4) == 0) {
+      bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length + 1));
+    } else if (bytes.length > 0) {
+      bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+    replace(bytes);
+  }
+
+  private void replace(byte[] bytes) {
+    visible = bytes;
+    durable = bytes.clone();
+    unsynced.clear();
+  }
+
+  private static byte[] overlay(byte[] base, int position, byte[] bytes) {
+    if (bytes.length == 0) {
+      return base;
+    }
+    int end = position + bytes.length;
+    byte[] result = end > base.length ? Arrays.copyOf(base, end) : base;
+    System.arraycopy(bytes, 0, result, position, bytes.length);
+    return result;
+  }
+}

@@ -1,0 +1,18 @@
+package io.cutwatch.simulation;
+
+/** Bugs that the fakes can put into the system, to show that the simulation finds them. */
+enum PlantedBug {
+  NONE,
+
+  /** A file's sync returns before its bytes are safe, so stores confirm too early. */
+  CONFIRM_BEFORE_SYNC,
+
+  /** A directory's sync does nothing, so new files may vanish. */
+  UNSYNCED_DIRECTORY,
+
+  /** A checkpoint is stored while detections that it covers are not yet in the ledger. */
+  CHECKPOINT_AHEAD_OF_DETECTION,
+
+  /** The spool of a dead process looks alive, so it is sighted after its death. */
+  SIGHTING_OF_THE_DEAD
+}

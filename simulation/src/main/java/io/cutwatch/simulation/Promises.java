@@ -1,0 +1,185 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.ledger.Verdict;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Detection;
+import io.cutwatch.oracle.Match;
+import io.cutwatch.properties.Judge;
+import io.cutwatch.store.Store;
+import io.cutwatch.wire.Placement;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Holds the system to its promises. Each check throws an {@link AssertionError}. */
+final class Promises {
+  private final World world;
+  private final Judge judge;
+  private final Map<Long, Long> confirmed = new HashMap<>();
+  private final Set<SimulatedNode> damagedNodes = new HashSet<>();
+  private boolean hostRebooted;
+
+  Promises(World world) {
+    this.world = world;
+    judge = new Judge(world.scenario);
+  }
+
+  static void require(boolean kept, String broken) {
+    if (!kept) {
+      throw new AssertionError(broken);
+    }
+  }
+
+  void diskDamaged(SimulatedNode node) {
+    damagedNodes.add(node);
+  }
+
+  boolean isDamaged(SimulatedNode node) {
+    return damagedNodes.contains(node);
+  }
+
+  void hostRebooted() {
+    hostRebooted = true;
+  }
+
+  /** How many undamaged disks must have each confirmed byte. */
+  int copiesOwed() {
+    return new Placement(world.ledger.members()).quorum() - damagedNodes.size();
+  }
+
+  /** A store tells only of bytes that were written, and of times at which the process lived. */
+  void checkGrowth(long history, long length, long aliveMicros) {
+    FakeSpool spool = world.spool(history);
+    require(length <= spool.length(), "a store reported bytes that were never written");
+    require(aliveMicros == 0 || spool.wasAlive(aliveMicros, length), "a false sighting");
+    confirmed.merge(history, length, Math::max);
+  }
+
+  /** If the power failed everywhere now, enough disks would still have all that is confirmed. */
+  void checkDurability() {
+    List<Store> survivors = new ArrayList<>();
+    for (SimulatedNode node : world.nodes) {
+      Store recovered = Autopsy.recover(node.disk.afterPowerLoss(), world);
+      // Whatever a damaged disk can still serve must be right too.
+      world.spools.values().forEach(spool -> serves(recovered, spool, confirmed(spool)));
+      if (!isDamaged(node)) {
+        survivors.add(recovered);
+      }
+    }
+    for (FakeSpool spool : world.spools.values()) {
+      long copies = survivors.stream().filter(s -> serves(s, spool, confirmed(spool))).count();
+      require(copies >= copiesOwed(), "confirmed bytes are safe on only " + copies + " disks");
+    }
+  }
+
+  /** There are no false alarms, and a cut is the earliest unless it says what may hide one. */
+  void checkDetection(Detection detection) {
+    if (hostRebooted && !detection.afterGaps().isEmpty()) {
+      judge.answer(detection.watch()).matchOf(detection.bindings());
+    } else {
+      judge.detected(detection);
+    }
+  }
+
+  /** A conclusion with no gaps rests on whole, confirmed histories, and nothing was missed. */
+  void checkVerdicts() {
+    if (!world.ledger.hasRun()) {
+      return;
+    }
+    for (Watch watch : world.ledger.run().watches()) {
+      if (watch.conclusion() != null && watch.conclusion().gaps().isEmpty()) {
+        for (FakeSpool spool : world.spools.values()) {
+          require(
+              spool.history.whole() && confirmed(spool) == spool.history.bytes().length,
+              watch.name() + " was concluded without all of " + spool.process());
+        }
+        require(missed(watch).isEmpty(), watch.name() + " was concluded, but missed a match");
+      }
+    }
+  }
+
+  /** What still stands between the healed system and its final state, or "" if nothing does. */
+  String outstanding() {
+    if (!world.ledger.run().facts().unconfirmedHosts().isEmpty()) {
+      return "a host has not listed its histories";
+    }
+    for (Watch watch : world.ledger.run().watches()) {
+      if (watch.conclusion() == null) {
+        return watch.name() + " has no conclusion";
+      }
+      if (!hostRebooted && !(missed(watch).isEmpty() && hasTheOraclesVerdict(watch))) {
+        return watch.name() + " missed " + missed(watch) + ", and ended as " + watch;
+      }
+    }
+    for (FakeSpool spool : world.spools.values()) {
+      if (spool.history.whole() && !spool.deleted) {
+        return "the spool of " + spool.process() + " is still there";
+      }
+      if (!hostRebooted && confirmed(spool) < spool.history.bytes().length) {
+        return "not all of " + spool.process() + " is confirmed";
+      }
+    }
+    return missingCopy();
+  }
+
+  private boolean hasTheOraclesVerdict(Watch watch) {
+    boolean whole = world.scenario.unfinished().isEmpty();
+    Verdict verdict = watch.verdict();
+    return verdict.name().equals(judge.answer(watch.name()).verdict().name())
+        && watch.conclusion() != null
+        && watch.conclusion().gaps().isEmpty() == whole;
+  }
+
+  private String missingCopy() {
+    Placement placement = new Placement(world.ledger.members());
+    for (SimulatedNode node : world.ledger.memberNodes()) {
+      Store store = node.store();
+      for (FakeSpool spool : world.spools.values()) {
+        if (placement.belongsOn(node.id, spool.history.id())
+            && (store == null || !serves(store, spool, confirmed(spool)))) {
+          return node.name + " lacks its copy of " + spool.process();
+        }
+      }
+      if (store != null && store.status().missingCopies() > 0) {
+        return node.name + " reports " + store.status();
+      }
+    }
+    return "";
+  }
+
+  private List<Match> missed(Watch watch) {
+    var answer = judge.answer(watch.name());
+    List<Match> missed = new ArrayList<>(answer.matches());
+    for (Detection detection : world.ledger.detections()) {
+      if (detection.watch().equals(watch.name())) {
+        missed.remove(answer.matchOf(detection.bindings()));
+      }
+    }
+    return missed;
+  }
+
+  private long confirmed(FakeSpool spool) {
+    return Math.max(spool.everReleased(), confirmed.getOrDefault(spool.history.id(), 0L));
+  }
+
+  /** A store may lack bytes, but must never serve wrong ones. */
+  private static boolean serves(Store store, FakeSpool spool, long length) {
+    byte[] bytes = new byte[(int) length];
+    try {
+      if (length > 0) {
+        store.read(World.RUN, spool.history.id(), 0, bytes, bytes.length);
+      }
+    } catch (UncheckedIOException lacking) {
+      return false;
+    }
+    require(
+        Arrays.equals(bytes, 0, bytes.length, spool.history.bytes(), 0, bytes.length),
+        "a store served wrong bytes of " + spool.process());
+    return true;
+  }
+}

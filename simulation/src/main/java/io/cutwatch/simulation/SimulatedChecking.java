@@ -1,0 +1,142 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.PageFile;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One life of the real checker on a node: its input, its checkpoints, and its way to the ledger. */
+final class SimulatedChecking implements Findings {
+  /** What a checker leaves on its node's disk. */
+  static final class Workspace implements PageFile {
+    FakeFile pages = new FakeFile();
+    byte @Nullable [] checkpoint;
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      into.put(pages.visible, (int) offset, into.remaining());
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer from) {
+      byte[] bytes = new byte[from.remaining()];
+      from.get(bytes);
+      pages.write((int) offset, bytes);
+    }
+
+    @Override
+    public void sync() {
+      pages.sync();
+    }
+  }
+
+  private static final int MAX_STEPS_PER_TICK = 20;
+
+  private final World world;
+  private final SimulatedNode node;
+  private final Checker checker;
+  private final Map<String, Long> watchIds = new HashMap<>();
+  private final Queue<Runnable> outbox = new ArrayDeque<>();
+  private final int outboxLimit;
+  private @Nullable CompletableFuture<Void> inFlight;
+  private byte @Nullable [] unstoredCheckpoint;
+  private int findingsBeforeCheckpoint;
+  private int sent;
+  private long factsVersion = -1;
+
+  SimulatedChecking(World world, SimulatedNode node, Store store) {
+    this.world = world;
+    this.node = node;
+    outboxLimit = 1 << world.random.nextInt(8);
+    HistorySource source =
+        (history, offset, into, length) -> store.read(World.RUN, history, offset, into, length);
+    Workspace workspace = node.workspace;
+    long memoryBytes = 1L << 20;
+    checker =
+        workspace.checkpoint == null
+            ? new Checker(source, workspace, memoryBytes, this)
+            : Checker.restore(workspace.checkpoint, source, workspace, memoryBytes, this);
+    store.histories(World.RUN, (run, history, length, alive) -> historyGrew(history, length, alive));
+  }
+
+  void historyGrew(long history, long length, long aliveMicros) {
+    checker.historyGrew(history, length, aliveMicros);
+  }
+
+  void tick(Run run) {
+    if (run.facts().version() != factsVersion) {
+      factsVersion = run.facts().version();
+      checker.factsChanged(run.facts());
+    }
+    for (var watch : run.watches()) {
+      if (watchIds.put(watch.name(), watch.id()) == null) {
+        checker.addWatch(watch.spec());
+      }
+    }
+    int steps = 1 + world.random.nextInt(MAX_STEPS_PER_TICK);
+    while (steps > 0 && checker.step(world.time.millis() * 1_000_000)) {
+      steps--;
+    }
+    commit();
+    checkpoint();
+  }
+
+  private void commit() {
+    if (inFlight != null && inFlight.isDone()) {
+      for (int i = 0; i < sent && !inFlight.isCompletedExceptionally(); i++) {
+        outbox.remove();
+        findingsBeforeCheckpoint--;
+      }
+      inFlight = null;
+    }
+    if (inFlight == null && !outbox.isEmpty()) {
+      var batch = List.copyOf(outbox);
+      sent = batch.size();
+      inFlight = world.ledger.commit(node, () -> batch.forEach(Runnable::run));
+    }
+  }
+
+  private void checkpoint() {
+    if (unstoredCheckpoint == null && world.random.nextInt(world.ticksPerCheckpoint) == 0) {
+      unstoredCheckpoint = checker.checkpoint();
+      findingsBeforeCheckpoint =
+          world.bug == PlantedBug.CHECKPOINT_AHEAD_OF_DETECTION ? 0 : outbox.size();
+    } else if (unstoredCheckpoint != null && findingsBeforeCheckpoint <= 0) {
+      node.workspace.checkpoint = unstoredCheckpoint;
+      unstoredCheckpoint = null;
+      checker.checkpointStored();
+    }
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return outbox.size() < outboxLimit;
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    world.promises.checkDetection(detection);
+    long watchId = Objects.requireNonNull(watchIds.get(detection.watch()));
+    outbox.add(() -> world.ledger.record(watchId, detection));
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    long watchId = Objects.requireNonNull(watchIds.get(conclusion.watch()));
+    outbox.add(() -> world.ledger.apply(new Command.Conclude(World.RUN, watchId, 0, 1, conclusion)));
+  }
+}

@@ -1,0 +1,90 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.shipper.Dispatcher;
+import io.cutwatch.shipper.Spools;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** An application's host: its spools, and the real shipper. */
+final class SimulatedHost implements Spools, Spools.Run {
+  final String name;
+  final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
+  Life life;
+
+  private final World world;
+
+  SimulatedHost(String name, World world) {
+    this.name = name;
+    this.world = world;
+    life = new Life(name, world.time, () -> {});
+    life.end();
+  }
+
+  void startShipper() {
+    if (life.isAlive()) {
+      return;
+    }
+    life = new Life(name, world.time, () -> {});
+    List<Address> seeds = world.ledger.members().stream().map(member -> member.store()).toList();
+    var environment = new Dispatcher.Environment(world.time, this, world.network.dialerOf(life));
+    life.every(Dispatcher.TICK_MILLIS, new Dispatcher(name, seeds, null, environment)::tick);
+  }
+
+  void killShipper() {
+    life.end();
+    world.network.closeLinksOf(life);
+  }
+
+  /** Its processes end for good. */
+  void losePower() {
+    life.end();
+    for (FakeSpool spool : spools.values()) {
+      spool.reboot(world.random.nextBoolean());
+    }
+  }
+
+  @Override
+  public List<String> runNames(boolean fresh) {
+    return List.of(World.RUN);
+  }
+
+  @Override
+  public Run run(String run) {
+    return this;
+  }
+
+  @Override
+  public boolean claimFor(String cluster) {
+    return true;
+  }
+
+  @Override
+  public List<Long> histories(boolean fresh) {
+    return spools.values().stream()
+        .filter(spool -> spool.hasStarted() && !spool.deleted)
+        .map(spool -> spool.history.id())
+        .toList();
+  }
+
+  @Override
+  public History open(long id) throws IOException {
+    if (world.faulty && world.random.nextInt(10) == 0) {
+      throw new IOException("Too many open files");
+    }
+    return Objects.requireNonNull(spools.get(id));
+  }
+
+  @Override
+  public void markFinished() {
+    // The simulation starts no process after the finish.
+  }
+
+  @Override
+  public void delete() {
+    throw new AssertionError("the shipper deleted a run that the ledger still has");
+  }
+}

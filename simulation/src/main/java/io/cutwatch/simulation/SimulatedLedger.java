@@ -1,0 +1,120 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Detection;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The ledger's real state machine, with Raft reduced to what it promises: a node that is in touch
+ * with a majority gets a change committed after a delay, and its answer may still be lost.
+ */
+final class SimulatedLedger {
+  private final World world;
+  private final LocalLedger ledger = LocalLedger.inMemory();
+  private final List<SimulatedNode> memberNodes = new ArrayList<>();
+  private final int maxDelayMillis;
+  private List<ClusterView.Member> members = List.of();
+  private long version;
+
+  SimulatedLedger(World world) {
+    this.world = world;
+    maxDelayMillis = 4 << world.random.nextInt(7);
+  }
+
+  long version() {
+    return version;
+  }
+
+  Run run() {
+    return ledger.view().run(World.RUN);
+  }
+
+  boolean hasRun() {
+    return ledger.view().findRun(World.RUN).isPresent();
+  }
+
+  List<Detection> detections() {
+    return ledger.view().detections(World.RUN, 0, Integer.MAX_VALUE).stream()
+        .map(recorded -> recorded.detection())
+        .toList();
+  }
+
+  List<ClusterView.Member> members() {
+    return members;
+  }
+
+  List<SimulatedNode> memberNodes() {
+    return memberNodes;
+  }
+
+  /** Call after changing {@link #memberNodes} or a node's id. */
+  void membersChanged() {
+    members = memberNodes.stream().map(n -> new ClusterView.Member(n.id, n.address)).toList();
+    version++;
+  }
+
+  ClusterView view() {
+    List<ClusterView.Run> runs = List.of();
+    if (hasRun()) {
+      var facts = run().facts();
+      var state = facts.finished() ? ClusterView.RunState.FINISHED : ClusterView.RunState.RUNNING;
+      runs = List.of(new ClusterView.Run(World.RUN, state, facts.unconfirmedHosts()));
+    }
+    return new ClusterView("simulated", version, members, runs);
+  }
+
+  boolean isReachableFrom(SimulatedNode node) {
+    int inTouch = 0;
+    for (SimulatedNode member : memberNodes) {
+      inTouch += member.life.isRunning() && world.network.connects(node.name, member.name) ? 1 : 0;
+    }
+    return 2 * inTouch > memberNodes.size();
+  }
+
+  void apply(Command command) {
+    ledger.submit(new UUID(1, ++version), command).join();
+    world.promises.checkVerdicts();
+  }
+
+  void record(long watchId, Detection detection) {
+    ledger.record(World.RUN, watchId, List.of(detection)).join();
+  }
+
+  /** Makes a change for a node, later, if it can. The result may fail though the change was made. */
+  CompletableFuture<Void> commit(SimulatedNode from, Runnable change) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    from.life.after(
+        world.random.nextInt(maxDelayMillis),
+        () -> {
+          boolean reachable = isReachableFrom(from);
+          if (reachable) {
+            change.run();
+          }
+          if (reachable && !(world.faulty && world.random.nextInt(10) == 0)) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(new IllegalStateException("no answer from a majority"));
+          }
+        });
+    return result;
+  }
+
+  static Command commandFor(HostRequest request) {
+    if (request instanceof HostRequest.Register register) {
+      return new Command.RegisterHost(register.host());
+    } else if (request instanceof HostRequest.Retire retire) {
+      return new Command.RetireHost(retire.host());
+    } else if (request instanceof HostRequest.ListHistories list) {
+      return new Command.ListHistories(list.run(), list.host(), list.histories(), list.complete());
+    }
+    var loss = (HostRequest.ReportLoss) request;
+    return new Command.Lose(loss.run(), loss.loss());
+  }
+}

@@ -1,0 +1,52 @@
+package io.cutwatch.simulation;
+
+/**
+ * One seed's story. A program runs while faults strike, and every promise is checked all along.
+ * Then the faults end, and the system must reach the oracle's verdicts and three copies by itself.
+ */
+final class Simulation {
+  private static final int DURABILITY_CHECKS = 6;
+  private static final long MAX_HEALING_MILLIS = 120_000;
+  private static final long WATCH_AFTER_DISASTER_MILLIS = 10_000;
+
+  private Simulation() {}
+
+  /** Returns the number of events. A broken promise throws an {@link AssertionError}. */
+  static long run(long seed, PlantedBug bug) {
+    World world = new World(seed, bug);
+    try {
+      Saboteur saboteur = new Saboteur(world);
+      runUnderFaults(world, saboteur);
+      saboteur.heal();
+      demandAnEnd(world);
+      return world.time.eventCount();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "seed " + seed + " (" + world + ") at " + world.time.millis() + " ms: " + e, e);
+    }
+  }
+
+  private static void runUnderFaults(World world, Saboteur saboteur) {
+    long applicationMillis = 500 + world.random.nextInt(4_000);
+    long faultMillis = applicationMillis + world.random.nextInt(2_000);
+    world.ledger.memberNodes().forEach(SimulatedNode::start);
+    world.hosts.forEach(SimulatedHost::startShipper);
+    new Application(world).schedule(applicationMillis);
+    saboteur.schedule(faultMillis);
+    for (int i = 0; i < DURABILITY_CHECKS; i++) {
+      world.time.after(world.random.nextLong(faultMillis), world.promises::checkDurability);
+    }
+    world.time.runFor(faultMillis);
+  }
+
+  private static void demandAnEnd(World world) {
+    Promises promises = world.promises;
+    if (promises.copiesOwed() < 1) {
+      // Every copy of something may be gone. That must end as a gap, which checkVerdicts sees to.
+      world.time.runUntil(() -> promises.outstanding().isEmpty(), WATCH_AFTER_DISASTER_MILLIS);
+    } else if (!world.time.runUntil(() -> promises.outstanding().isEmpty(), MAX_HEALING_MILLIS)) {
+      throw new AssertionError("after healing, " + promises.outstanding());
+    }
+    promises.checkDurability();
+  }
+}

@@ -1,0 +1,88 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Recording;
+import io.cutwatch.store.StoreLimits;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/** Everything in one simulation. The seed picks its shape as well as its schedule. */
+final class World {
+  static final String RUN = "scenario";
+
+  private static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 3, 3, 3, 4, 5);
+
+  final Random random;
+  final PlantedBug bug;
+  final Timeline time = new Timeline();
+  final FakeNetwork network;
+  final Scenario scenario;
+  final StampKind stamps;
+  final Recording recording;
+  final StoreLimits limits;
+  final int ticksPerCheckpoint;
+  final SimulatedLedger ledger;
+  final Promises promises;
+
+  /** Members, former members and a spare. */
+  final List<SimulatedNode> nodes = new ArrayList<>();
+
+  final List<SimulatedHost> hosts = new ArrayList<>();
+  final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
+
+  /** True until the healing. */
+  boolean faulty = true;
+
+  World(long seed, PlantedBug bug) {
+    // Random's first outputs are alike for seeds that are close.
+    this.random = new Random(new SplittableRandom(seed).nextLong());
+    this.bug = bug;
+    network = new FakeNetwork(time, random);
+    scenario = Scenarios.generate(seed, random.nextInt(50) == 0 ? Shape.MEDIUM : Shape.SMALL);
+    stamps = pick(List.of(StampKind.values()));
+    recording = Recording.of(scenario, stamps);
+    int logBytes = 32 << random.nextInt(7);
+    limits = new StoreLimits(8 << random.nextInt(4), logBytes, 2 * logBytes, 16 << random.nextInt(8));
+    ticksPerCheckpoint = 2 << random.nextInt(6);
+    ledger = new SimulatedLedger(this);
+    promises = new Promises(this);
+
+    int size = pick(CLUSTER_SIZES);
+    for (int i = 0; i <= size; i++) {
+      nodes.add(new SimulatedNode("node-" + i, this));
+    }
+    ledger.memberNodes().addAll(nodes.subList(0, size));
+    ledger.membersChanged();
+    pick(ledger.memberNodes()).checks = true;
+    pick(ledger.memberNodes()).checks = true;
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      hosts.add(new SimulatedHost("host-" + i, this));
+    }
+    for (Recording.History history : recording.histories()) {
+      FakeSpool spool = new FakeSpool(history, time, bug);
+      spools.put(history.id(), spool);
+      pick(hosts).spools.put(history.id(), spool);
+    }
+  }
+
+  <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  FakeSpool spool(long history) {
+    return Objects.requireNonNull(spools.get(history), "a history that nobody wrote");
+  }
+
+  @Override
+  public String toString() {
+    return ledger.members().size() + " nodes, " + hosts.size() + " hosts, " + stamps + ", " + limits;
+  }
+}

@@ -1,0 +1,50 @@
+package io.cutwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code -Dsimulation.first=S -Dsimulation.seeds=N} runs other seeds, or replays one. */
+class SimulationTest {
+  private static final int SEEDS_FOR_A_PLANTED_BUG = 100;
+
+  @Test
+  void promisesHoldUnderFaultsAndVerdictsFollowTheHealing() {
+    long first = Long.getLong("simulation.first", 0);
+    long seeds = Long.getLong("simulation.seeds", 400);
+
+    Campaign.Outcome outcome = Campaign.run(first, seeds, PlantedBug.NONE);
+
+    List<AssertionError> failures = outcome.failures();
+    System.out.printf("%d seeds, %d events, %d failed%n", seeds, outcome.events(), failures.size());
+    failures.stream().limit(50).forEach(failure -> System.out.println(failure.getMessage()));
+    if (!failures.isEmpty()) {
+      throw failures.get(0);
+    }
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(Simulation.run(seed, PlantedBug.NONE))
+          .isEqualTo(Simulation.run(seed, PlantedBug.NONE));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CONFIRM_BEFORE_SYNC, confirmed bytes are safe on only",
+    "UNSYNCED_DIRECTORY, confirmed bytes are safe on only",
+    "CHECKPOINT_AHEAD_OF_DETECTION, missed a match",
+    "SIGHTING_OF_THE_DEAD, a false sighting"
+  })
+  void catchesAPlantedBug(PlantedBug bug, String symptom) {
+    List<AssertionError> failures = Campaign.run(0, SEEDS_FOR_A_PLANTED_BUG, bug).failures();
+
+    System.out.printf("%s failed %d of %d seeds%n", bug, failures.size(), SEEDS_FOR_A_PLANTED_BUG);
+    assertThat(failures).anyMatch(failure -> String.valueOf(failure).contains(symptom));
+  }
+}
