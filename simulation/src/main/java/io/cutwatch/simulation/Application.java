@@ -74,7 +74,8 @@ final class Application {
     Step step = steps.get(index);
     FakeSpool spool = Objects.requireNonNull(spools.get(step.process()));
     if (!(step.op() instanceof Step.End)) {
-      spool.publish(isLast(index) ? spool.history.bytes().length : world.recording.lengthAfter(index));
+      spool.publish(
+          isLast(index) ? spool.history.bytes().length : world.recording.lengthAfter(index));
     } else if (spool.hasStarted() && world.random.nextBoolean()) {
       spool.kill();
     } else {

@@ -8,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds out what a disk holds, by recovering a store from it that is alone and so serves it all. */
+/**
+ * Finds out what a disk holds, by recovering a store from it that is alone and so serves it all.
+ */
 final class Autopsy {
   private Autopsy() {}
 

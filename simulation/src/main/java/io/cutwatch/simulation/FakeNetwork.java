@@ -44,7 +44,7 @@ final class FakeNetwork {
     this.random = random;
     maxDelayMillis = 1 << random.nextInt(6);
     windowBytes = 16 << random.nextInt(10);
-    silenceMillis = 500 + random.nextInt(4_500);
+    silenceMillis = 500L + random.nextInt(4_500);
     watch();
   }
 

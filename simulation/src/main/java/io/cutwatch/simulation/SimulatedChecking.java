@@ -19,7 +19,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One life of the real checker on a node: its input, its checkpoints, and its way to the ledger. */
+/**
+ * One life of the real checker on a node: its input, its checkpoints, and its way to the ledger.
+ */
 final class SimulatedChecking implements Findings {
   /** What a checker leaves on its node's disk. */
   static final class Workspace implements PageFile {
@@ -70,7 +72,8 @@ final class SimulatedChecking implements Findings {
         workspace.checkpoint == null
             ? new Checker(source, workspace, memoryBytes, this)
             : Checker.restore(workspace.checkpoint, source, workspace, memoryBytes, this);
-    store.histories(World.RUN, (run, history, length, alive) -> historyGrew(history, length, alive));
+    store.histories(
+        World.RUN, (run, history, length, alive) -> historyGrew(history, length, alive));
   }
 
   void historyGrew(long history, long length, long aliveMicros) {
@@ -111,13 +114,18 @@ final class SimulatedChecking implements Findings {
   }
 
   private void checkpoint() {
-    if (unstoredCheckpoint == null && world.random.nextInt(world.ticksPerCheckpoint) == 0) {
+    int odds = outbox.isEmpty() ? world.ticksPerCheckpoint : 2;
+    if (unstoredCheckpoint == null && world.random.nextInt(odds) == 0) {
       unstoredCheckpoint = checker.checkpoint();
       findingsBeforeCheckpoint =
           world.bug == PlantedBug.CHECKPOINT_AHEAD_OF_DETECTION ? 0 : outbox.size();
     } else if (unstoredCheckpoint != null && findingsBeforeCheckpoint <= 0) {
       node.workspace.checkpoint = unstoredCheckpoint;
       unstoredCheckpoint = null;
+      if (world.faulty && world.random.nextInt(100) < (outbox.isEmpty() ? 1 : 25)) {
+        // The worst moment to die is with a new checkpoint and findings still on their way.
+        throw new Life.Death();
+      }
       checker.checkpointStored();
     }
   }
@@ -137,6 +145,7 @@ final class SimulatedChecking implements Findings {
   @Override
   public void concluded(Conclusion conclusion) {
     long watchId = Objects.requireNonNull(watchIds.get(conclusion.watch()));
-    outbox.add(() -> world.ledger.apply(new Command.Conclude(World.RUN, watchId, 0, 1, conclusion)));
+    outbox.add(
+        () -> world.ledger.apply(new Command.Conclude(World.RUN, watchId, 0, 1, conclusion)));
   }
 }

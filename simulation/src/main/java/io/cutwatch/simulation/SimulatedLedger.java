@@ -87,7 +87,9 @@ final class SimulatedLedger {
     ledger.record(World.RUN, watchId, List.of(detection)).join();
   }
 
-  /** Makes a change for a node, later, if it can. The result may fail though the change was made. */
+  /**
+   * Makes a change for a node, later, if it can. The result may fail though the change was made.
+   */
   CompletableFuture<Void> commit(SimulatedNode from, Runnable change) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     from.life.after(

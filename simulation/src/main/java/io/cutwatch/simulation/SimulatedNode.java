@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** A node: the real store on a fake disk and, if it is one of those that check, the real checker. */
+/**
+ * A node: the real store on a fake disk and, if it is one of those that check, the real checker.
+ */
 final class SimulatedNode {
   private static final long CHECK_MILLIS = 20;
 

@@ -50,7 +50,8 @@ final class World {
     stamps = pick(List.of(StampKind.values()));
     recording = Recording.of(scenario, stamps);
     int logBytes = 32 << random.nextInt(7);
-    limits = new StoreLimits(8 << random.nextInt(4), logBytes, 2 * logBytes, 16 << random.nextInt(8));
+    limits =
+        new StoreLimits(8 << random.nextInt(4), logBytes, 2 * logBytes, 16 << random.nextInt(8));
     ticksPerCheckpoint = 2 << random.nextInt(6);
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);
@@ -83,6 +84,8 @@ final class World {
 
   @Override
   public String toString() {
-    return ledger.members().size() + " nodes, " + hosts.size() + " hosts, " + stamps + ", " + limits;
+    int losses = ledger.hasRun() ? ledger.run().facts().losses().size() : 0;
+    return "%d nodes, %d hosts, %s stamps, %d lost histories"
+        .formatted(ledger.members().size(), hosts.size(), stamps, losses);
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code -Dsimulation.first=S -Dsimulation.seeds=N} runs other seeds, or replays one. */
 class SimulationTest {
-  private static final int SEEDS_FOR_A_PLANTED_BUG = 100;
+  private static final int SEEDS_FOR_A_PLANTED_BUG = 150;
 
   @Test
   void promisesHoldUnderFaultsAndVerdictsFollowTheHealing() {

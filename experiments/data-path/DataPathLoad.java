@@ -1,0 +1,183 @@
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.store.StoreConfig;
+import io.cutwatch.store.StoreServer;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Times the data path alone, on Linux: real probes, one shipper process and three store processes,
+ * with no ledger or checker. With several hosts, the one process runs a shipper for each.
+ *
+ * <p>Arguments: HISTORIES HOSTS MESSAGES_PER_SECOND SECONDS [backlog]. It measures for SECONDS
+ * after as long again of warming up. With "backlog", the shipper starts only after the load.
+ */
+public final class DataPathLoad {
+  private static final String RUN = "load";
+
+  public static void main(String[] args) throws Exception {
+    switch (args[0]) {
+      case "store" -> store(Path.of(args[1]), Address.parseList(args[2]), Integer.parseInt(args[3]));
+      case "ship" -> ship(Path.of(args[1]), Address.parseList(args[2]), Integer.parseInt(args[3]));
+      default -> drive(Arrays.stream(args).limit(4).mapToInt(Integer::parseInt).toArray(), args.length > 4);
+    }
+  }
+
+  private static void drive(int[] sizes, boolean backlog) throws Exception {
+    Path root = Files.createTempDirectory("data-path");
+    List<Process> children = new ArrayList<>();
+    try {
+      String stores = freeAddress() + "," + freeAddress() + "," + freeAddress();
+      for (int i = 0; i < 3; i++) {
+        children.add(spawn("-Xmx1g -XX:ActiveProcessorCount=4", "store", root, stores, i));
+      }
+      Probe[] probes =
+          IntStream.range(0, sizes[0])
+              .parallel()
+              .mapToObj(i -> Probe.builder("p" + i).run(RUN).stamps(StampKind.DIRECT)
+                  .spool(root.resolve("spool-" + i % sizes[1])).open())
+              .toArray(Probe[]::new);
+      if (backlog) {
+        exchange(probes, sizes[2], sizes[3], false);
+      }
+      children.add(spawn(System.getProperty("shipper"), "ship", root, stores, sizes[1]));
+      if (backlog) {
+        Thread.sleep(15_000);
+      } else {
+        exchange(probes, sizes[2], sizes[3], true);
+      }
+      long[] before = children.stream().mapToLong(DataPathLoad::cpuMillis).toArray();
+      if (!backlog) {
+        tell(children, 'r');
+        exchange(probes, sizes[2], sizes[3], true);
+      }
+      for (int i = 0; i < children.size(); i++) {
+        Process child = children.get(i);
+        String peak = Files.readAllLines(Path.of("/proc/" + child.pid() + "/status")).stream()
+            .filter(line -> line.startsWith("VmHWM")).findAny().orElseThrow();
+        System.out.printf("%s: %.3f cores, %s%n", i < 3 ? "store" : "shipper",
+            (cpuMillis(child) - before[i]) / 1e3 / sizes[3], peak.replaceAll("\\s+", " "));
+      }
+      System.out.printf("messages: %,d%n", (long) sizes[2] * sizes[3] * (backlog ? 1 : 2));
+      tell(children, 'p');
+      Thread.sleep(500);
+    } finally {
+      for (Process child : children) {
+        child.destroyForcibly().waitFor();
+      }
+      try (var files = Files.walk(root)) {
+        files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+      }
+    }
+  }
+
+  /** Each probe hears from 30 peers, and changes a flag once in 12 messages. */
+  private static void exchange(Probe[] probes, int rate, int seconds, boolean paced) {
+    SplittableRandom random = new SplittableRandom();
+    ByteBuffer stamp = ByteBuffer.allocate(64);
+    Flag[] flags = Arrays.stream(probes).map(probe -> probe.flag("busy")).toArray(Flag[]::new);
+    boolean[] raised = new boolean[probes.length];
+    long start = System.nanoTime();
+    for (long milli = 1; milli <= seconds * 1_000L; milli++) {
+      for (int i = 0; i < rate / 1_000; i++) {
+        int to = random.nextInt(probes.length);
+        probes[(to + 1 + 19 * random.nextInt(30)) % probes.length].stamp(stamp.clear());
+        probes[to].accept(stamp.flip());
+        if (i % 12 == 0) {
+          raised[to] = !raised[to];
+          flags[to].set(raised[to]);
+        }
+      }
+      LockSupport.parkNanos(paced ? start + milli * 1_000_000 - System.nanoTime() : 0);
+    }
+  }
+
+  /** The age of a batch is that of its oldest byte, which the shipper's sighting gives. */
+  private static void store(Path root, List<Address> stores, int index) throws Exception {
+    long[] ages = new long[10_000];
+    long[] growth = new long[3];
+    Map<Long, long[]> lengths = new HashMap<>();
+    StoreServer store =
+        StoreServer.start(
+            new StoreConfig("n" + index, root.resolve("store-" + index), stores.get(index), null),
+            (run, history, length, aliveMicros) -> {
+              long[] last = lengths.computeIfAbsent(history, id -> new long[1]);
+              if (length > last[0]) {
+                long now = System.currentTimeMillis();
+                growth[0] += length - last[0];
+                growth[1] = growth[1] == 0 ? now : growth[1];
+                growth[2] = now;
+                last[0] = length;
+                ages[(int) Math.max(0, Math.min(ages.length - 1, now - aliveMicros / 1_000))]++;
+              }
+            },
+            request -> CompletableFuture.completedFuture(null));
+    var members = IntStream.range(0, 3).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
+    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
+    store.viewChanged(new ClusterView("load", 1, members.toList(), List.of(run)));
+    for (int order = System.in.read(); order == 'r'; order = System.in.read()) {
+      Arrays.fill(ages, 0);
+    }
+    System.out.println(String.format("confirmed %,d bytes in %d ms, disk %,d; age p50 %d ms, p99 %d ms", growth[0],
+        growth[2] - growth[1], store.status().diskBytes(), quantile(ages, 0.5), quantile(ages, 0.99)));
+  }
+
+  private static void ship(Path root, List<Address> stores, int hosts) throws Exception {
+    for (int i = 0; i < hosts; i++) {
+      Shipper.start(new ShipperConfig("h" + i, root.resolve("spool-" + i), stores, null, null));
+    }
+    System.in.readAllBytes();
+  }
+
+  private static int quantile(long[] counts, double share) {
+    long left = (long) (Arrays.stream(counts).sum() * share);
+    int value = 0;
+    while (left > counts[value]) {
+      left -= counts[value++];
+    }
+    return value;
+  }
+
+  private static Process spawn(String flags, String role, Path root, String stores, int number)
+      throws Exception {
+    List<String> command = new ArrayList<>(List.of(ProcessHandle.current().info().command().get()));
+    command.addAll(List.of(flags.split(" ")));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "DataPathLoad"));
+    command.addAll(List.of(role, root.toString(), stores, Integer.toString(number)));
+    return new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE).start();
+  }
+
+  private static void tell(List<Process> children, char order) throws Exception {
+    for (Process child : children) {
+      child.getOutputStream().write(order);
+      child.getOutputStream().flush();
+    }
+  }
+
+  private static long cpuMillis(Process process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis();
+  }
+
+  private static String freeAddress() throws Exception {
+    try (ServerSocket socket = new ServerSocket(0, 1, java.net.InetAddress.getLoopbackAddress())) {
+      return Address.LOOPBACK + ":" + socket.getLocalPort();
+    }
+  }
+}

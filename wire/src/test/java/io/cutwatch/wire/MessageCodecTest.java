@@ -1,0 +1,126 @@
+package io.cutwatch.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.wire.ClusterView.RunState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+  private static final long NOW = 1_800_000_000_000_000L;
+  private static final List<Message.Piece> PIECES =
+      List.of(
+          new Message.Piece(7, 1L << 40, new byte[] {1, 2, 3}, NOW),
+          new Message.Piece(0, 0, new byte[0], 0));
+  private static final List<Message> ONE_OF_EACH =
+      List.of(
+          new Message.Ship("hôte"),
+          new Message.Follow("n1", List.of("a", "../b")),
+          new Message.Welcome("cluster", "n1"),
+          new Message.View(
+              new ClusterView(
+                  "cluster",
+                  9,
+                  List.of(new ClusterView.Member("n1", new Address("[::1]", 7001))),
+                  List.of(new ClusterView.Run("a", RunState.FINISHED, List.of("host"))))),
+          new Message.Declare("a", List.of(0L, (1L << 48) - 1)),
+          new Message.Append(PIECES),
+          new Message.Holdings(
+              List.of(new Message.Holding(3, 10, 200, NOW), new Message.Holding(2, 90, 5, 0))),
+          new Message.Fetch(List.of(new Message.Range(1, 5, 100))),
+          new Message.Fetched(PIECES),
+          new Message.Request(1, new HostRequest.Register("host")),
+          new Message.Request(2, new HostRequest.Retire("host")),
+          new Message.Request(
+              3,
+              new HostRequest.ListHistories(
+                  "a", "host", List.of(new RunFacts.Listed(4, "p", 50, NOW)), true)),
+          new Message.Request(
+              4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
+          new Message.Request(
+              5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
+          new Message.Reply(5, true),
+          new Message.SpoolUse(600, 1L << 33, 12));
+
+  @Test
+  void everyMessageReadsBackAsWritten() {
+    for (Message message : ONE_OF_EACH) {
+      assertThat(MessageReader.read(encode(message))).usingRecursiveComparison().isEqualTo(message);
+    }
+    assertThat(ONE_OF_EACH.stream().map(message -> encode(message)[0]).distinct())
+        .hasSameSizeAs(MessageType.values());
+  }
+
+  @Test
+  void aMessageCutShortIsRefused() {
+    for (Message message : ONE_OF_EACH) {
+      byte[] frame = encode(message);
+      for (int length = 0; length < frame.length; length++) {
+        byte[] cut = Arrays.copyOf(frame, length);
+        assertThatThrownBy(() -> MessageReader.read(cut)).isInstanceOf(MalformedException.class);
+      }
+    }
+  }
+
+  @Test
+  void fuzzedFramesAreRefusedOrReadConsistently() {
+    Random random = new Random(1);
+    int accepted = 0;
+    for (int i = 0; i < 300_000; i++) {
+      byte[] frame = mutate(encode(ONE_OF_EACH.get(random.nextInt(ONE_OF_EACH.size()))), random);
+      Message message;
+      try {
+        message = MessageReader.read(frame);
+      } catch (MalformedException refused) {
+        continue;
+      }
+      accepted++;
+      byte[] canonical = encode(message);
+      assertThat(encode(MessageReader.read(canonical))).isEqualTo(canonical);
+    }
+    assertThat(accepted).isBetween(10_000, 290_000);
+  }
+
+  @Test
+  void anotherVersionIsRefusedByName() {
+    byte[] frame = encode(new Message.Ship("host"));
+    frame[1] = 2;
+
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 2, not 1");
+  }
+
+  @Test
+  void aPieceCostsAFewBytesOfHeader() {
+    List<Message.Piece> pieces =
+        IntStream.range(0, 600)
+            .mapToObj(slot -> new Message.Piece(slot, 50_000_000, new byte[85], NOW))
+            .toList();
+
+    assertThat(encode(new Message.Append(pieces))).hasSizeLessThan(600 * (85 + 8));
+  }
+
+  private static byte[] mutate(byte[] frame, Random random) {
+    byte[] result =
+        random.nextInt(4) == 0 ? Arrays.copyOf(frame, 1 + random.nextInt(2 * frame.length)) : frame;
+    for (int count = random.nextInt(3); count >= 0; count--) {
+      int at = random.nextInt(result.length);
+      if (random.nextInt(4) == 0) {
+        Arrays.fill(result, at, Math.min(result.length, at + random.nextInt(11)), (byte) 0xFF);
+      } else {
+        result[at] = (byte) random.nextInt(256);
+      }
+    }
+    return result;
+  }
+
+  private static byte[] encode(Message message) {
+    Encoder out = new Encoder();
+    MessageWriter.write(message, out);
+    return out.toBytes();
+  }
+}

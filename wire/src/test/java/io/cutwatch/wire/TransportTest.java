@@ -1,0 +1,130 @@
+package io.cutwatch.wire;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.model.BadInputException;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransportTest {
+  private static final Address ANY_PORT = new Address(Address.LOOPBACK, 0);
+
+  @TempDir Path directory;
+
+  @Test
+  void onlyTheSameCredentialIsAnswered() throws Exception {
+    Credential ours = Credential.create(directory.resolve("ours"));
+    Credential theirs = Credential.create(directory.resolve("theirs"));
+    try (Transport server = new Transport("server", ours)) {
+      Address address = server.listen(ANY_PORT, TransportTest::echo);
+
+      assertThat(isAnswered(address, theirs)).isFalse();
+      assertThat(isAnswered(address, null)).isFalse();
+      assertThat(isAnswered(address, Credential.load(directory.resolve("ours")))).isTrue();
+    }
+  }
+
+  @Test
+  void aClientThatShowsNoCertificateIsRefused() throws Exception {
+    Credential credential = Credential.create(directory.resolve("credential"));
+    SSLContext anonymous = SSLContext.getInstance("TLSv1.3");
+    anonymous.init(null, new TrustManager[] {credential.trustManager()}, null);
+    try (Transport server = new Transport("server", credential)) {
+      Address address = server.listen(ANY_PORT, TransportTest::echo);
+      try (Socket client =
+          anonymous.getSocketFactory().createSocket(address.host(), address.port())) {
+        assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @Test
+  void anOversizedOrGarbledFrameCostsOnlyItsOwnLink() throws Exception {
+    try (Transport server = new Transport("server", null)) {
+      Address address = server.listen(ANY_PORT, TransportTest::echo);
+      for (int length : new int[] {Transport.MAX_FRAME_BYTES + 1, -1, Integer.BYTES}) {
+        try (Socket client = new Socket(address.host(), address.port())) {
+          new DataOutputStream(client.getOutputStream())
+              .writeLong((long) length << 32 | 0x7F7F7F7F);
+          assertThat(client.getInputStream().read()).isEqualTo(-1);
+        }
+      }
+      assertThat(isAnswered(address, null)).isTrue();
+    }
+  }
+
+  @Test
+  void aDialThatIsRefusedEndsInAClose() throws Exception {
+    Address address;
+    try (Transport server = new Transport("server", null)) {
+      address = server.listen(ANY_PORT, TransportTest::echo);
+    }
+    assertThat(isAnswered(address, null)).isFalse();
+  }
+
+  @Test
+  void refusesToListenBeyondLoopbackWithoutACredential() {
+    try (Transport server = new Transport("server", null)) {
+      assertThatThrownBy(() -> server.listen(new Address("0.0.0.0", 0), TransportTest::echo))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("needs a credential");
+    }
+  }
+
+  @Test
+  void aCredentialIsPrivateAndNeverReplaced() throws IOException {
+    Path file = directory.resolve("credential");
+    Credential.create(file);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThatThrownBy(() -> Credential.create(file)).hasMessageContaining("already exists");
+    Files.writeString(file, "junk");
+    assertThatThrownBy(() -> Credential.load(file)).isInstanceOf(BadInputException.class);
+  }
+
+  private static boolean isAnswered(Address address, @Nullable Credential credential)
+      throws Exception {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    Link.Handler handler =
+        new Link.Handler() {
+          @Override
+          public void received(Message message) {
+            answered.complete(message.equals(new Message.Ship("host")));
+          }
+
+          @Override
+          public void closed() {
+            answered.complete(false);
+          }
+        };
+    try (Transport client = new Transport("client", credential)) {
+      client.execute(() -> client.dial(address, handler).send(new Message.Ship("host")));
+      return answered.get(60, SECONDS);
+    }
+  }
+
+  private static Link.Handler echo(Link link) {
+    return new Link.Handler() {
+      @Override
+      public void received(Message message) {
+        link.send(message);
+      }
+
+      @Override
+      public void closed() {}
+    };
+  }
+}
