@@ -29,7 +29,7 @@
     <module>cli</module>
     <module>oracle</module>
     <module>properties</module>
-    <module>architecture</module>
+    <module>system-tests</module>
     <module>benchmarks</module>
     <module>adapters/junit</module>
     <module>adapters/harness</module>

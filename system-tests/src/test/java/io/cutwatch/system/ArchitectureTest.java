@@ -1,4 +1,4 @@
-package io.cutwatch.architecture;
+package io.cutwatch.system;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
