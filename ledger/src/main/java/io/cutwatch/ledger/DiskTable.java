@@ -43,6 +43,7 @@ public final class DiskTable implements Table {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   private @Nullable RocksDB database;
+  private volatile boolean failed;
 
   private interface Use<T extends @Nullable Object> {
     T of(RocksDB database) throws RocksDBException;
@@ -135,6 +136,7 @@ public final class DiskTable implements Table {
       }
       database = RocksDB.open(options, files.toString());
       database.verifyChecksum();
+      failed = false;
     } catch (IOException | RocksDBException e) {
       throw failure(e);
     } finally {
@@ -156,7 +158,13 @@ public final class DiskTable implements Table {
     }
   }
 
+  /** A read or write has failed since the last {@link #restore}. */
+  public boolean hasFailed() {
+    return failed;
+  }
+
   private UncheckedIOException failure(Exception cause) {
+    failed = true;
     return new UncheckedIOException(new IOException(files + ": " + cause.getMessage(), cause));
   }
 

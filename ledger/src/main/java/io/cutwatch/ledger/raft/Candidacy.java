@@ -30,6 +30,7 @@ final class Candidacy {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration WORTH_A_WARNING = Duration.ofSeconds(5);
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(15);
   private static final int PAUSES_BETWEEN_APPLICATIONS = 200;
 
   private final RaftLedgerConfig config;
@@ -43,6 +44,7 @@ final class Candidacy {
   private volatile String waitingFor = "";
   private long waitingSinceNanos;
   private boolean warned;
+  private String lostBecause = "";
 
   Candidacy(
       RaftLedgerConfig config,
@@ -76,16 +78,28 @@ final class Candidacy {
    * @param failing its Raft server keeps stopping, so start afresh if the others can do without it
    */
   Ticket await(boolean failing) throws IOException, InterruptedException {
-    state = null;
     Optional<Ticket> ticket = Optional.empty();
-    if (disk.exists()) {
-      ticket = comeBack(failing);
-    } else if (config.initialise() && acquaintances.group() == null) {
-      ticket = found();
+    while (ticket.isEmpty()) {
+      state = null;
+      clearIfDamaged();
+      if (disk.exists()) {
+        ticket = comeBack(failing);
+      } else if (config.initialise() && acquaintances.group() == null) {
+        ticket = found();
+      }
+      if (ticket.isEmpty()) {
+        ticket = join();
+      }
     }
-    Ticket granted = ticket.isPresent() ? ticket.get() : join();
     waitingFor = "";
-    return granted;
+    lostBecause = "";
+    return ticket.get();
+  }
+
+  private void clearIfDamaged() {
+    if (replica.isDamaged()) {
+      replica.clear();
+    }
   }
 
   /**
@@ -152,9 +166,7 @@ final class Candidacy {
       var admission = new Admission(self, answers);
       acquaintances.learn(identity.group(), admission.voters());
       if (admission.witnessed() > content.last().index()) {
-        acquaintances.witness(id, admission.witnessed()); // The witness may be away next time.
-        acquaintances.save();
-        return lost("is older than it has been seen to be");
+        return rolledBack(id, admission.witnessed());
       }
       Optional<PeerState> leader = confirmedLeader(answers);
       if (leader.isPresent()) {
@@ -182,16 +194,26 @@ final class Candidacy {
     if (leader.voters().find(id).isEmpty()) {
       return lost("is no longer a voter's");
     }
-    if (acknowledged.getOrDefault(id, -1L) > content.last().index()) {
-      return lost("lacks entries that it had confirmed");
+    long confirmed = acknowledged.getOrDefault(id, -1L);
+    if (confirmed > content.last().index()) {
+      return rolledBack(id, confirmed);
     }
     return failing
         ? lost("keeps failing")
         : Optional.of(new Ticket(content.identity(), false, leader.term()));
   }
 
+  private Optional<Ticket> rolledBack(String id, long seenAt) {
+    acquaintances.witness(id, seenAt); // The witness may be away at the next start.
+    acquaintances.save();
+    return lost("is older than it has been seen to be");
+  }
+
   private Optional<Ticket> lost(String reason) {
-    LOG.warn("The ledger in {} {}. It will rejoin as a new member", config.directory(), reason);
+    if (!reason.equals(lostBecause)) {
+      lostBecause = reason;
+      LOG.warn("The ledger in {} {}. It will rejoin as a new member", config.directory(), reason);
+    }
     return Optional.empty();
   }
 
@@ -211,20 +233,27 @@ final class Candidacy {
     return ask(leader, Barriers.newBarrier());
   }
 
-  /** Observes, and applies for a vote: often while one seems to be free, otherwise now and then. */
-  private Ticket join() throws IOException, InterruptedException {
+  /**
+   * Observes, and applies for a vote: often while one seems to be free, otherwise now and then.
+   * Returns nothing if no leader appears and the old files deserve another look, since they may
+   * have been unreadable only for want of space.
+   */
+  private Optional<Ticket> join() throws IOException, InterruptedException {
+    long ledNanos = System.nanoTime();
     for (int pauses = 1; ; pauses++) {
       state = describe("", Standing.OBSERVING, 0, Position.NONE, acquaintances.voters());
-      if (replica.isDamaged()) {
-        replica.clear();
-      }
+      clearIfDamaged();
       UUID group = acquaintances.group();
       Optional<Observer.Source> source = observer.source();
       if (group == null || source.isEmpty()) {
+        if (disk.exists() && System.nanoTime() - ledNanos > SECOND_LOOK.toNanos()) {
+          return Optional.empty();
+        }
         askAround();
         pause("a leader, elected by voters that have kept their disks");
         continue;
       }
+      ledNanos = System.nanoTime();
       acquaintances.save();
       Address leader = source.get().leader();
       Voters voters = acquaintances.voters();
@@ -238,7 +267,8 @@ final class Candidacy {
       if ((offered || disk.exists()) && commits(leader)) {
         disk.erase();
         if (offered) {
-          return new Ticket(new Identity(group, Seat.fresh(config.self()), List.of()), true, 0);
+          var identity = new Identity(group, Seat.fresh(config.self()), List.of());
+          return Optional.of(new Ticket(identity, true, 0));
         }
       }
       pause("");

@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Observer implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Observer.class);
   private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(150);
+  private static final Duration SHUN = Duration.ofSeconds(2);
   private static final Duration SHORTEST_PATIENCE = Voter.FETCH_WAIT.plusMillis(250);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
 
@@ -34,7 +38,12 @@ final class Observer implements Runnable {
   private final Rpc rpc;
   private final Path download;
   private final BooleanSupplier fedByLeader;
+  private final Runnable sourceChanged;
   private final StopSignal stop;
+
+  /** When each voter last let a request time out. */
+  private final Map<Address, Long> silentNanos = new HashMap<>();
+
   private volatile @Nullable Source source;
 
   /** The voter that is being followed, and the leader that it knows. */
@@ -46,7 +55,9 @@ final class Observer implements Runnable {
       Rpc rpc,
       Path download,
       BooleanSupplier fedByLeader,
+      Runnable sourceChanged,
       StopSignal stop) {
+    this.sourceChanged = sourceChanged;
     this.replica = replica;
     this.acquaintances = acquaintances;
     this.rpc = rpc;
@@ -64,10 +75,11 @@ final class Observer implements Runnable {
     Duration patience = SHORTEST_PATIENCE;
     try {
       while (true) {
-        List<Address> contacts = new ArrayList<>(acquaintances.contacts());
-        Collections.shuffle(contacts);
+        while (fedByLeader.getAsBoolean()) {
+          stop.sleep(IDLE_PAUSE);
+        }
         long before = replica.applied();
-        for (Address contact : contacts) {
+        for (Address contact : contactsToTry()) {
           follow(contact, patience);
         }
         // A large entry on a slow link needs longer than it should take to notice a paused voter.
@@ -83,6 +95,17 @@ final class Observer implements Runnable {
     }
   }
 
+  /** A paused voter is left out for a while, or each round would wait for it again. */
+  private List<Address> contactsToTry() {
+    silentNanos.values().removeIf(then -> System.nanoTime() - then > SHUN.toNanos());
+    List<Address> contacts = new ArrayList<>(acquaintances.contacts());
+    if (!silentNanos.keySet().containsAll(contacts)) {
+      contacts.removeAll(silentNanos.keySet());
+    }
+    Collections.shuffle(contacts);
+    return contacts;
+  }
+
   private void follow(Address voter, Duration firstPatience) throws InterruptedException {
     Duration patience = firstPatience;
     try {
@@ -93,7 +116,11 @@ final class Observer implements Runnable {
         if (!acquaintances.learn(fetched.group(), fetched.voters())) {
           break;
         }
+        boolean first = source == null;
         source = new Source(voter, fetched.leader());
+        if (first) {
+          sourceChanged.run();
+        }
         if (fetched.snapshot() != null) {
           copy(voter, fetched.snapshot());
         }
@@ -103,6 +130,9 @@ final class Observer implements Runnable {
         patience = SHORTEST_PATIENCE;
       }
     } catch (IOException | RuntimeException e) {
+      if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        silentNanos.put(voter, System.nanoTime());
+      }
       LOG.debug("Cannot follow {}", voter, e);
     }
     source = null;

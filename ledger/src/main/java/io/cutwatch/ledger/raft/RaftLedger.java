@@ -35,7 +35,7 @@ import java.util.concurrent.TimeUnit;
 public final class RaftLedger implements Ledger {
   private static final Duration APPEND_PATIENCE = Duration.ofSeconds(5);
   private static final Duration DISMISS_PAUSE = Duration.ofMillis(100);
-  private static final Duration ROUTE_LOOK = Duration.ofMillis(50);
+
   private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
 
   private final Address self;
@@ -76,7 +76,7 @@ public final class RaftLedger implements Ledger {
     }
     ledger.threads.add(Threads.daemon("supervise", ledger.supervisor));
     ledger.threads.add(Threads.daemon("observe", ledger.supervisor.observer()));
-    ledger.threads.add(Threads.daemon("route", ledger::watchRoute));
+
     ledger.threads.add(Threads.daemon("witness", ledger::bearWitness));
     ledger.threads.forEach(Thread::start);
     return ledger;
@@ -220,23 +220,6 @@ public final class RaftLedger implements Ledger {
     }
     var append = new Request.Append(request, entry, supervisor.raftLeader().isEmpty());
     return rpc.call(hop, append, Boolean.class, APPEND_PATIENCE);
-  }
-
-  /** What went to a paused node would otherwise wait for its timeout. */
-  private void watchRoute() {
-    Optional<Address> last = Optional.empty();
-    try {
-      while (true) {
-        stop.sleep(ROUTE_LOOK);
-        Optional<Address> hop = nextHop();
-        if (hop.isPresent() && !hop.equals(last)) {
-          submitter.resendAll();
-        }
-        last = hop;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   private void bearWitness() {

@@ -35,7 +35,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Object progress = new Object();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
-  private volatile @Nullable Throwable logFailure;
+  private volatile @Nullable Throwable failure;
 
   /** What the rest of the node must hear of. */
   interface Events {
@@ -100,7 +100,12 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void apply(long term, long index, byte[] entry) {
-    replica.apply(index, entry);
+    try {
+      replica.apply(index, entry);
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
     bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
     synchronized (progress) {
       updateLastAppliedTermIndex(term, index);
@@ -145,10 +150,10 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Ratis would go on sending heartbeats with a log that takes no more entries. */
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-    logFailure = cause;
+    failure = cause;
   }
 
-  @Nullable Throwable logFailure() {
-    return logFailure;
+  @Nullable Throwable failure() {
+    return failure;
   }
 }

@@ -21,7 +21,6 @@ final class Replica implements AutoCloseable {
   private final LedgerState state;
   private final Submitter submitter;
   private volatile long applied = -1;
-  private volatile boolean damaged;
 
   Replica(Path scratch, Submitter submitter) {
     this.table = new DiskTable(scratch);
@@ -39,7 +38,7 @@ final class Replica implements AutoCloseable {
 
   /** The table has failed, perhaps in the middle of a command. Only {@link #clear} helps. */
   boolean isDamaged() {
-    return damaged;
+    return table.hasFailed();
   }
 
   /** Applies a committed entry; an empty one is Raft's own. */
@@ -47,7 +46,7 @@ final class Replica implements AutoCloseable {
     if (index <= applied) {
       return;
     }
-    if (damaged || index != applied + 1) {
+    if (isDamaged() || index != applied + 1) {
       throw new IllegalStateException("entry " + index + " cannot be applied after " + applied);
     }
     if (bytes.length == 0) {
@@ -56,20 +55,15 @@ final class Replica implements AutoCloseable {
     }
     LogEntry entry = Codec.decode(bytes, LogEntry.class);
     Command command = entry.command();
-    Optional<String> refusal;
-    try {
-      refusal = command == null ? Optional.empty() : state.apply(entry.request(), command);
-    } catch (RuntimeException e) {
-      damaged = true;
-      throw e;
-    }
+    Optional<String> refusal =
+        command == null ? Optional.empty() : state.apply(entry.request(), command);
     applied = index;
     submitter.applied(entry.request(), refusal);
   }
 
   /** Saves the state into a new directory, provided that it is at just this index. */
   synchronized boolean save(long index, Path directory) throws IOException {
-    if (damaged || index != applied) {
+    if (isDamaged() || index != applied) {
       return false;
     }
     table.save(directory);
@@ -86,10 +80,8 @@ final class Replica implements AutoCloseable {
     try {
       state.restore(catalog, () -> table.restore(directory));
     } catch (UncheckedIOException e) {
-      damaged = true;
       throw e.getCause();
     }
-    damaged = false;
     applied = index;
     submitter.resendAll(); // Their entries may be among those that were skipped.
   }
@@ -97,7 +89,6 @@ final class Replica implements AutoCloseable {
   synchronized void clear() {
     state.clear(() -> table.restore(null));
     applied = -1;
-    damaged = false;
   }
 
   @Override

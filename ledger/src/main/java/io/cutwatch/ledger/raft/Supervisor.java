@@ -32,7 +32,7 @@ final class Supervisor implements Runnable {
   private final Acquaintances acquaintances;
   private final Rpc rpc;
   private final Rpc.Handler handler;
-  private final Runnable leaderChanged;
+  private final Runnable routeChanged;
   private final StopSignal stop;
   private final Observer observer;
   private final Candidacy candidacy;
@@ -48,7 +48,7 @@ final class Supervisor implements Runnable {
       Acquaintances acquaintances,
       Rpc rpc,
       Rpc.Handler handler,
-      Runnable leaderChanged,
+      Runnable routeChanged,
       StopSignal stop) {
     this.self = config.self();
     this.disk = new VoterDisk(config.directory().resolve("voter"));
@@ -56,11 +56,18 @@ final class Supervisor implements Runnable {
     this.acquaintances = acquaintances;
     this.rpc = rpc;
     this.handler = handler;
-    this.leaderChanged = leaderChanged;
+    this.routeChanged = routeChanged;
     this.stop = stop;
     Path download = config.directory().resolve("download");
     this.observer =
-        new Observer(replica, acquaintances, rpc, download, () -> raftLeader().isPresent(), stop);
+        new Observer(
+            replica,
+            acquaintances,
+            rpc,
+            download,
+            () -> raftLeader().isPresent(),
+            routeChanged,
+            stop);
     this.candidacy = new Candidacy(config, disk, replica, acquaintances, rpc, observer, stop);
   }
 
@@ -106,20 +113,23 @@ final class Supervisor implements Runnable {
   @Override
   public void run() {
     int failures = 0;
+    int unexplained =
+        0; // A full disk stops the server too, but leaves its files as good as before.
     try {
       while (!stop.isRaised()) {
         long startedNanos = System.nanoTime();
         try {
           listen();
-          if (replica.isDamaged()) {
-            replica.clear();
-          }
-          Ticket ticket = candidacy.await(failures >= FAILURES_TO_GIVE_UP_DISK);
+          Ticket ticket = candidacy.await(unexplained >= FAILURES_TO_GIVE_UP_DISK);
           startedNanos = System.nanoTime();
           serve(ticket);
         } catch (IOException | RuntimeException e) {
-          failures = System.nanoTime() - startedNanos > STEADY_AFTER.toNanos() ? 0 : failures + 1;
-          stop.sleep(Duration.ZERO);
+          boolean wasSteady = System.nanoTime() - startedNanos > STEADY_AFTER.toNanos();
+          failures = wasSteady ? 0 : failures + 1;
+          unexplained = wasSteady || !disk.hasRoom() ? 0 : unexplained + 1;
+          if (stop.isRaised()) {
+            break;
+          }
           LOG.warn("The ledger stops voting for now: {}", e.toString());
           LOG.debug("The cause", e);
           stop.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_REST_SECONDS)));
@@ -147,14 +157,14 @@ final class Supervisor implements Runnable {
 
           @Override
           public void leaderChanged() {
-            leaderChanged.run();
+            routeChanged.run();
           }
         };
     try (var voter = new Voter(ticket, disk, replica, rpc, handler, events)) {
       voter.start();
       var leadership = new Leadership(voter, replica.state());
       office = new Office(voter, leadership);
-      leaderChanged.run();
+      routeChanged.run();
       CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
       while (!replica.isDamaged()) {
         voter.maintain();

@@ -27,11 +27,13 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One running Ratis server, under one identity. */
 final class Voter implements AutoCloseable {
@@ -49,6 +51,7 @@ final class Voter implements AutoCloseable {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private volatile Map.@Nullable Entry<RaftConfiguration, Voters> parsed;
 
   /**
    * The right to start voting.
@@ -106,7 +109,13 @@ final class Voter implements AutoCloseable {
   }
 
   Voters voters() {
-    return Voters.of(division.getRaftConf());
+    RaftConfiguration configuration = division.getRaftConf();
+    Map.Entry<RaftConfiguration, Voters> known = parsed;
+    if (known == null || !known.getKey().equals(configuration)) {
+      known = Map.entry(configuration, Voters.of(configuration));
+      parsed = known;
+    }
+    return known.getValue();
   }
 
   boolean isSeated() {
@@ -172,9 +181,9 @@ final class Voter implements AutoCloseable {
   @SuppressWarnings(
       "FutureReturnValueIgnored") // A snapshot that fails is still due at the next call.
   void maintain() throws IOException {
-    Throwable failure = machine.logFailure();
+    Throwable failure = machine.failure();
     if (failure != null) {
-      throw new IOException("the log cannot be written: " + failure.getMessage(), failure);
+      throw new IOException(failure.getMessage(), failure);
     }
     if (!division.getInfo().isAlive()) {
       throw new IOException("the Raft server has stopped");

@@ -19,6 +19,8 @@ import java.util.UUID;
  * </pre>
  */
 final class VoterDisk {
+  private static final long ROOM_BYTES = 64 << 20;
+
   private final Path root;
   private final Path identityFile;
   private final Path anchor;
@@ -49,6 +51,10 @@ final class VoterDisk {
 
   Snapshots snapshots(UUID group) {
     return new Snapshots(storage().resolve(group.toString()).resolve("sm"));
+  }
+
+  boolean hasRoom() {
+    return root.toFile().getUsableSpace() >= ROOM_BYTES;
   }
 
   boolean exists() {

@@ -18,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Times the ledger on loopback; not a test. Arguments: an empty directory, then any of {@code
- * latency}, {@code bulk} and {@code failover}.
+ * latency}, {@code bulk} , {@code failover} and {@code crowd}.
  */
 final class LedgerMeasurement {
   private static final long QUIET_WATCH_ID = 2;
+  private static final int VOTERS = 5;
+  private static final int CROWD = 100;
   private static final int BULK = 1_000_000;
 
   private final TestCluster cluster;
@@ -40,6 +42,7 @@ final class LedgerMeasurement {
           case "latency" -> measurement.latency();
           case "bulk" -> measurement.bulk();
           case "failover" -> measurement.failover();
+          case "crowd" -> measurement.crowd();
           default -> throw new IllegalArgumentException(what);
         }
       } finally {
@@ -152,6 +155,37 @@ final class LedgerMeasurement {
       }
       print("first commit after " + signal + " of the leader", micros);
     }
+  }
+
+  /**
+   * Five voters in child processes, and observers in this one. A spare takes a dead voter's seat.
+   */
+  private void crowd() throws IOException, InterruptedException {
+    cluster.plan(VOTERS);
+    for (int node = 0; node < VOTERS; node++) {
+      cluster.startChild(node, true);
+    }
+    cluster.start(VOTERS, false);
+    cluster.startRun(VOTERS);
+    for (int node = VOTERS + 1; node < CROWD; node++) {
+      cluster.start(node, false);
+      cluster.enrol(node, cluster.address(node));
+    }
+    sample("warm-up", 500, 0, VOTERS, CROWD - 1);
+    sample("observer to observer, " + CROWD + " nodes", 300, 10, VOTERS, CROWD - 1);
+    List<Long> micros = new ArrayList<>();
+    for (int node = VOTERS; node < VOTERS + 15; node++) {
+      int leader = cluster.leader(node);
+      cluster.signal(leader, "STOP");
+      micros.add(timeOne(node, node + 1));
+      cluster.signal(leader, "CONT");
+      Thread.sleep(2500);
+    }
+    print("observers, after STOP of the leader", micros);
+    cluster.child(0).destroyForcibly();
+    long start = System.nanoTime();
+    cluster.until(() -> !cluster.node(VOTERS).status().voters().contains(cluster.address(0)));
+    System.out.printf("a dead voter was replaced in %.1f s%n", (System.nanoTime() - start) / 1e9);
   }
 
   private void revive(int node, String signal) throws IOException, InterruptedException {

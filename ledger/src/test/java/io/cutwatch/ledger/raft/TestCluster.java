@@ -38,7 +38,7 @@ final class TestCluster implements AutoCloseable {
   static final String RUN = "soak";
   static final String WATCH = "clash";
   static final long WATCH_ID = 1;
-  private static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("patience", 60));
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final Path root;
   private final @Nullable Credential credential;
