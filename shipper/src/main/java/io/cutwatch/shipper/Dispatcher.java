@@ -150,7 +150,7 @@ public final class Dispatcher {
     Message use =
         new Message.SpoolUse(
             shipments.size(),
-            shipments.stream().mapToLong(s -> Math.max(0, s.length - s.spool.released())).sum(),
+            shipments.stream().mapToLong(s -> Math.max(0, s.length - s.released())).sum(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum());
     router.links().stream().filter(StoreLink::isWritable).forEach(link -> link.send(use));
   }

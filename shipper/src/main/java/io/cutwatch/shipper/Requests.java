@@ -20,6 +20,7 @@ final class Requests {
   private static final long RETRY_MILLIS = 100;
 
   private final Clock clock;
+  private final Warnings warnings;
   private final Queue<Entry> queue = new ArrayDeque<>();
   private long id;
   private int turn;
@@ -28,6 +29,7 @@ final class Requests {
 
   Requests(Clock clock) {
     this.clock = clock;
+    this.warnings = new Warnings(clock);
   }
 
   void add(HostRequest request) {
@@ -64,10 +66,11 @@ final class Requests {
     if (reply.id() != id || queue.isEmpty()) {
       return;
     }
-    if (reply.committed()) {
+    if (reply.problem().isEmpty()) {
       advance();
       queue.remove().onCommit().run();
     } else if (from == asked) {
+      warnings.warn("The ledger has not taken a request, which will be repeated: " + reply.problem());
       sendAtMillis = clock.millis() + RETRY_MILLIS;
     }
   }

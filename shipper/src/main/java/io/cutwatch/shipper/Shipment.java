@@ -9,6 +9,8 @@ import java.util.List;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
+  private static final int MAX_KEPT_BYTES = 512;
+
   final String run;
   final long id;
   final Spools.History spool;
@@ -31,13 +33,17 @@ final class Shipment {
   private long confirmedEarlier;
   private long lookedAtMicros;
   private boolean grew;
+  private long released;
+  private byte[] lastRead = {};
+  private long lastReadOffset;
 
   Shipment(String run, long id, Spools.History spool) throws IOException {
     this.run = run;
     this.id = id;
     this.spool = spool;
     state = spool.state();
-    confirmed = spool.released();
+    released = spool.released();
+    confirmed = released;
     if (state == State.EARLIER_BOOT) {
       // Whatever else a power loss did to the spool, what it had released was confirmed.
       lost = !spool.isEndedAndReleased();
@@ -97,6 +103,20 @@ final class Shipment {
     }
   }
 
+  /** Stores that keep up all want the same bytes, so a small read is kept for the next of them. */
+  byte[] read(long offset, int count) throws IOException {
+    if (offset == lastReadOffset && count == lastRead.length) {
+      return lastRead;
+    }
+    byte[] bytes = new byte[count];
+    spool.read(offset, bytes);
+    if (count <= MAX_KEPT_BYTES) {
+      lastRead = bytes;
+      lastReadOffset = offset;
+    }
+    return bytes;
+  }
+
   void confirm(long upTo) {
     confirmed = Math.max(confirmed, Math.min(upTo, length));
   }
@@ -121,9 +141,15 @@ final class Shipment {
   }
 
   private void release(long upTo) throws IOException {
-    if (state != State.EARLIER_BOOT) {
+    if (upTo > released) {
+      released = upTo;
       spool.release(upTo);
     }
+  }
+
+  /** The first byte that the spool still has. */
+  long released() {
+    return released;
   }
 
   /** Whether its bytes can be trusted and sent. */

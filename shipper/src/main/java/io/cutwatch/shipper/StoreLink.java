@@ -132,7 +132,7 @@ final class StoreLink implements Link.Handler {
     for (int frame = 0;
         frame < MAX_FRAMES_PER_TICK && !ready.isEmpty() && link.isWritable();
         frame++) {
-      List<Message.Piece> pieces = new ArrayList<>();
+      List<Message.Piece> pieces = new ArrayList<>(ready.size());
       for (int bytes = 0; bytes < FRAME_BYTES && !ready.isEmpty(); ) {
         Message.Piece piece = nextPiece(ready.remove());
         if (piece != null) {
@@ -150,15 +150,16 @@ final class StoreLink implements Link.Handler {
     lane.queued = false;
     Shipment shipment = lane.shipment;
     // A store that is behind the spool's start must first catch up from its peers.
-    if (shipment == null || lane.sent < shipment.spool.released() || lane.sent > shipment.length) {
+    if (shipment == null || lane.sent < shipment.released() || lane.sent > shipment.length) {
       return null;
     }
-    byte[] bytes = new byte[(int) Math.min(MAX_PIECE_BYTES, shipment.length - lane.sent)];
-    if (bytes.length == 0 && lane.toldAliveMicros == shipment.aliveMicros) {
+    int count = (int) Math.min(MAX_PIECE_BYTES, shipment.length - lane.sent);
+    if (count == 0 && lane.toldAliveMicros == shipment.aliveMicros) {
       return null;
     }
+    byte[] bytes;
     try {
-      shipment.spool.read(lane.sent, bytes);
+      bytes = shipment.read(lane.sent, count);
     } catch (IOException e) {
       dispatcher.warnings.warn("Cannot read the spool of " + shipment.spool.process() + ": " + e);
       return null;

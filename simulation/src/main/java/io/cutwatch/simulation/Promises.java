@@ -145,6 +145,9 @@ final class Promises {
           return node.name + " lacks its copy of " + spool.process();
         }
       }
+      if (node.disk.list("").stream().filter(name -> name.startsWith("run-")).count() > 1) {
+        return node.name + " still has the files of a deleted run";
+      }
       if (store != null && store.status().missingCopies() > 0) {
         return node.name + " reports " + store.status();
       }

@@ -15,9 +15,11 @@ final class SimulatedHost implements Spools, Spools.Run {
   final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
   Life life;
 
+  private final String run;
   private final World world;
 
-  SimulatedHost(String name, World world) {
+  SimulatedHost(String name, String run, World world) {
+    this.run = run;
     this.name = name;
     this.world = world;
     life = new Life(name, world.time, () -> {});
@@ -31,7 +33,8 @@ final class SimulatedHost implements Spools, Spools.Run {
     life = new Life(name, world.time, () -> {});
     List<Address> seeds = world.ledger.members().stream().map(member -> member.store()).toList();
     var environment = new Dispatcher.Environment(world.time, this, world.network.dialerOf(life));
-    life.every(Dispatcher.TICK_MILLIS, new Dispatcher(name, seeds, null, environment)::tick);
+    String onlyRun = run.equals(World.RUN) ? null : run;
+    life.every(Dispatcher.TICK_MILLIS, new Dispatcher(name, seeds, onlyRun, environment)::tick);
   }
 
   void killShipper() {
@@ -49,11 +52,11 @@ final class SimulatedHost implements Spools, Spools.Run {
 
   @Override
   public List<String> runNames(boolean fresh) {
-    return List.of(World.RUN);
+    return spools.isEmpty() ? List.of() : List.of(run);
   }
 
   @Override
-  public Run run(String run) {
+  public Run run(String runName) {
     return this;
   }
 
@@ -85,6 +88,7 @@ final class SimulatedHost implements Spools, Spools.Run {
 
   @Override
   public void delete() {
-    throw new AssertionError("the shipper deleted a run that the ledger still has");
+    Promises.require(!run.equals(World.RUN), "the shipper deleted a run that the ledger still has");
+    spools.clear();
   }
 }

@@ -57,15 +57,19 @@ final class SimulatedLedger {
   /** Call after changing {@link #memberNodes} or a node's id. */
   void membersChanged() {
     members = memberNodes.stream().map(n -> new ClusterView.Member(n.id, n.address)).toList();
+    viewChanged();
+  }
+
+  void viewChanged() {
     version++;
   }
 
   ClusterView view() {
-    List<ClusterView.Run> runs = List.of();
+    List<ClusterView.Run> runs = new ArrayList<>(List.of(world.neighbour.inView()));
     if (hasRun()) {
       var facts = run().facts();
       var state = facts.finished() ? ClusterView.RunState.FINISHED : ClusterView.RunState.RUNNING;
-      runs = List.of(new ClusterView.Run(World.RUN, state, facts.unconfirmedHosts()));
+      runs.add(new ClusterView.Run(World.RUN, state, facts.unconfirmedHosts()));
     }
     return new ClusterView("simulated", version, members, runs);
   }

@@ -88,6 +88,9 @@ final class SimulatedNode {
   }
 
   private void historyGrew(String runName, long history, long length, long aliveMicros) {
+    if (!runName.equals(World.RUN)) {
+      return;
+    }
     world.promises.checkGrowth(history, length, aliveMicros);
     SimulatedChecking current = checking;
     if (current != null) {

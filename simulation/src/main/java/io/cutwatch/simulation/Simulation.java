@@ -32,6 +32,9 @@ final class Simulation {
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
     new Application(world).schedule(applicationMillis);
+    if (world.random.nextBoolean()) {
+      world.neighbour.schedule(faultMillis);
+    }
     saboteur.schedule(faultMillis);
     for (int i = 0; i < DURABILITY_CHECKS; i++) {
       world.time.after(world.random.nextLong(faultMillis), world.promises::checkDurability);

@@ -31,6 +31,7 @@ final class World {
   final int ticksPerCheckpoint;
   final SimulatedLedger ledger;
   final Promises promises;
+  final Neighbour neighbour;
 
   /** Members, former members and a spare. */
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -55,6 +56,7 @@ final class World {
     ticksPerCheckpoint = 2 << random.nextInt(6);
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);
+    neighbour = new Neighbour(this);
 
     int size = pick(CLUSTER_SIZES);
     for (int i = 0; i <= size; i++) {
@@ -65,7 +67,7 @@ final class World {
     pick(ledger.memberNodes()).checks = true;
     pick(ledger.memberNodes()).checks = true;
     for (int i = random.nextInt(3); i >= 0; i--) {
-      hosts.add(new SimulatedHost("host-" + i, this));
+      hosts.add(new SimulatedHost("host-" + i, RUN, this));
     }
     for (Recording.History history : recording.histories()) {
       FakeSpool spool = new FakeSpool(history, time, bug);

@@ -32,6 +32,7 @@ final class Announcer {
   }
 
   private static final int MAX_HOLDINGS_PER_MESSAGE = 10_000;
+  private static final int MAX_DELETED_SLOTS = 10_000;
 
   private final Link link;
   private final Slots<Subscription> slots = new Slots<>();
@@ -85,6 +86,14 @@ final class Announcer {
       }
       batch.clear();
       link.send(new Message.Holdings(holdings));
+    }
+  }
+
+  /** Slots are never reused, so only a new link lets go of the copies of deleted runs. */
+  void closeLinkIfMostlyDeleted() {
+    long deleted = slots.all().stream().filter(slot -> slot.copy.run.deleted).count();
+    if (deleted > Math.max(MAX_DELETED_SLOTS, slots.next() / 2)) {
+      link.close();
     }
   }
 

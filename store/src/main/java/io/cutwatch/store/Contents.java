@@ -50,7 +50,7 @@ final class Contents {
     int count = (int) (offset + bytes.length - length);
     int used = (int) (length - filed.length());
     if (used + count > tail.length) {
-      tail = Arrays.copyOf(tail, used + count + used / 2);
+      tail = Arrays.copyOf(tail, used + count + used);
     }
     System.arraycopy(bytes, bytes.length - count, tail, used, count);
     length += count;

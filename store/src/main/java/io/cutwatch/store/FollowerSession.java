@@ -51,6 +51,7 @@ final class FollowerSession implements Link.Handler {
   /** Call when the members have changed, or copies have left the catalog. */
   void reconsider() {
     copiesConsidered = 0;
+    announcer.closeLinkIfMostlyDeleted();
   }
 
   void markStale() {

@@ -18,7 +18,7 @@ final class Manifest {
   private Manifest() {}
 
   static void write(Disk disk, StoredRun run, List<Entry> entries) throws IOException {
-    Encoder body = Records.newBody().text(run.name);
+    Encoder body = Records.begin(new Encoder()).text(run.name);
     for (Entry entry : entries) {
       body.number(entry.history()).number(entry.confirmed());
       body.number(entry.filed().length()).signed(entry.filed().lastChecksum());

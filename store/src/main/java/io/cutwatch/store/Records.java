@@ -18,8 +18,10 @@ final class Records {
 
   private Records() {}
 
-  static Encoder newBody() {
-    return new Encoder().number(VERSION);
+  /** Starts a body afresh. */
+  static Encoder begin(Encoder body) {
+    body.clear();
+    return body.number(VERSION);
   }
 
   static byte[] frame(Encoder body) {

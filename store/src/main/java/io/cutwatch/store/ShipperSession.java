@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A store's end of a shipper's link. */
 final class ShipperSession implements Link.Handler {
   private static final int MAX_OPEN_REQUESTS = 16;
+  private static final int MAX_PROBLEM_CHARS = 500;
 
   private final Store store;
   private final Link link;
@@ -69,9 +70,14 @@ final class ShipperSession implements Link.Handler {
         .whenCompleteAsync(
             (result, failure) -> {
               openRequests--;
-              link.send(new Message.Reply(request.id(), failure == null));
+              link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
             },
             store.thread);
+  }
+
+  private static String describe(Throwable failure) {
+    String text = String.valueOf(failure.getCause() == null ? failure : failure.getCause());
+    return text.substring(0, Math.min(text.length(), MAX_PROBLEM_CHARS));
   }
 
   /** Sends the view if it has changed for this host, and returns false if that must wait. */
@@ -94,6 +100,10 @@ final class ShipperSession implements Link.Handler {
     }
     List<String> awaited = run.awaitedHosts().contains(host) ? List.of(host) : List.of();
     return new ClusterView.Run(run.name(), run.state(), awaited);
+  }
+
+  void runsDeleted() {
+    announcer.closeLinkIfMostlyDeleted();
   }
 
   void acknowledge() {

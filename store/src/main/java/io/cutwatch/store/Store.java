@@ -37,7 +37,7 @@ public final class Store {
       Executor thread) {}
 
   private static final long SWEEP_MILLIS = 100;
-  private static final long MIN_ACK_SPACING_MILLIS = 20;
+  private static final long MIN_ACK_SPACING_MILLIS = 50;
   private static final long MAX_ACK_SPACING_MILLIS = 200;
 
   final String member;
@@ -159,13 +159,18 @@ public final class Store {
     }
     view = next;
     viewShown = false;
+    boolean deleted = false;
     for (ClusterView.Run run : next.runs()) {
       if (run.state() == ClusterView.RunState.DELETED && catalog.delete(run.name())) {
         files.deleteRun(run.name());
         repairer.mirror(run.name(), false);
-        log.recountUnfiled();
-        followers.forEach(FollowerSession::reconsider);
+        deleted = true;
       }
+    }
+    if (deleted) {
+      log.recountUnfiled();
+      followers.forEach(FollowerSession::reconsider);
+      shippers.forEach(ShipperSession::runsDeleted);
     }
     if (last == null || !last.members().equals(next.members())) {
       catalog.setMembers(next.members());

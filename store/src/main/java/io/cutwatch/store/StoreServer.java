@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ public final class StoreServer implements AutoCloseable {
   private final List<ThreadWorker> workers = new ArrayList<>();
   private final Store store;
   private final Address address;
+  private volatile @Nullable Throwable failure;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The ticks end with the transport.
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
@@ -63,6 +65,7 @@ public final class StoreServer implements AutoCloseable {
       store.tick();
     } catch (RuntimeException | Error e) {
       LOG.error("The store has stopped", e);
+      failure = e;
       throw e;
     }
   }
@@ -99,6 +102,9 @@ public final class StoreServer implements AutoCloseable {
 
   /** Waits for the store's thread, so a {@link GrowthListener} must not call it. */
   public StoreStatus status() {
+    if (failure != null) {
+      return new StoreStatus(0, 0, 0, 0, "the store has stopped: " + failure, List.of());
+    }
     return CompletableFuture.supplyAsync(store::status, transport)
         .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();

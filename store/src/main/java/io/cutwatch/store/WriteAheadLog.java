@@ -31,7 +31,8 @@ final class WriteAheadLog {
   private final Runnable onSynced;
   private final DiskHealth health;
   private final List<Segment> sealed = new ArrayList<>();
-  private List<Copy> waiting = new ArrayList<>();
+  private final Encoder encoder = new Encoder();
+  private final List<Copy> waiting = new ArrayList<>();
   private long segment;
   private long segmentBytes;
   private long unsyncedBytes;
@@ -107,7 +108,7 @@ final class WriteAheadLog {
   }
 
   private byte[] encodeWaiting(List<Pending> batch) {
-    Encoder body = Records.newBody();
+    Encoder body = Records.begin(encoder);
     String run = null;
     for (Copy copy : waiting) {
       copy.awaitingLog = false;
@@ -126,7 +127,7 @@ final class WriteAheadLog {
       body.bytes(now.tail(), inTail, (int) (now.length() - copy.synced));
       batch.add(new Pending(copy, now.length()));
     }
-    waiting = new ArrayList<>(waiting.size());
+    waiting.clear();
     return Records.frame(body);
   }
 

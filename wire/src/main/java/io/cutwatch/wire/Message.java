@@ -51,8 +51,8 @@ public sealed interface Message {
   /** A request for the ledger. */
   record Request(long id, HostRequest request) implements Message {}
 
-  /** Whether the ledger committed a request. */
-  record Reply(long id, boolean committed) implements Message {}
+  /** Says why the ledger did not commit a request, or has no such text if it did. */
+  record Reply(long id, String problem) implements Message {}
 
   /** A shipper's account of its spools. */
   record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes) implements Message {}

@@ -50,7 +50,7 @@ public final class MessageReader {
                   in.text(), in.text(), in.list(this::listed), in.flag()));
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
-      case REPLY -> new Message.Reply(in.number(), in.flag());
+      case REPLY -> new Message.Reply(in.number(), in.text());
       case SPOOL_USE -> new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length());
     };
   }

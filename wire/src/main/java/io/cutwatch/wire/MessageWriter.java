@@ -47,7 +47,7 @@ public final class MessageWriter {
     } else if (message instanceof Message.Request m) {
       request(m.id(), m.request());
     } else if (message instanceof Message.Reply m) {
-      type(MessageType.REPLY).number(m.id()).flag(m.committed());
+      type(MessageType.REPLY).number(m.id()).text(m.problem());
     } else {
       Message.SpoolUse m = (Message.SpoolUse) message;
       type(MessageType.SPOOL_USE).number(m.spools());

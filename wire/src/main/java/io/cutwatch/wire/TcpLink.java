@@ -46,6 +46,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
                 channel.eventLoop().execute(handler::closed);
               }
             });
+    sendUnsent();
   }
 
   @Override
@@ -53,7 +54,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (closed) {
       return;
     }
-    if (channel == null || !channel.isActive()) {
+    if (channel == null || !channel.isActive() || !unsent.isEmpty()) {
       unsent.add(message);
       return;
     }
@@ -66,6 +67,10 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     ByteBuf frame = to.alloc().ioBuffer(Integer.BYTES + length);
     to.writeAndFlush(
         frame.writeInt(length).writeBytes(encoder.array(), 0, length), to.voidPromise());
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   @Override
@@ -90,6 +95,10 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    sendUnsent();
+  }
+
+  private void sendUnsent() {
     List<Message> waiting = List.copyOf(unsent);
     unsent.clear();
     waiting.forEach(this::send);

@@ -24,6 +24,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
@@ -46,6 +50,8 @@ public final class Transport implements Link.Dialer, Executor, AutoCloseable {
   private final EventLoopGroup group;
   private final EventLoop loop;
   private final Encoder encoder = new Encoder();
+  private final ExecutorService lookups;
+  private final Set<InetSocketAddress> refused = new HashSet<>();
 
   public Transport(String threadName, @Nullable Credential credential) {
     this.credential = credential;
@@ -53,6 +59,7 @@ public final class Transport implements Link.Dialer, Executor, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
     loop = group.next();
+    lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-lookup", true));
   }
 
   /** Returns the address that it listens on. Call it from any thread but the transport's. */
@@ -85,35 +92,44 @@ public final class Transport implements Link.Dialer, Executor, AutoCloseable {
   @Override
   public Link dial(Address address, Link.Handler handler) {
     TcpLink link = new TcpLink(encoder);
-    try {
-      Credential.requireBeyondLoopback(address, credential);
-    } catch (BadInputException e) {
-      LOG.warn("Not connecting: {}", e.getMessage());
-      link.close();
-      execute(handler::closed);
-      return link;
-    }
-    ChannelFuture connected =
-        new Bootstrap()
-            .group(group)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .handler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    configure(channel, link, true);
-                  }
-                })
-            .connect(address.host(), address.port());
-    if (connected.channel().isRegistered()) {
-      link.attach(connected.channel(), handler);
-    } else {
-      LOG.debug("Cannot connect to {}", address, connected.cause());
-      link.close();
-      execute(handler::closed);
-    }
+    // A slow name lookup for one dead node must not hold up the links to the others.
+    lookups.execute(
+        () -> {
+          InetSocketAddress resolved = address.resolve();
+          execute(() -> connect(resolved, link, handler));
+        });
     return link;
+  }
+
+  private void connect(InetSocketAddress address, TcpLink link, Link.Handler handler) {
+    boolean allowed =
+        !address.isUnresolved() && (credential != null || address.getAddress().isLoopbackAddress());
+    if (!allowed && refused.add(address)) {
+      String why = address.isUnresolved() ? "no such host" : "only loopback needs no credential";
+      LOG.warn("Cannot connect to {}: {}", address, why);
+    }
+    if (allowed && !link.isClosed()) {
+      Channel channel =
+          new Bootstrap()
+              .group(group)
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+              .handler(
+                  new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      configure(channel, link, true);
+                    }
+                  })
+              .connect(address)
+              .channel();
+      if (channel.isRegistered()) {
+        link.attach(channel, handler);
+        return;
+      }
+    }
+    link.close();
+    handler.closed();
   }
 
   private void configure(Channel channel, TcpLink link, boolean client) {
@@ -151,5 +167,6 @@ public final class Transport implements Link.Dialer, Executor, AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, SILENCE_MILLIS, MILLISECONDS).awaitUninterruptibly();
+    lookups.shutdown();
   }
 }

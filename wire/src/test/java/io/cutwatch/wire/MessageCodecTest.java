@@ -44,7 +44,7 @@ class MessageCodecTest {
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
           new Message.Request(
               5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
-          new Message.Reply(5, true),
+          new Message.Reply(5, "no majority"),
           new Message.SpoolUse(600, 1L << 33, 12));
 
   @Test

@@ -1,0 +1,51 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.properties.Recording;
+import io.cutwatch.wire.ClusterView;
+import java.util.Collections;
+
+/**
+ * A second run on the same cluster, whose histories have the same ids but other bytes. It shares
+ * the stores' logs and links, and is deleted while it is still being written.
+ */
+final class Neighbour {
+  private static final String RUN = "neighbour";
+  private static final int HISTORY_BYTES = 200;
+  private static final int WRITES = 10;
+
+  private final World world;
+  private final SimulatedHost host;
+  private ClusterView.RunState state = ClusterView.RunState.RUNNING;
+
+  Neighbour(World world) {
+    this.world = world;
+    host = new SimulatedHost("neighbour-host", RUN, world);
+  }
+
+  void schedule(long millis) {
+    for (long id : world.spools.keySet()) {
+      byte[] bytes = new byte[HISTORY_BYTES];
+      world.random.nextBytes(bytes);
+      var history =
+          new Recording.History(id, "", "", bytes, false, false, Collections.emptyNavigableMap());
+      FakeSpool spool = new FakeSpool(history, world.time, world.bug);
+      host.spools.put(id, spool);
+      for (int i = 0; i < WRITES; i++) {
+        world.time.after(
+            world.random.nextLong(millis),
+            () -> spool.publish(spool.length() + HISTORY_BYTES / WRITES));
+      }
+    }
+    host.startShipper();
+    world.time.after(
+        world.random.nextLong(millis),
+        () -> {
+          state = ClusterView.RunState.DELETED;
+          world.ledger.viewChanged();
+        });
+  }
+
+  ClusterView.Run inView() {
+    return new ClusterView.Run(RUN, state, Collections.emptyList());
+  }
+}
