@@ -70,7 +70,8 @@ final class Requests {
       advance();
       queue.remove().onCommit().run();
     } else if (from == asked) {
-      warnings.warn("The ledger has not taken a request, which will be repeated: " + reply.problem());
+      warnings.warn(
+          "The ledger has not taken a request, which will be repeated: " + reply.problem());
       sendAtMillis = clock.millis() + RETRY_MILLIS;
     }
   }

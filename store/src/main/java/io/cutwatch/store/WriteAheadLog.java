@@ -91,7 +91,7 @@ final class WriteAheadLog {
 
   /** Starts a write and a sync, if one is needed and due. */
   void flush() {
-    if (writing || waiting.isEmpty() || clock.millis() < nextSyncAtMillis || health.isResting()) {
+    if (writing || unsyncedBytes == 0 || clock.millis() < nextSyncAtMillis || health.isResting()) {
       return;
     }
     List<Pending> batch = new ArrayList<>(waiting.size());

@@ -12,6 +12,7 @@ import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -146,6 +147,25 @@ class StoreTest {
 
     settle();
 
+    assertThat(shipperLink.reading).isTrue();
+  }
+
+  @Test
+  void deletingTheRunThatFilledTheDiskLetsItWriteAgain() throws IOException {
+    Path blocker = Files.createDirectories(directory.resolve("log-000000000000/a/b"));
+    ship(0, 100, 0);
+    settle();
+    assertThat(store.status().problem()).startsWith("cannot write its log");
+    var deleted = new ClusterView.Run(RUN, ClusterView.RunState.DELETED, List.of());
+    store.viewChanged(new ClusterView("cluster", 2, List.of(member("a")), List.of(deleted)));
+    nowMillis += 1_000;
+    settle();
+
+    Files.delete(blocker);
+    nowMillis += 1_000;
+    settle();
+
+    assertThat(store.status().problem()).isNull();
     assertThat(shipperLink.reading).isTrue();
   }
 
