@@ -11,11 +11,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Follows a run on several nodes at once and takes each detection from whichever has it first. A
- * node that is dead, paused or cut off then costs no time at all, since no timeout has to notice.
+ * Follows a run on two nodes at once and takes each detection from whichever has it first. A node
+ * that is dead, paused or cut off then costs no time at all, since no timeout has to notice.
  */
 final class DetectionStreams {
-  private static final int MAX_STREAMS = 3;
+  private static final int MAX_STREAMS = 2;
 
   /** Nodes send a comment every second. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
@@ -47,10 +47,11 @@ final class DetectionStreams {
       try {
         read(nodes.get(next));
       } catch (IOException | DebuggerException e) {
-        LockSupport.parkNanos(RECONNECT_PAUSE.toNanos());
+        // The other stream carries on meanwhile, and this one tries its next node.
       } catch (RuntimeException e) {
         delivery.fail(e);
       }
+      LockSupport.parkNanos(RECONNECT_PAUSE.toNanos());
       next = next + stride < nodes.size() ? next + stride : first;
     }
   }

@@ -45,19 +45,15 @@ final class CheckSession implements AutoCloseable {
   }
 
   CheckSession(
-      String run,
-      Ledger ledger,
-      Histories histories,
-      Inbox inbox,
-      Workspace workspace,
-      long memoryBytes)
+      String run, RunChecker.Setting setting, Inbox inbox, Workspace workspace, long memoryBytes)
       throws IOException {
     this.run = run;
-    this.ledger = ledger;
+    this.ledger = setting.ledger();
     this.inbox = inbox;
     this.workspace = workspace;
     pages = workspace.pages();
-    outbox = new Outbox(ledger, run, inbox::wake);
+    outbox = new Outbox(ledger, run, setting.holdBack().apply(run), inbox::wake);
+    Histories histories = setting.histories();
     HistorySource source =
         (history, offset, into, length) -> {
           try {

@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /** A run's detections as server-sent events, whose ids are their sequence numbers. */
 final class DetectionStream implements Routes {
@@ -22,9 +23,11 @@ final class DetectionStream implements Routes {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
   private final LocalDebugger debugger;
+  private final BooleanSupplier inTouch;
   private final Semaphore places = new Semaphore(MAX_STREAMS);
 
-  DetectionStream(LocalDebugger debugger) {
+  DetectionStream(LocalDebugger debugger, BooleanSupplier inTouch) {
+    this.inTouch = inTouch;
     this.debugger = debugger;
   }
 
@@ -69,6 +72,9 @@ final class DetectionStream implements Routes {
       }
       out.write(page.isEmpty() ? ":\n\n".getBytes(UTF_8) : events.toByteArray());
       out.flush();
+      if (page.isEmpty() && !inTouch.getAsBoolean()) {
+        return; // Cut off, it would look alive and never have news. The client moves on.
+      }
     }
   }
 }

@@ -15,6 +15,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -105,7 +106,8 @@ public final class EmbeddedNode extends LocalDebugger {
       Checkers checkers,
       Predicate<Run> ready) {
     var setting =
-        new RunChecker.Setting(ledger, histories, data.checkers(), new MemoryBudget(), false);
+        new RunChecker.Setting(
+            ledger, histories, data.checkers(), new MemoryBudget(), run -> Duration.ZERO, false);
     resources.add(new CheckerHost(checkers, setting, ready)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);

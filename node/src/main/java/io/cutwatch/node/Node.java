@@ -56,7 +56,9 @@ public final class Node implements AutoCloseable {
 
     standby =
         new Standby(self, ledger.view(), cluster::members, nodes -> peers.ask(nodes, Peer::health));
-    var setting = new RunChecker.Setting(ledger, store, data.checkers(), new MemoryBudget(), true);
+    var setting =
+        new RunChecker.Setting(
+            ledger, store, data.checkers(), new MemoryBudget(), standby::holdBack, true);
     host = resources.add(new CheckerHost(checkers, setting, standby));
 
     var changes = new LedgerChanges();
@@ -71,7 +73,7 @@ public final class Node implements AutoCloseable {
             config.credential(),
             List.of(
                 new ApiRoutes(debugger, serving::get),
-                new DetectionStream(debugger),
+                new DetectionStream(debugger, () -> quorum(ledger.status()).inTouch()),
                 new PeerRoutes(local),
                 new Metrics(debugger))));
     resources.add(changes);

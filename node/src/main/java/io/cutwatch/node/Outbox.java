@@ -34,12 +34,20 @@ final class Outbox implements Findings, AutoCloseable {
 
   private final Ledger ledger;
   private final String run;
+  private final long holdBackNanos;
   private final Runnable wake;
   private final Map<String, Lane> lanes = new HashMap<>();
   private long totalWeight;
 
-  /** {@code wake} is called, on any thread, when {@link #pump} has work. */
-  Outbox(Ledger ledger, String run, Runnable wake) {
+  /**
+   * Makes an outbox with no watches.
+   *
+   * @param holdBack how long to leave a detection to another checker, which spares the ledger a
+   *     second commit
+   * @param wake called, on any thread, when a batch has been committed or has failed
+   */
+  Outbox(Ledger ledger, String run, Duration holdBack, Runnable wake) {
+    holdBackNanos = holdBack.toNanos();
     this.ledger = ledger;
     this.run = run;
     this.wake = wake;
@@ -87,11 +95,12 @@ final class Outbox implements Findings, AutoCloseable {
     lane(conclusion.watch()).add(conclusion);
   }
 
-  /** Sends what can be sent. Returns whether a batch was found committed, which makes room. */
+  /** Sends what can be sent. Returns whether something was found committed, which makes room. */
   boolean pump(long nowNanos) {
     boolean committed = false;
     for (Lane lane : lanes.values()) {
       committed |= lane.collect(nowNanos);
+      committed |= lane.dropWhatOthersCommitted(nowNanos);
       lane.send(nowNanos);
     }
     return committed;
@@ -139,6 +148,7 @@ final class Outbox implements Findings, AutoCloseable {
     private int sent;
     private long done;
     private long weight;
+    private boolean held;
     private long notBeforeNanos = System.nanoTime();
 
     Lane(long watchId) {
@@ -166,7 +176,27 @@ final class Outbox implements Findings, AutoCloseable {
         return false;
       }
       drop(sent);
+      held = false;
       return true;
+    }
+
+    /** The wait starts anew while another checker is working through the same detections. */
+    boolean dropWhatOthersCommitted(long nowNanos) {
+      if (batch != null || holdBackNanos == 0) {
+        return false;
+      }
+      long doneBefore = done;
+      while (queue.peek() instanceof Detection next
+          && ledger.view().isSettled(run, watchId, next.instance())) {
+        drop(1);
+      }
+      boolean dropped = done > doneBefore;
+      boolean waiting = queue.peek() instanceof Detection;
+      if (waiting && (dropped || !held)) {
+        notBeforeNanos = nowNanos + holdBackNanos;
+      }
+      held = waiting;
+      return dropped;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // collect() reads the outcome

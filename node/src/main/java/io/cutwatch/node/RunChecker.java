@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class RunChecker implements GrowthListener {
   /**
    * What a node's checkers share.
    *
+   * @param holdBack by run, how long to leave a detection for another checker to commit
    * @param checkpoints false on a node that never restarts
    */
   record Setting(
@@ -49,6 +51,7 @@ final class RunChecker implements GrowthListener {
       Histories histories,
       Path directory,
       MemoryBudget memory,
+      Function<String, Duration> holdBack,
       boolean checkpoints) {}
 
   private final String run;
@@ -161,9 +164,7 @@ final class RunChecker implements GrowthListener {
 
   /** Returns false if the session failed. No failure ever becomes a verdict. */
   private boolean runSession(long memoryBytes) throws InterruptedException {
-    try (var session =
-        new CheckSession(
-            run, setting.ledger(), setting.histories(), inbox, workspace, memoryBytes)) {
+    try (var session = new CheckSession(run, setting, inbox, workspace, memoryBytes)) {
       check(session);
       return true;
     } catch (CheckSession.HistoryUnreadable e) {

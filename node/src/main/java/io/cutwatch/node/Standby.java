@@ -28,6 +28,9 @@ final class Standby implements Predicate<Run> {
   /** Stepping in again would mean catching up again. */
   private static final long STEP_OUT_NANOS = Duration.ofSeconds(15).toNanos();
 
+  /** Longer than a commit usually takes, and short beside the delay that a failure may add. */
+  private static final Duration HOLD_BACK = Duration.ofMillis(40);
+
   private final Address self;
   private final LedgerView ledger;
   private final Supplier<List<Address>> members;
@@ -52,6 +55,11 @@ final class Standby implements Predicate<Run> {
   public boolean test(Run run) {
     Decision decision = decisions.get(run.name());
     return ahead(run).size() < Placement.RACERS || (decision != null && decision.check());
+  }
+
+  /** The first racer commits at once. The others do so only if it has not done so soon. */
+  Duration holdBack(String run) {
+    return Placement.ahead(self, run, members.get()).isEmpty() ? Duration.ZERO : HOLD_BACK;
   }
 
   /** Asks the nodes that matter, and revises the decisions. One thread at a time. */

@@ -16,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,9 @@ class CheckSessionTest {
   private CheckSession open() throws IOException {
     var inbox = new Inbox();
     inbox.runIsNow(ledger.view().run("r"));
-    return new CheckSession("r", ledger, histories, inbox, workspace, 16 << 20);
+    var setting =
+        new RunChecker.Setting(
+            ledger, histories, root, new MemoryBudget(), run -> Duration.ZERO, true);
+    return new CheckSession("r", setting, inbox, workspace, 16 << 20);
   }
 }

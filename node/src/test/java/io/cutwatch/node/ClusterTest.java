@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
+import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
@@ -19,6 +20,7 @@ import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.Subscription;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Directories;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
@@ -27,6 +29,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.wire.Address;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -197,6 +200,36 @@ class ClusterTest {
     WatchReport watch = cluster.finalReport("abandoned").watches().get(0);
     assertThat(watch.verdict()).isEqualTo(INCOMPLETE);
     assertThat(watch.gaps()).allMatch(Gap::lost).extracting(Gap::process).contains("ghost", "*");
+  }
+
+  @Test
+  void aNodeJoinsDuringARunAndLeavesAgain() throws Exception {
+    try (var app = new App("members", CLASH, SPLIT)) {
+      app.handOverLeadership();
+      app.clash(1);
+      Reported first = app.nextDetection();
+      Address address = FreePorts.forNodes(1).get(0);
+      var config =
+          new NodeConfig(
+              address, cluster.directory(3), NodeConfig.Start.JOIN, cluster.addresses, null);
+      try (Node fourth = Node.start(config);
+          var throughFourth = new ClusterClient(List.of(address))) {
+        assertThat(throughFourth.detections("members", null, 0, 10)).containsExactly(first);
+        assertThat(throughFourth.histories("members"))
+            .extracting(StoredHistory::process)
+            .isEqualTo(ROSTER);
+        assertThat(client.status().nodes()).hasSize(4);
+        app.clash(2);
+        app.nextDetection();
+        client.removeMember(address);
+        fourth.awaitTermination();
+      }
+      app.clash(3);
+      Report end = app.finish();
+      assertThat(verdicts(end)).containsExactly(DETECTED, NEVER_HELD);
+      assertThat(end.lastSequence()).isEqualTo(3);
+    }
+    awaitHealthy();
   }
 
   @Test

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
   private final HeldLedger ledger = new HeldLedger();
-  private final Outbox outbox = new Outbox(ledger, "r", () -> {});
+  private final Outbox outbox = new Outbox(ledger, "r", Duration.ZERO, () -> {});
   private long nowNanos = System.nanoTime();
 
   @BeforeEach
@@ -79,6 +79,24 @@ class OutboxTest {
     outbox.detected(detection("loud", 1));
     pump();
     assertThat(ledger.held).isEmpty();
+  }
+
+  @Test
+  void aSecondRacerCommitsOnlyWhatTheFirstHasLeftForTooLong() {
+    long id = ledger.view().run("r").watch("loud").id();
+    var second = new Outbox(ledger, "r", Duration.ofNanos(100), () -> {});
+    second.open("loud", id);
+    second.detected(detection("loud", 1));
+    second.detected(detection("loud", 2));
+    second.pump(nowNanos);
+    ledger.real.record("r", id, List.of(detection("loud", 1))).join();
+    nowNanos = System.nanoTime();
+    second.pump(nowNanos);
+    second.pump(nowNanos + 99);
+    assertThat(ledger.held).isEmpty();
+    second.pump(nowNanos + 100);
+    assertThat(((Command.RecordDetections) ledger.commitNext()).detections()).hasSize(1);
+    assertThat(ledger.view().run("r").detections()).isEqualTo(2);
   }
 
   private void pump() {
