@@ -27,7 +27,7 @@ final class Simulation {
   }
 
   private static void runUnderFaults(World world, Saboteur saboteur) {
-    long applicationMillis = 500 + world.random.nextInt(4_000);
+    long applicationMillis = 500L + world.random.nextInt(4_000);
     long faultMillis = applicationMillis + world.random.nextInt(2_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
