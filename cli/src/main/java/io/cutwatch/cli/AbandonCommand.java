@@ -3,7 +3,6 @@ package io.cutwatch.cli;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.launch.ExitStatus;
-import io.cutwatch.watch.Names;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -24,7 +23,7 @@ import picocli.CommandLine.Parameters;
       "  cutwatch abandon nightly-41 --host rack2-04"
     })
 final class AbandonCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "RUN")
+  @Parameters(paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
   @ArgGroup(multiplicity = "1")
@@ -41,6 +40,7 @@ final class AbandonCommand implements Callable<Integer> {
 
     @Option(
         names = "--process",
+        converter = NameConverter.class,
         paramLabel = "NAME",
         description = "The rest of a process's histories, or a process that never appeared.")
     @Nullable String process;
@@ -56,7 +56,7 @@ final class AbandonCommand implements Callable<Integer> {
         return new Abandon(Abandon.Kind.HISTORY, history);
       }
       return process != null
-          ? new Abandon(Abandon.Kind.PROCESS, Names.normalize(process, "the process name"))
+          ? new Abandon(Abandon.Kind.PROCESS, process)
           : new Abandon(Abandon.Kind.HOST, Objects.requireNonNull(host));
     }
   }

@@ -15,7 +15,6 @@ import io.cutwatch.shipper.Shipper;
 import io.cutwatch.trace.PlayedHistory;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.trace.TracePlayer;
-import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import io.cutwatch.wire.Address;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,6 +55,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Option(
       names = "--run",
+      converter = NameConverter.class,
       paramLabel = "NAME",
       description = "The run's name. Default: a new one that starts with `check`.")
   @Nullable String runName;
@@ -71,7 +72,7 @@ final class CheckCommand implements Callable<Integer> {
     List<Address> cluster = nodes == null ? null : Address.parseList(nodes);
     String run =
         runName != null
-            ? Names.normalize(runName, "the run's name")
+            ? runName
             : cluster == null ? "check" : ScratchDirectory.uniqueName("check");
     Played played = play(run);
     return cluster == null ? checkEmbedded(run, played) : checkOn(cluster, run, played);
@@ -84,10 +85,14 @@ final class CheckCommand implements Callable<Integer> {
     List<Watch> watches = WatchesFile.read(watchesFile);
     List<WatchSpec> specs = since.applyTo(watches);
     Progress progress = new Progress();
+    IntConsumer reading = line -> progress.update(() -> "reading line " + Units.number(line));
     Trace trace =
         traceFile.toString().equals("-")
-            ? Trace.read(System.in, "standard input")
-            : Trace.read(traceFile);
+            ? Trace.read(System.in, "standard input", reading)
+            : Trace.read(traceFile, reading);
+    if (trace.roster().isEmpty()) {
+      Terminal.tell(traceFile + ": the trace is empty");
+    }
     trace.checkWatches(watches);
     List<PlayedHistory> histories =
         TracePlayer.play(
@@ -117,7 +122,7 @@ final class CheckCommand implements Callable<Integer> {
     Credential secret = credential.load();
     String host = ScratchDirectory.uniqueName("trace");
     try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration)) {
-      debugger.startRun(run, new RunStart(played.roster(), List.of(host), played.watches()));
+      debugger.startRun(run, RunStart.onlyOn(host, played.roster(), played.watches()));
       Terminal.tell("the cluster keeps this check as run " + run);
       List<Address> stores = cluster.stream().map(Address::store).toList();
       List<RecordedHistory> histories =

@@ -3,7 +3,6 @@ package io.cutwatch.cli;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.Detection;
-import io.cutwatch.watch.Names;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,13 +16,13 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  cutwatch clock nightly-41 17 worker-7")
 final class ClockCommand implements Callable<Integer> {
-  @Parameters(index = "0", paramLabel = "RUN")
+  @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
   @Parameters(index = "1", paramLabel = "DETECTION", description = "Its number.")
   long number;
 
-  @Parameters(index = "2", paramLabel = "PROCESS")
+  @Parameters(index = "2", paramLabel = "PROCESS", converter = NameConverter.class)
   String process;
 
   @Mixin ClusterOptions cluster;
@@ -32,8 +31,7 @@ final class ClockCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Debugger debugger = cluster.connect()) {
       Detection detection = Proofs.detection(debugger, run, number).detection();
-      Terminal.printJson(
-          new Proofs(debugger, run).clock(detection, Names.normalize(process, "the process name")));
+      Terminal.printJson(new Proofs(debugger, run).clock(detection, process));
     }
     return ExitStatus.OK;
   }

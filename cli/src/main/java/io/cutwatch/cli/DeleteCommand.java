@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  cutwatch delete nightly-41")
 final class DeleteCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "RUN")
+  @Parameters(paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
   @Mixin ClusterOptions cluster;

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
       "  cutwatch finish nightly-41 --roster-seen"
     })
 final class FinishCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "RUN")
+  @Parameters(paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
   @Option(

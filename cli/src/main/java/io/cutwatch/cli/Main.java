@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -27,12 +28,18 @@ public final class Main {
             true,
             UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    // SLF4J warns whenever two threads happen to be its first users.
+    System.setProperty("slf4j.internal.verbosity", "ERROR");
     Lifetime.begin();
     Lifetime.end(execute(arguments));
   }
 
   /** Runs one command on the standard streams, and returns its {@link ExitStatus}. */
   static int execute(String... arguments) {
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      return execute(
+          Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     int status;
     try {
       status =

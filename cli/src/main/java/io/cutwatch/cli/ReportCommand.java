@@ -28,7 +28,7 @@ final class ReportCommand implements Callable<Integer> {
   private static final Duration USUAL_WAIT = Duration.ofSeconds(10);
   private static final Duration SLICE = Duration.ofMillis(200);
 
-  @Parameters(paramLabel = "RUN")
+  @Parameters(paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
   @Option(
@@ -38,7 +38,11 @@ final class ReportCommand implements Callable<Integer> {
               + " a line.")
   boolean follow;
 
-  @Option(names = "--watch", paramLabel = "NAME", description = "Show only this watch.")
+  @Option(
+      names = "--watch",
+      converter = NameConverter.class,
+      paramLabel = "NAME",
+      description = "Show only this watch.")
   @Nullable String watch;
 
   @Option(

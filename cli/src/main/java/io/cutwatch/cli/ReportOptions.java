@@ -64,8 +64,10 @@ final class ReportOptions {
     if (file == null) {
       return;
     }
-    Path target = Files.exists(file) ? file : file.toAbsolutePath().getParent();
-    if (Files.isDirectory(file) || target == null || !Files.isWritable(target)) {
+    Path parent = file.toAbsolutePath().getParent();
+    if (Files.isDirectory(file)
+        || !Files.isDirectory(parent)
+        || !Files.isWritable(Files.exists(file) ? file : parent)) {
       throw new BadInputException(
           file + ": cannot be written: it must be a file in a directory that you can write to");
     }
@@ -123,14 +125,13 @@ final class ReportOptions {
   }
 
   private static WatchReport find(Report report, String name) {
-    String normal = Names.normalize(name, "the watch's name");
     for (WatchReport watch : report.watches()) {
-      if (watch.name().equals(normal)) {
+      if (watch.name().equals(name)) {
         return watch;
       }
     }
     String nearest =
-        NearestName.of(normal, report.watches().stream().map(WatchReport::name).toList());
+        NearestName.of(name, report.watches().stream().map(WatchReport::name).toList());
     throw new BadInputException(
         "run "
             + Names.excerpt(report.run())

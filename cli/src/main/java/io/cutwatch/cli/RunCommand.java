@@ -14,12 +14,14 @@ import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,6 +39,7 @@ import picocli.CommandLine.Parameters;
     })
 final class RunCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration WAIT_AFTER_SIGNAL = Duration.ofSeconds(20);
   private static final int MAX_ANNOUNCED = 10;
 
   @Option(names = "--watches", required = true, paramLabel = "FILE", description = "The watches.")
@@ -52,7 +55,7 @@ final class RunCommand implements Callable<Integer> {
   @Mixin StampsOption stamps;
   @Mixin ReportOptions report;
 
-  private volatile boolean signalled;
+  private volatile @Nullable Instant signalledAt;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -62,7 +65,7 @@ final class RunCommand implements Callable<Integer> {
     if (roster != null) {
       watches.forEach(watch -> watch.checkRoster(roster));
     }
-    Lifetime.onSignal(() -> signalled = true);
+    Lifetime.onSignal(() -> signalledAt = Instant.now());
     String run = ScratchDirectory.uniqueName("run");
     try (ScratchDirectory scratch = new ScratchDirectory();
         Debugger node =
@@ -71,8 +74,8 @@ final class RunCommand implements Callable<Integer> {
           run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
       watchProgram(node, run, scratch.resolve("spool"));
       node.finishRun(run, RunFinish.of(roster));
-      VerdictWait.await(node, run, VerdictWait.FOR_EVER, report.stopAtFirst);
-      List<Watch> refused = roster == null ? giveRoster(node, run, watches) : List.of();
+      List<Watch> refused =
+          awaitVerdicts(node, run) && roster == null ? giveRoster(node, run, watches) : List.of();
       int status = report.print(node, run, null);
       return refused.isEmpty() || status == ExitStatus.DETECTED ? status : ExitStatus.BAD_INPUT;
     }
@@ -89,7 +92,7 @@ final class RunCommand implements Callable<Integer> {
     try (LiveDetections live =
             new LiveDetections(node, run, 0, report.stopAtFirst, this::announce);
         Program program = new Program(command, environment, report.json)) {
-      while (!signalled && !live.hasEnded()) {
+      while (signalledAt == null && !live.hasEnded()) {
         OptionalInt status = program.awaitExit(POLL);
         if (status.isPresent()) {
           if (status.getAsInt() != 0) {
@@ -120,7 +123,7 @@ final class RunCommand implements Callable<Integer> {
       Terminal.tell("no process of the program opened a probe, so nothing was checked");
       return List.of();
     }
-    if (report.stopAtFirst && !node.detections(run, null, 0, 1).isEmpty()) {
+    if (stopsEarly(node, run)) {
       return List.of();
     }
     List<Watch> refused = new ArrayList<>();
@@ -134,7 +137,17 @@ final class RunCommand implements Callable<Integer> {
       }
     }
     node.finishRun(run, RunFinish.of(seen));
-    VerdictWait.await(node, run, VerdictWait.FOR_EVER, report.stopAtFirst);
+    awaitVerdicts(node, run);
     return refused;
+  }
+
+  private boolean awaitVerdicts(Debugger node, String run) {
+    return VerdictWait.await(node, run, VerdictWait.FOR_EVER, () -> stopsEarly(node, run));
+  }
+
+  private boolean stopsEarly(Debugger node, String run) {
+    Instant signalled = signalledAt;
+    return (signalled != null && Instant.now().isAfter(signalled.plus(WAIT_AFTER_SIGNAL)))
+        || (report.stopAtFirst && VerdictWait.hasDetection(node, run));
   }
 }

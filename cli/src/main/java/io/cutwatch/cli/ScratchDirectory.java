@@ -12,8 +12,7 @@ final class ScratchDirectory implements AutoCloseable {
   private final Path path;
 
   ScratchDirectory() throws IOException {
-    String parent = System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"));
-    path = Files.createTempDirectory(Path.of(parent), "cutwatch-").toAbsolutePath();
+    path = Files.createTempDirectory("cutwatch-").toAbsolutePath();
   }
 
   /** A name that no other run or host has. */

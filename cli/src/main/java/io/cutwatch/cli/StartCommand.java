@@ -23,7 +23,10 @@ import picocli.CommandLine.Parameters;
       "  CUTWATCH_RUN=nightly-41 ./start-my-service.sh"
     })
 final class StartCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "RUN", description = "A name that no run of the cluster has ever had.")
+  @Parameters(
+      paramLabel = "RUN",
+      converter = NameConverter.class,
+      description = "A name that no run of the cluster has ever had.")
   String run;
 
   @Option(names = "--watches", paramLabel = "FILE", description = "Its first watches.")

@@ -5,6 +5,7 @@ import io.cutwatch.api.Status;
 import io.cutwatch.report.Units;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.function.BooleanSupplier;
 
 /** Waits for a run's final verdicts, and says meanwhile what they wait for. */
 final class VerdictWait {
@@ -16,6 +17,14 @@ final class VerdictWait {
 
   /** Returns false if the time ran out first, or it was to stop at a detection and there is one. */
   static boolean await(Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
+    return await(debugger, run, timeout, () -> stopAtFirst && hasDetection(debugger, run));
+  }
+
+  static boolean hasDetection(Debugger debugger, String run) {
+    return !debugger.detections(run, null, 0, 1).isEmpty();
+  }
+
+  static boolean await(Debugger debugger, String run, Duration timeout, BooleanSupplier giveUp) {
     Progress progress = new Progress();
     long startNanos = System.nanoTime();
     for (Duration left = timeout; ; left = timeout.minusNanos(System.nanoTime() - startNanos)) {
@@ -25,7 +34,7 @@ final class VerdictWait {
       if (debugger.awaitVerdicts(run, left.compareTo(SLICE) < 0 ? left : SLICE)) {
         return true;
       }
-      if (stopAtFirst && !debugger.detections(run, null, 0, 1).isEmpty()) {
+      if (giveUp.getAsBoolean()) {
         return false;
       }
       progress.update(() -> state(debugger, run));
@@ -37,17 +46,18 @@ final class VerdictWait {
         .filter(status -> status.name().equals(run))
         .flatMap(status -> status.watches().stream())
         .max(Comparator.comparingLong(Status.Watch::lagBytes))
-        .map(
-            slowest ->
-                "checking: "
-                    + slowest.name()
-                    + " has "
-                    + Units.bytes(slowest.lagBytes())
-                    + " of history to go and "
-                    + Units.count(slowest.detections(), "detection")
-                    + (slowest.waitingFor().isEmpty()
-                        ? ""
-                        : "; waiting for " + slowest.waitingFor()))
+        .map(VerdictWait::describe)
         .orElse("checking");
+  }
+
+  private static String describe(Status.Watch slowest) {
+    return "checking "
+        + slowest.name()
+        + ": "
+        + Units.count(slowest.detections(), "detection")
+        + (slowest.lagBytes() == 0
+            ? ""
+            : ", " + Units.bytes(slowest.lagBytes()) + " of history to go")
+        + (slowest.waitingFor().isEmpty() ? "" : ", waiting for " + slowest.waitingFor());
   }
 }

@@ -5,7 +5,6 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.verify.Verification;
-import io.cutwatch.watch.Names;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -27,10 +26,14 @@ import picocli.CommandLine.Parameters;
 final class VerifyCommand implements Callable<Integer> {
   private static final int PAGE = 1_000;
 
-  @Parameters(paramLabel = "RUN")
+  @Parameters(paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
-  @Option(names = "--watch", paramLabel = "NAME", description = "Only this watch's detections.")
+  @Option(
+      names = "--watch",
+      converter = NameConverter.class,
+      paramLabel = "NAME",
+      description = "Only this watch's detections.")
   @Nullable String watch;
 
   @Option(names = "--detection", paramLabel = "N", description = "Only the one with this number.")
@@ -55,14 +58,13 @@ final class VerifyCommand implements Callable<Integer> {
         verify(debugger, List.of(Proofs.detection(debugger, run, number)));
         return status;
       }
-      String only = watch == null ? null : Names.normalize(watch, "the watch's name");
-      List<Reported> page = debugger.detections(run, only, 0, PAGE);
+      List<Reported> page = debugger.detections(run, watch, 0, PAGE);
       if (page.isEmpty()) {
         Terminal.tell("there is no detection to verify");
       }
       while (!page.isEmpty()) {
         verify(debugger, page);
-        page = debugger.detections(run, only, page.get(page.size() - 1).sequence(), PAGE);
+        page = debugger.detections(run, watch, page.get(page.size() - 1).sequence(), PAGE);
       }
     }
     return status;

@@ -7,7 +7,6 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
-import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
@@ -41,7 +40,7 @@ final class WatchCommand {
         "  cutwatch watch add nightly-41 two-leaders 'leader@$a AND leader@$b'"
       })
   static final class Add implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "RUN")
+    @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
     String run;
 
     @Parameters(index = "1", arity = "0..1", paramLabel = "NAME")
@@ -85,7 +84,7 @@ final class WatchCommand {
 
   @Command(name = "list", description = "List a run's watches.")
   static final class ListAll implements Callable<Integer> {
-    @Parameters(paramLabel = "RUN")
+    @Parameters(paramLabel = "RUN", converter = NameConverter.class)
     String run;
 
     @Option(names = "--json", description = "Print JSON.")
@@ -118,10 +117,10 @@ final class WatchCommand {
       footerHeading = "%nExample:%n",
       footer = "  cutwatch watch rearm nightly-41 split-brain")
   static final class Rearm implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "RUN")
+    @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
     String run;
 
-    @Parameters(index = "1", paramLabel = "NAME")
+    @Parameters(index = "1", paramLabel = "NAME", converter = NameConverter.class)
     String name;
 
     @Mixin SinceOption since;
@@ -131,7 +130,7 @@ final class WatchCommand {
     public Integer call() throws IOException {
       long micros = Objects.requireNonNullElseGet(since.micros(), SinceOption::nowMicros);
       try (Debugger debugger = cluster.connect()) {
-        debugger.rearmWatch(run, Names.normalize(name, "the watch's name"), micros);
+        debugger.rearmWatch(run, name, micros);
       }
       Terminal.tell("re-armed from " + Units.time(micros));
       return ExitStatus.OK;
@@ -140,10 +139,10 @@ final class WatchCommand {
 
   @Command(name = "remove", description = "Stop checking a watch, and drop it from reports.")
   static final class Remove implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "RUN")
+    @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
     String run;
 
-    @Parameters(index = "1", paramLabel = "NAME")
+    @Parameters(index = "1", paramLabel = "NAME", converter = NameConverter.class)
     String name;
 
     @Mixin ClusterOptions cluster;
@@ -151,7 +150,7 @@ final class WatchCommand {
     @Override
     public Integer call() throws IOException {
       try (Debugger debugger = cluster.connect()) {
-        debugger.removeWatch(run, Names.normalize(name, "the watch's name"));
+        debugger.removeWatch(run, name);
       }
       return ExitStatus.OK;
     }

@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,14 @@ class ClusterIT {
     on("delete", "live").expect(0);
     assertThat(on("runs").expect(0).out()).doesNotContain("live");
     on("report", "live").expect(2);
+  }
+
+  @Test
+  void aSecondClusterOnTheSamePortsIsRefused() {
+    int port = Address.parseList(cluster).get(0).port();
+    Outcome second =
+        Outcome.of("cluster", "up", "--dir", directory.resolve("second"), "--port", port);
+    assertThat(second.expect(2).err()).contains("in use");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.cutwatch.launch;
 
+import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,10 +12,14 @@ import java.util.stream.Stream;
 public final class Directories {
   private Directories() {}
 
-  static void createPrivate(Path directory) throws IOException {
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  static void createPrivate(Path directory) {
+    try {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (IOException e) {
+      throw new BadInputException(directory + ": cannot be made a directory (" + e + ")");
+    }
   }
 
   static boolean isMissingOrEmpty(Path directory) throws IOException {

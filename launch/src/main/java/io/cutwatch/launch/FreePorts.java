@@ -23,7 +23,7 @@ public final class FreePorts {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count * PORTS_PER_NODE);
       List<Address> nodes = from(first, count);
-      if (nodes.stream().allMatch(n -> isFree(n) && isFree(n.store()) && isFree(n.ledger()))) {
+      if (nodes.stream().allMatch(FreePorts::areFreeFor)) {
         return nodes;
       }
     }
@@ -36,6 +36,10 @@ public final class FreePorts {
         .mapToObj(
             node -> Address.parse(Address.LOOPBACK + ":" + (firstPort + node * PORTS_PER_NODE)))
         .toList();
+  }
+
+  static boolean areFreeFor(Address node) {
+    return isFree(node) && isFree(node.store()) && isFree(node.ledger());
   }
 
   private static boolean isFree(Address address) {

@@ -133,6 +133,10 @@ public final class LocalCluster {
 
   private void launch(int index, String mode) throws IOException {
     LocalNode node = nodes.get(index);
+    // Otherwise a node of another cluster on these ports could answer that this one is ready.
+    if (detached && !FreePorts.areFreeFor(node.address())) {
+      throw new BadInputException(node.address() + " or one of the next two ports is in use");
+    }
     String[] arguments = {
       "node", mode,
       "--listen", node.address().toString(),
@@ -156,8 +160,6 @@ public final class LocalCluster {
         Thread.sleep(POLL_MS);
       }
     }
-    // The answer could have come from some other cluster that holds these ports.
-    requireAllRunning();
   }
 
   private void requireAllRunning() throws IOException {

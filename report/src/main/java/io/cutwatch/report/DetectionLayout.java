@@ -39,7 +39,13 @@ final class DetectionLayout {
             + (bindings.isEmpty() ? "" : ": " + bindings));
     intervals(detection);
     if (detection.cut().size() > 1) {
-      page.sentence(wallClock(detection));
+      page.sentence("These could have held at once: none ended before another began.");
+      if (detection.overlappedOnWallClock() != null) {
+        page.sentence(
+            detection.overlappedOnWallClock()
+                ? "They also overlapped on the wall clock."
+                : apart(detection));
+      }
     }
     caveats(detection);
   }
@@ -71,7 +77,7 @@ final class DetectionLayout {
     Long start = entry.startMicros();
     Long end = entry.endMicros();
     if (entry.open()) {
-      String state = entry.exited() ? "open at exit" : "still open";
+      String state = entry.exited() ? "open at exit" : "open when detected";
       return end == null ? state : state + ", last seen " + Units.time(end);
     }
     if (end == null) {
@@ -92,26 +98,23 @@ final class DetectionLayout {
     return "heard " + heard + " < until " + entry.until();
   }
 
-  private static String wallClock(Detection detection) {
-    String concurrent = "No interval ended before another started, by cause and effect";
-    Boolean overlapped = detection.overlappedOnWallClock();
-    if (overlapped == null) {
-      return concurrent + ".";
-    }
-    if (overlapped) {
-      return concurrent + ". They also overlapped on the wall clock.";
-    }
+  private static String apart(Detection detection) {
     long lastStart = Long.MIN_VALUE;
     long firstEnd = Long.MAX_VALUE;
     for (CutEntry entry : detection.cut()) {
-      lastStart =
-          entry.startMicros() == null ? lastStart : Math.max(lastStart, entry.startMicros());
-      firstEnd = entry.endMicros() == null ? firstEnd : Math.min(firstEnd, entry.endMicros());
+      if (entry.startMicros() != null) {
+        lastStart = Math.max(lastStart, entry.startMicros());
+      }
+      // One that was open in a living process may have gone on for any time since.
+      if (entry.endMicros() != null && (!entry.open() || entry.exited())) {
+        firstEnd = Math.min(firstEnd, entry.endMicros());
+      }
     }
-    return concurrent
-        + ". They did not overlap on the wall clock"
-        + (lastStart > firstEnd ? " (" + Units.duration(lastStart - firstEnd) + " apart)" : "")
-        + ", but could have.";
+    return lastStart > firstEnd
+        ? "On the wall clock they did not overlap, but were "
+            + Units.duration(lastStart - firstEnd)
+            + " apart."
+        : "They had not been seen to overlap on the wall clock when this was detected.";
   }
 
   private void caveats(Detection detection) {

@@ -77,7 +77,9 @@ final class Layout {
     }
     page.heading(Units.count(gaps.size(), "gap"));
     Table table = new Table("process", "what is missing", "state", "from", "to", "history");
-    for (Gap gap : gaps.subList(0, Math.min(gaps.size(), maxRows))) {
+    Comparator<Gap> lostFirst =
+        Comparator.comparing(Gap::lost).reversed().thenComparing(Gap::process);
+    for (Gap gap : gaps.stream().sorted(lostFirst).limit(maxRows).toList()) {
       table.add(
           gap.process().equals(Gap.WHOLE_RUN) ? "(the run)" : gap.process(),
           gap.reason(),

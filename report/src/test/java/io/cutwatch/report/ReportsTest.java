@@ -35,8 +35,8 @@ class ReportsTest {
                 process  interval  from       to                               proof              note
                 east     3         t=12.5 ms  t=14 ms (1.5 ms)                 heard 4 < until 9  term 5
                 west     1         t=20 ms    open at exit, last seen t=21 ms  heard 0 < until 5
-                No interval ended before another started, by cause and effect. \
-            They did not overlap on the wall clock (6 ms apart), but could have.
+                These could have held at once: none ended before another began.
+                On the wall clock they did not overlap, but were 6 ms apart.
                 Exited with the interval open: west.
                 Messages came with no stamp, so an ordering may be hidden: 2 to west.
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
 public final class Trace {
@@ -32,8 +33,13 @@ public final class Trace {
    * @throws BadInputException naming the file, the line and the cause
    */
   public static Trace read(Path file) {
+    return read(file, line -> {});
+  }
+
+  /** Like {@link #read(Path)}, and now and then tells {@code progress} the line that it is on. */
+  public static Trace read(Path file, IntConsumer progress) {
     try (InputStream in = Files.newInputStream(file)) {
-      return read(in, file.toString());
+      return read(in, file.toString(), progress);
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);
     }
@@ -41,7 +47,11 @@ public final class Trace {
 
   /** Reads JSON Lines in one pass. {@code file} names them in errors. */
   public static Trace read(InputStream in, String file) throws IOException {
-    TraceBuilder builder = new TraceBuilder(file);
+    return read(in, file, line -> {});
+  }
+
+  public static Trace read(InputStream in, String file, IntConsumer progress) throws IOException {
+    TraceBuilder builder = new TraceBuilder(file, progress);
     new LineReader(file, builder::add).readAll(in);
     return builder.build();
   }

@@ -8,13 +8,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the processes, flags and messages of a trace, and refuses what could not happen. */
 final class TraceBuilder {
   static final int MAX_LINES = 1_000_000_000;
 
+  private static final int LINES_PER_PROGRESS = 1 << 16;
+
   private final String file;
+  private final IntConsumer progress;
   private final Steps steps = new Steps();
   private final Numbering<String> processes = new Numbering<>();
   private final Numbering<FlagName> flags = new Numbering<>();
@@ -23,8 +27,9 @@ final class TraceBuilder {
 
   private record Sent(int number, int line) {}
 
-  TraceBuilder(String file) {
+  TraceBuilder(String file, IntConsumer progress) {
     this.file = file;
+    this.progress = progress;
   }
 
   void add(Line line) {
@@ -54,6 +59,9 @@ final class TraceBuilder {
           case END, RESTART -> 0;
         };
     steps.add(line.number, process, op, subject, line.micros, line.note);
+    if (steps.size() % LINES_PER_PROGRESS == 0) {
+      progress.accept(line.number);
+    }
   }
 
   Trace build() {

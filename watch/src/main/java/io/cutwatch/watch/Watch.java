@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param origin where the user wrote it, such as {@code watches.yaml:3}
  */
 public record Watch(WatchSpec spec, Condition condition, String origin) {
+  public static final int MAX_NAME_CHARS = 256;
+
   /** Parses a watch. A refusal starts with the origin. */
   public static Watch parse(String name, String condition, String origin) {
     try {
+      if (name.length() > MAX_NAME_CHARS) {
+        throw new BadInputException("its name is longer than " + MAX_NAME_CHARS + " characters");
+      }
       return new Watch(
           new WatchSpec(Names.normalize(name, "its name"), condition.strip(), null),
           ConditionParser.parse(condition),
