@@ -35,7 +35,11 @@ public final class AgentCommand implements Callable<Integer> {
       description = "The cluster to ship to.")
   private String cluster = "";
 
-  @Option(names = "--credential", paramLabel = "FILE", description = "The cluster's credential.")
+  @Option(
+      names = "--credential",
+      defaultValue = "${env:CUTWATCH_CREDENTIAL}",
+      paramLabel = "FILE",
+      description = "The cluster's credential. Default: CUTWATCH_CREDENTIAL.")
   private @Nullable Path credential;
 
   @Option(

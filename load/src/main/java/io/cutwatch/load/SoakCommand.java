@@ -92,16 +92,18 @@ public final class SoakCommand implements Callable<Integer> {
 
   @Option(
       names = "--credential",
+      defaultValue = "${env:CUTWATCH_CREDENTIAL}",
       paramLabel = "FILE",
-      description = "The cluster's credential, which its agents share.")
+      description =
+          "The cluster's credential, which its agents share. Default: CUTWATCH_CREDENTIAL.")
   private @Nullable Path credential;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     WorkloadOptions.requireWithin("--pairs", pairs, 0, 100);
     WorkloadOptions.requireWithin("--per-jvm", perJvm, 1, 1000);
-    if (cluster == null && (agents != null || credential != null)) {
-      throw new BadInputException("--agents and --credential need --cluster");
+    if (cluster == null && agents != null) {
+      throw new BadInputException("--agents needs --cluster");
     }
     if (cluster != null && faults == Faults.NODES) {
       throw new BadInputException(

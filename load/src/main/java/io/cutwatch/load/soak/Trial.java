@@ -118,7 +118,7 @@ public final class Trial {
     watches.forEach((name, condition) -> specs.add(new WatchSpec(name, condition, null)));
     List<String> roster = new Topology(workload.scale(), workload.shape()).roster();
     long diskBefore = diskBytes(debugger.status());
-    debugger.startRun(run, new RunStart(roster, rig.shippers(), specs));
+    debugger.startRun(run, new RunStart(roster, rig.shippers(), specs, true));
 
     try (Subscription live = debugger.follow(run, 0, detection -> receive(detection, observer))) {
       Window window = measure(service.start(workload, run, stamps, perJvm), observer);
