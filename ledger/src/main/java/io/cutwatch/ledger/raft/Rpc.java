@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -39,6 +41,15 @@ final class Rpc implements AutoCloseable {
           .setType(MethodDescriptor.MethodType.UNARY)
           .setFullMethodName(SERVICE + "/Call")
           .build();
+
+  /**
+   * gRPC would print a stack trace for each stream of a peer that dies. The field keeps the level.
+   */
+  private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty");
+
+  static {
+    GRPC_LOG.setLevel(Level.SEVERE);
+  }
 
   private final @Nullable GrpcTlsConfig tls;
   private final Map<Address, ManagedChannel> channels = new HashMap<>();

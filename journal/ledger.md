@@ -1,0 +1,103 @@
+# The ledger: Ratis, and what had to be built around it
+
+All figures are from one 32-core machine that was busy with other work, so they are noisy.
+`LedgerMeasurement` in the ledger's tests gives those that name no other source.
+
+## Lost disks
+
+**Problem.** Raft assumes that a disk never forgets. Ratis 3.2.2 formats a missing directory and carries
+on; in a trial, a wiped and a never-started member elected a leader and lost 100 commits. Reading its
+source showed a second hole: a server checks the group of a message but not whom it is for. A new member
+on an old address would answer the lost member's appends, and be counted twice.
+
+**Options** (argued, not measured):
+
+| option | why not, or why |
+| --- | --- |
+| every restart makes a new member | sound against any rollback, but nothing restarts after all nodes lose power |
+| a start counter that peers hold | misses a copy taken since the last start, which is what a VM snapshot is |
+| Ratis's own table of each peer's commit index | a follower's reply can name an index that it has not synced yet. After a loss of power, good disks would look rolled back, and two of those end the cluster |
+| always wait for every voter | sound, but one destroyed machine and one restart would stop the ledger for good |
+| **witnesses, ordered admission and a mark on the files** | chosen |
+
+- Each second the voters tell each other their applied index, which is always synced, and store what they
+  hear. A disk that is behind a witness, or behind what the leader has had confirmed, is rolled back.
+- A returning node reads Ratis's files itself, and starts Ratis only once admitted. If a quorum commits
+  without it, nothing that it forgot matters. Otherwise voters come in best log first, and only until they
+  are a quorum, which then cannot elect a worse log. So with all voters present, even a rollback that no
+  witness saw loses nothing (`AdmissionTest`).
+- The hard case: C is down, A and B commit, B is rolled back, and only B and C start. C has seen nothing,
+  so no protocol can tell this from an honest restart. The file system can: the identity records the inode
+  and change time of an empty file, which no copy reproduces. A copy waits for all voters.
+- What remains is that case with a rollback below the file system. `docs/ledger.md` states it.
+- Founding needs every founder, since a majority of empty disks is exactly the trial above.
+- `RecipientCheck` refuses Raft messages for another identity.
+
+**Wrong guess.** A node whose Raft server stopped three times running gave up its identity. On a full disk
+(a small tmpfs) that threw away a good copy. Failures now count only while the disk has room.
+
+## Commit delay on followers
+
+Turning off Ratis's entry that records each commit saves a sync, and a first run looked fine: p50 4.2 ms
+on the leader. But through a follower, 1,000 commits in a row did not finish in 60 s. That entry had been
+the only thing that told followers of a commit before the next heartbeat, 75 ms later. The appender's
+wake-up signal is also lost if it comes just before the wait.
+
+`PromptAppender` sends an empty append after each commit and keeps its signal:
+
+| from, to | p50, load average 26 | p50, load average 57 | p99, both |
+| --- | --- | --- | --- |
+| leader, leader | 3.6 ms | 5.5 ms | 5.5 and 11 ms |
+| leader, follower | 4.0 ms | 7.1 ms | 8.4 and 15 ms |
+| follower, other follower | 4.9 ms | 8.2 ms | 11 and 16 ms |
+
+Turning the entry back on was not timed. It would cost followers a second sync before they apply.
+
+## Failover
+
+Ratis's client waits for a paused leader until its timeout. Here a request is complete when the node that
+made it has applied it, and all open requests are sent again when the leader changes; the state machine
+drops repeats. With election timeouts of 150 to 300 ms and pre-vote, the first commit took:
+
+| fault of the leader | trials | p50 | worst |
+| --- | --- | --- | --- |
+| paused | 2 x 15 | 402 and 396 ms | 696 ms |
+| killed | 15 | 429 ms | 521 ms |
+| paused, seen from observers | 15 | 376 ms | 460 ms |
+
+A script that is not kept ran three real nodes in network namespaces, with TLS, a writer and a reader on
+each, at a load average of 90 to 370. The longest pause of writes on the other two nodes, one trial each:
+
+| fault of the leader | pause |
+| --- | --- |
+| what it sends is lost | 0.21 s |
+| what it is sent is lost | 0.86 s: it must first notice and step down, and only then do followers time out |
+| cut off from one follower | 0.73 s on that follower, which then goes through the other |
+| each sync takes 400 ms | 0.47 s. Ratis commits only what the leader has synced, so a slow leader hands over |
+| disk full | 0.30 s |
+
+None of its 8,304 reads was older than a confirmed write.
+
+Three defaults of Ratis had to go: a server shuts down after a pause of 60 s, a leader that lost its
+majority sits out elections for 10 s, and a failure to listen ends the JVM.
+
+## Barriers
+
+Ratis's read index skips the round of heartbeats when nothing has been committed since the last one, so a
+deposed leader can answer from old state. A barrier is an empty entry instead, shared by concurrent callers.
+
+## Many nodes
+
+Ratis's listeners would cost the leader a thread and 13 heartbeats a second each, and a change of
+configuration for each join. Observers instead poll any voter for committed entries, and copy a snapshot if
+its log is purged. With 5 voters and 95 observers (these in one JVM), observer to observer took p50 14 ms.
+Every node still applies every detection, and each voter serves a fifth of the observers. Nothing larger
+was run.
+
+## Where detections are kept
+
+In RocksDB, chosen without a race against H2's MVStore: instances are random keys, which suit a log-structured
+store; it checksums every block, which finding a corrupt disk needs; and a snapshot is a set of hard links.
+The price is a native library, so the in-process ledger stays in the heap until it has 16 MiB. Everything
+else in the ledger is small, lives in the heap, and is written only with a snapshot. Batches go in pieces of
+128 KiB, one at a time for each watch, so that a flood does not hold up other watches.
