@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Causes that came by a damaged stamp are not seen here: see {@link HiddenCauses}.
  */
 public final class Cone {
-  /** How many records of one process are scanned before a newer stretch gets its turn. */
-  private static final int RECORDS_PER_TURN = 48;
+  /**
+   * How many records of one process are scanned before a newer stretch gets its turn. Short turns
+   * find a near cause soonest; but each costs several cache misses, so they grow as a search goes.
+   */
+  private static final int FIRST_TURN_RECORDS = 32;
 
-  private static final int TURN_EFFORT = 20;
+  private static final int MAX_GROWING_TURNS = 256;
+  private static final int TURN_EFFORT = 50;
 
   private static final int MAX_WITNESSES = 8;
 
@@ -49,8 +53,7 @@ public final class Cone {
   private long danglingVersion;
   private long newestPoint;
 
-  /** The newest point's timeline, until a question has had to search. */
-  private @Nullable Timeline unsearched;
+  private int turns;
 
   /** Anything before this time may be in the cone, by way of records that a spool dropped. */
   private long droppedBefore;
@@ -71,7 +74,7 @@ public final class Cone {
     unscanned.clear();
     dangling.clear();
     newestPoint = 0;
-    unsearched = null;
+    turns = 0;
     droppedBefore = 0;
   }
 
@@ -83,10 +86,7 @@ public final class Cone {
   /** Adds a point, which must have been read, with its past. */
   public void add(Timeline timeline, long time) {
     refresh();
-    if (time > newestPoint) {
-      newestPoint = time;
-      unsearched = timeline;
-    }
+    newestPoint = Math.max(newestPoint, time);
     reach(timeline.number(), time);
     enqueue(timeline.number(), time);
   }
@@ -96,18 +96,19 @@ public final class Cone {
     refresh();
     int target = timeline.number();
     if (reached[target] < time && time <= frontier.lastHeard(target)) {
-      if (unsearched != null && unsearched.isDirect()) {
-        follow(target, Trigger.find(run, unsearched, newestPoint, target, time));
-      }
       search(target, time);
     }
     return reached[target] >= time;
   }
 
+  boolean hasSearched() {
+    return turns > 0;
+  }
+
   private void search(int target, long time) {
     int witnessCount = -1;
     while (reached[target] < time && unscanned.topNewest() > time) {
-      unsearched = null;
+
       witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
       scanNewest(time);
       for (int i = 0; i < witnessCount; i++) {
@@ -245,14 +246,15 @@ public final class Cone {
     long after = unscanned.topAfter();
     long newest = unscanned.topNewest();
     unscanned.removeTop();
-    run.effort().spend(TURN_EFFORT + RECORDS_PER_TURN);
+    turns = Math.min(turns + 1, MAX_GROWING_TURNS);
+    run.effort().spend(TURN_EFFORT + turns);
     boolean direct = timeline.isDirect();
     if (direct && newest > run.wholeThrough()) {
       droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
     }
     Blocks blocks = timeline.blocks();
     Block block = blocks.at(newest);
-    int left = RECORDS_PER_TURN;
+    int left = FIRST_TURN_RECORDS + 8 * turns;
     long previous = 0;
     for (int end = block.heardThrough(newest); ; end = block.heardCount()) {
       for (int i = end - 1; i >= 0; i--) {

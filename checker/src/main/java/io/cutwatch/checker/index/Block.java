@@ -69,7 +69,7 @@ public final class Block {
     int at = wordOf(eventCount);
     words[at] = record.time();
     words[at + WALL] = record.wall();
-    words[at + KIND] = flag << TYPE_BITS | type;
+    words[at + KIND] = (long) flag << TYPE_BITS | type;
     words[at + DETAIL] = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
     if (FlagNames.isKeyed(flag) && record.keyNumber() == HistoryDecoder.TEXT_KEY) {
       keys = with(keys, record.text());
@@ -156,6 +156,19 @@ public final class Block {
 
   public long heard(int index) {
     return words[HEARD_WORDS * index + 1];
+  }
+
+  /** A time, at least this one, that these receives heard from the sender; or else 0. */
+  public long lastHeardFrom(int sender, long least, int from, int to) {
+    long lowest = Heard.of(sender, least);
+    long span = Heard.time(-1) - least;
+    for (int i = to - 1; i >= from && heardAt(i) > least; i--) {
+      long above = heard(i) - lowest;
+      if (Long.compareUnsigned(above, span) <= 0) {
+        return least + above;
+      }
+    }
+    return 0;
   }
 
   int eventCount() {

@@ -53,7 +53,8 @@ public final class Blocks {
   private int[] flags = {};
   private long recordsSinceSummary;
 
-  private Block tail = new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), Block.NO_WORDS);
+  private Block tail =
+      new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), Block.NO_WORDS);
   private Block beforeTail = tail;
 
   Blocks(RunIndex run, long history, int timeline) {
@@ -146,7 +147,8 @@ public final class Blocks {
     scratch.set(entry + OFFSET, offset);
     scratch.set(entry + WALL, state.wall());
     scratch.set(entry + SUMMARY, summary);
-    return new Block(number, startOf(number), number == 0 ? Block.NO_WORDS : run.cache().takeWords());
+    return new Block(
+        number, startOf(number), number == 0 ? Block.NO_WORDS : run.cache().takeWords());
   }
 
   private long summarise() {

@@ -8,7 +8,7 @@ public final class Heard {
 
   private Heard() {}
 
-  static long of(int timeline, long time) {
+  public static long of(int timeline, long time) {
     return (long) timeline << HistoryDecoder.TIME_BITS | time;
   }
 

@@ -45,7 +45,10 @@ final class Casting {
             .distinct()
             .filter(flag -> run.flagNames().find(flag, false) == FlagNames.NONE)
             .toList();
-    undeclared.forEach(flag -> addGap("no process has declared the flag " + flag));
+    // A run of no processes has nobody who could declare one.
+    if (processCount > 0 || !List.of().equals(run.facts().roster())) {
+      undeclared.forEach(flag -> addGap("no process has declared the flag " + flag));
+    }
     List<Term> unmatched = terms.stream().filter(term -> matchesNobody(term, roster)).toList();
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));

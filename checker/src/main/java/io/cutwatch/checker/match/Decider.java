@@ -55,10 +55,11 @@ final class Decider {
     return agenda.isWaitingForHistory() ? elimination.awaited() : null;
   }
 
-  void propose(Instance instance, Binding binding) {
+  /** Returns whether the instance had been detected already. */
+  boolean propose(Instance instance, Binding binding) {
     effort.spend(INSTANCE_EFFORT);
     if (watch.isDetected(instance)) {
-      return;
+      return true;
     }
     long prospect = prospects.find(instance);
     List<TrackedIntervals> parts = partsOf(instance);
@@ -69,6 +70,7 @@ final class Decider {
     }
     agenda.renew(prospect);
     decide(instance, binding, prospect, parts);
+    return false;
   }
 
   /** Tries the prospects that are due, and says whether the effort ran out first. */

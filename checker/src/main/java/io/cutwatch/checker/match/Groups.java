@@ -7,6 +7,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -73,9 +74,7 @@ final class Groups {
     long capacity = capacity(holders + 1);
     if (capacity != capacity(holders)) {
       long table = scratch.allocate(Arena.HOLDERS, capacity);
-      forEachEntry(
-          group,
-          entry -> scratch.set(slot(table, capacity, (int) (entry >>> ADDRESS_BITS) - 1), entry));
+      forEachEntry(group, entry -> scratch.set(slot(table, capacity, timelineOf(entry)), entry));
       scratch.set(group + TABLE, table);
     }
     scratch.set(group + HOLDERS, holders + 1);
@@ -83,8 +82,22 @@ final class Groups {
     scratch.set(slot(scratch.get(group + TABLE), capacity, timeline), entry);
   }
 
-  void forEachTrack(long group, LongConsumer action) {
-    forEachEntry(group, entry -> action.accept(entry & ADDRESS_MASK));
+  long holders(long group) {
+    return scratch.get(group + HOLDERS);
+  }
+
+  void forEachTrack(long group, IntPredicate timelines, LongConsumer action) {
+    forEachEntry(
+        group,
+        entry -> {
+          if (timelines.test(timelineOf(entry))) {
+            action.accept(entry & ADDRESS_MASK);
+          }
+        });
+  }
+
+  private static int timelineOf(long entry) {
+    return (int) (entry >>> ADDRESS_BITS) - 1;
   }
 
   private void forEachEntry(long group, LongConsumer action) {

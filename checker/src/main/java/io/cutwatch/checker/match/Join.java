@@ -4,8 +4,9 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Finds the bindings that a newcomer could complete: those in which every other flag that must be
@@ -14,6 +15,14 @@ import java.util.function.Consumer;
  */
 final class Join {
   private static final int LOOKUP_EFFORT = 10;
+  private static final int MAX_REMEMBERED_TRACKS = 4096;
+  private static final int TERM_BITS = 16;
+
+  @FunctionalInterface
+  interface Proposals {
+    /** Returns true if the instance need never be proposed again. */
+    boolean take(Binding binding);
+  }
 
   private final RunIndex run;
   private final JoinPlan plan;
@@ -21,9 +30,19 @@ final class Join {
   private final Tracks tracks;
   private final Newcomer newcomer;
   private final Binding binding;
-  private final Consumer<Binding> proposals;
+  private final Proposals proposals;
 
-  Join(RunIndex run, Pattern pattern, JoinPlan plan, KeyIndex index, Consumer<Binding> proposals) {
+  /**
+   * Where there are just two triggers: for a track as one of them, the holders that it is done
+   * with. Flags that overlap all the time would otherwise propose the same pairs for ever.
+   */
+  private final Long2ObjectHashMap<BitSet> doneWith = new Long2ObjectHashMap<>();
+
+  private final BitSet nobody = new BitSet();
+  private long newcomerKey;
+  private boolean lastWasDone;
+
+  Join(RunIndex run, Pattern pattern, JoinPlan plan, KeyIndex index, Proposals proposals) {
     this.run = run;
     this.plan = plan;
     this.index = index;
@@ -33,8 +52,9 @@ final class Join {
     binding = new Binding(pattern);
   }
 
-  /** Tries the newcomer, which is on this process and key, as this atom. */
-  void propose(Atom trigger, Timeline process, String key) {
+  /** Tries the newcomer, which is the rise of this process's track of this key, as this atom. */
+  void propose(Atom trigger, Timeline process, String key, long track) {
+    newcomerKey = track << TERM_BITS | trigger.term();
     if (binding.bind(trigger, process, key)) {
       extend(plan.after(trigger), 0);
     }
@@ -60,7 +80,7 @@ final class Join {
         return;
       }
     }
-    proposals.accept(binding);
+    lastWasDone = proposals.take(binding);
   }
 
   private void chooseProcess(Atom[] order, int at) {
@@ -78,16 +98,36 @@ final class Join {
       }
       return;
     }
+    boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
+    BitSet done = isPair ? doneWith.getOrDefault(newcomerKey, nobody) : nobody;
     index.forEachRival(
         atom.flag(),
         key,
+        done,
         track -> {
           run.effort().spend(LOOKUP_EFFORT);
-          if (binding.bind(atom, tracks.timeline(track), key) && newcomer.mayOverlap(track)) {
+          Timeline holder = tracks.timeline(track);
+          if (!binding.bind(atom, holder, key)) {
+            if (!done.isEmpty()) {
+              done.set(holder.number());
+            }
+          } else if (newcomer.mayOverlap(track)) {
             extend(order, at + 1);
+            if (isPair && lastWasDone) {
+              markDone(holder);
+            }
+          } else {
+            index.succession().visitedInVain(track);
           }
           binding.undo(mark);
         });
+  }
+
+  private void markDone(Timeline holder) {
+    if (doneWith.size() == MAX_REMEMBERED_TRACKS && !doneWith.containsKey(newcomerKey)) {
+      doneWith.clear();
+    }
+    doneWith.computeIfAbsent(newcomerKey, key -> new BitSet()).set(holder.number());
   }
 
   private void chooseKey(Atom[] order, int at, Timeline process) {

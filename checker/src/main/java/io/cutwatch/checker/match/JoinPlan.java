@@ -5,34 +5,34 @@ import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** For each trigger, the order in which to look up the others: those with least to choose first. */
 final class JoinPlan {
   private final Map<Integer, List<Atom>> byTerm;
-  private final Map<Integer, Atom[]> orders = new HashMap<>();
-  private final Pattern pattern;
+  private final Int2ObjectHashMap<Atom[]> orders = new Int2ObjectHashMap<>();
+  private final List<Atom> triggers;
 
-  JoinPlan(Pattern pattern) {
-    this.pattern = pattern;
+  JoinPlan(List<Atom> triggers) {
+    this.triggers = triggers;
     byTerm =
-        pattern.triggers().stream()
+        triggers.stream()
             .collect(Collectors.groupingBy(Atom::term, LinkedHashMap::new, Collectors.toList()));
   }
 
   /** Whether some lookup may have to choose among a process's keys. */
   boolean choosesKeys() {
-    return pattern.triggers().stream().map(Atom::keyVariable).distinct().count() > 1;
+    return triggers.stream().map(Atom::keyVariable).distinct().count() > 1;
   }
 
   /** Whether some lookup may have to choose among the holders of this flag's keys. */
   boolean choosesHolders(int flag) {
-    return pattern.triggers().stream().map(Atom::processVariable).distinct().count() > 1
-        && pattern.triggers().stream()
+    return triggers.stream().map(Atom::processVariable).distinct().count() > 1
+        && triggers.stream()
             .anyMatch(atom -> atom.flag() == flag && atom.processVariable() != NO_VARIABLE);
   }
 

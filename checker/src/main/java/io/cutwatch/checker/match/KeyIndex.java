@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
@@ -37,10 +38,11 @@ final class KeyIndex {
     return groups.key(tracks.group(track));
   }
 
-  void forEachRival(int flag, String key, LongConsumer action) {
+  /** {@code done} has timelines that hold the key, but need no visit. */
+  void forEachRival(int flag, String key, BitSet done, LongConsumer action) {
     long group = groups.find(flag, key);
-    if (group != Scratch.NULL) {
-      succession.forEachRival(group, action);
+    if (group != Scratch.NULL && done.cardinality() < groups.holders(group)) {
+      succession.forEachRival(group, timeline -> !done.get(timeline), action);
     }
   }
 

@@ -4,6 +4,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -18,7 +19,7 @@ final class Succession {
   private static final int BARRIER_TIME = Groups.SUCCESSION + 1;
   private static final int FIRST_ACTIVE = Groups.SUCCESSION + 2;
 
-  /** Set once a newcomer has had to visit every holder, so that a new barrier is worth making. */
+  /** Set once a newcomer has visited a track in vain, so that a new barrier is worth making. */
   private static final int STALE = Groups.SUCCESSION + 3;
 
   /** Ends the active list. A track's link is NULL when it is not on the list. */
@@ -38,13 +39,21 @@ final class Succession {
 
   /** The newcomer is the rise of this track. */
   void admit(long track) {
+    activate(tracks.group(track), track);
+  }
+
+  void visitedInVain(long track) {
+    scratch.set(tracks.group(track) + STALE, 1);
+  }
+
+  /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
+  void advance(long track) {
     long group = tracks.group(track);
-    activate(group, track);
+    if (scratch.get(group + STALE) == 0) {
+      return;
+    }
     if (!followsBarrier(group)) {
-      if (scratch.get(group + STALE) == 0) {
-        return;
-      }
-      groups.forEachTrack(group, holder -> activate(group, holder));
+      groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
     }
     long link = group + FIRST_ACTIVE;
     for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
@@ -61,16 +70,17 @@ final class Succession {
     scratch.set(group + STALE, 0);
   }
 
-  /** Visits at least the group's tracks that may overlap the newcomer. */
-  void forEachRival(long group, LongConsumer action) {
+  /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
+  void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
     if (!followsBarrier(group)) {
-      scratch.set(group + STALE, 1);
-      groups.forEachTrack(group, action);
+      groups.forEachTrack(group, wanted, action);
       return;
     }
     long active = scratch.get(group + FIRST_ACTIVE);
     for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
-      action.accept(active);
+      if (wanted.test(tracks.timeline(active).number())) {
+        action.accept(active);
+      }
     }
   }
 

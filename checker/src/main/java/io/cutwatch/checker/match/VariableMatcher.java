@@ -39,6 +39,7 @@ final class VariableMatcher implements Matcher {
   private final Tracks tracks;
   private final Decider decider;
   private final Join join;
+  private final List<Gate> gates;
   private int processesSeen;
   private long eventsSeen;
 
@@ -46,7 +47,7 @@ final class VariableMatcher implements Matcher {
     this.watch = watch;
     this.pattern = pattern;
     run = watch.run();
-    JoinPlan plan = new JoinPlan(pattern);
+    JoinPlan plan = new JoinPlan(pattern.triggers());
     shareVariable =
         pattern.atoms().stream()
             .mapToInt(Atom::keyVariable)
@@ -67,6 +68,7 @@ final class VariableMatcher implements Matcher {
     tracks = index.tracks();
     decider = new Decider(watch, pattern, index, events::through);
     join = new Join(run, pattern, plan, index, this::propose);
+    gates = Gate.of(run, pattern, index);
   }
 
   @Override
@@ -75,7 +77,7 @@ final class VariableMatcher implements Matcher {
     while (processesSeen < run.opened().size()) {
       Timeline process = run.opened().get(processesSeen++);
       index.newcomer().arrive(process, 0);
-      proposeAs(Atom.EXISTS, process, "");
+      proposeAs(Atom.EXISTS, process, "", NULL);
     }
     if (decider.retry()) {
       return true;
@@ -125,7 +127,8 @@ final class VariableMatcher implements Matcher {
       if (contested.get(flag)) {
         index.succession().admit(track);
       }
-      proposeAs(flag, process, key);
+      proposeAs(flag, process, key, track);
+      index.succession().advance(track);
     }
   }
 
@@ -142,21 +145,24 @@ final class VariableMatcher implements Matcher {
     }
   }
 
-  private void proposeAs(int flag, Timeline process, String key) {
-    for (Atom trigger : triggers.getOrDefault(flag, List.of())) {
-      join.propose(trigger, process, key);
+  private void proposeAs(int flag, Timeline process, String key, long track) {
+    List<Atom> atoms = triggers.getOrDefault(flag, List.of());
+    boolean possible = true;
+    for (Gate gate : gates) {
+      possible &= atoms.stream().anyMatch(atom -> gate.admits(atom, process, key, track));
+    }
+    for (int i = 0; possible && i < atoms.size(); i++) {
+      join.propose(atoms.get(i), process, key, track);
     }
   }
 
-  private void propose(Binding binding) {
+  private boolean propose(Binding binding) {
     Instance instance = new Instance(pattern, binding);
     boolean owned =
         shareVariable == NO_VARIABLE
             ? watch.owns(instance.idHigh())
             : ownsKey(Objects.requireNonNull(binding.text(shareVariable)));
-    if (owned) {
-      decider.propose(instance, binding);
-    }
+    return !owned || decider.propose(instance, binding);
   }
 
   private boolean ownsKey(String key) {
@@ -188,6 +194,7 @@ final class VariableMatcher implements Matcher {
     events.save(out.put(processesSeen));
     index.save(out);
     decider.save(out);
+    gates.forEach(gate -> gate.save(out));
   }
 
   @Override
@@ -196,5 +203,6 @@ final class VariableMatcher implements Matcher {
     events.load(in);
     index.load(in);
     decider.load(in);
+    gates.forEach(gate -> gate.load(in));
   }
 }

@@ -95,7 +95,8 @@ public final class WatchChecker {
   /** Call when it is settled, and all that a finished run has was read. */
   public void conclude(List<Gap> runGaps) {
     List<Gap> gaps = gaps(runGaps);
-    if (gaps.isEmpty() && (context.hasSkipped() || matchers.isEmpty())) {
+    if (gaps.isEmpty()
+        && (context.hasSkipped() || (matchers.isEmpty() && !run.opened().isEmpty()))) {
       gaps.add(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
     }
     Conclusion latest = new Conclusion(name(), run.facts().version(), gaps, counts());
