@@ -1,26 +1,14 @@
 package io.cutwatch.launch;
 
-import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** The directories of clusters and runs that a command makes for itself. */
 public final class Directories {
   private Directories() {}
-
-  static void createPrivate(Path directory) {
-    try {
-      Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    } catch (IOException e) {
-      throw new BadInputException(directory + ": cannot be made a directory (" + e + ")");
-    }
-  }
 
   static boolean isMissingOrEmpty(Path directory) throws IOException {
     if (!Files.exists(directory)) {

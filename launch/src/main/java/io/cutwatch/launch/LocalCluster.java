@@ -8,6 +8,7 @@ import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class LocalCluster {
 
   private static LocalCluster found(Path directory, List<Address> addresses, boolean detached)
       throws IOException, InterruptedException {
-    Directories.createPrivate(directory);
+    createPrivate(directory);
     LocalCluster cluster = new LocalCluster(directory, addresses, detached);
     for (LocalNode node : cluster.nodes) {
       if (Files.exists(node.dataDirectory())) {
@@ -91,6 +92,16 @@ public final class LocalCluster {
           Directories.deleteTree(node.dataDirectory());
         }
       }
+    }
+  }
+
+  private static void createPrivate(Path directory) {
+    try {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (IOException e) {
+      throw new BadInputException(directory + ": cannot be made a directory (" + e + ")");
     }
   }
 

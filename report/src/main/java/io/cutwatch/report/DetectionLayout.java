@@ -78,12 +78,13 @@ final class DetectionLayout {
     Long end = entry.endMicros();
     if (entry.open()) {
       String state = entry.exited() ? "open at exit" : "open when detected";
-      return end == null ? state : state + ", last seen " + Units.time(end);
+      return end == null ? state : state + ", last seen " + Units.timeAfter(start, end);
     }
     if (end == null) {
       return "event " + entry.until();
     }
-    return Units.time(end) + (start == null ? "" : " (" + Units.duration(end - start) + ")");
+    return Units.timeAfter(start, end)
+        + (start == null ? "" : " (" + Units.duration(end - start) + ")");
   }
 
   /** How far the others had heard of this process as they started, against where its part ends. */

@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Times, sizes and counts as people read them. */
 public final class Units {
@@ -23,6 +24,17 @@ public final class Units {
       return "t=" + BigDecimal.valueOf(micros, 3).stripTrailingZeros().toPlainString() + " ms";
     }
     return DATE_AND_TIME.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+  }
+
+  /** A time without its date, if that is the date of the earlier time that stands beside it. */
+  static String timeAfter(@Nullable Long earlierMicros, long micros) {
+    String time = time(micros);
+    String date = time.substring(0, time.indexOf(' ') + 1);
+    boolean sameDay =
+        earlierMicros != null
+            && Math.abs(micros) >= RELATIVE_MICROS
+            && time(earlierMicros).startsWith(date);
+    return sameDay ? time.substring(date.length()) : time;
   }
 
   public static String duration(long micros) {

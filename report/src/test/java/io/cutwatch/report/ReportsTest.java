@@ -95,6 +95,9 @@ class ReportsTest {
   @Test
   void unitsReadNaturally() {
     assertThat(Units.time(1_893_846_600_000_123L)).isEqualTo("2030-01-05 12:30:00.000123Z");
+    assertThat(Units.timeAfter(1_893_846_600_000_000L, 1_893_846_601_000_000L))
+        .isEqualTo("12:30:01.000000Z");
+    assertThat(Units.timeAfter(1_893_746_600_000_000L, 1_893_846_601_000_000L)).startsWith("2030");
     assertThat(Units.duration(150_000_000)).isEqualTo("2.5 min");
     assertThat(Units.bytes(3 << 19)).isEqualTo("1.5 MiB");
     assertThat(Units.count(2, "process")).isEqualTo("2 processes");
