@@ -66,6 +66,7 @@ final class ReportOptions {
     }
     Path parent = file.toAbsolutePath().getParent();
     if (Files.isDirectory(file)
+        || parent == null
         || !Files.isDirectory(parent)
         || !Files.isWritable(Files.exists(file) ? file : parent)) {
       throw new BadInputException(
