@@ -77,6 +77,7 @@ final class Host implements Findings {
     specs.forEach(spec -> insert(inputs, () -> addWatch(spec)));
     int stepsBetween = backlog ? 0 : List.of(0, 1, 3, 50).get(random.nextInt(4));
     double upsetRate = random.nextInt(3) * 6.0 / inputs.size();
+    boolean restoresOften = random.nextInt(6) == 0;
     boolean pressure = random.nextInt(3) == 0;
     for (Runnable input : inputs) {
       input.run();
@@ -84,7 +85,11 @@ final class Host implements Findings {
       for (int left = random.nextInt(stepsBetween + 1); left > 0; left--) {
         left = step() ? left : Math.min(left, 2);
       }
-      if (random.nextDouble() < upsetRate) {
+      if (restoresOften && random.nextBoolean()) {
+        storedCheckpoint = checker.checkpoint();
+        pendingCheckpoint = null;
+        crash();
+      } else if (random.nextDouble() < upsetRate) {
         upset();
       }
     }
