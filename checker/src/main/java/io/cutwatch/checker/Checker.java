@@ -28,7 +28,7 @@ public final class Checker {
   private static final int BACKLOG_CHUNKS = 64;
 
   /** Reading far ahead of a busy watch would push its blocks out of memory. */
-  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 2;
+  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 16;
 
   private final Scratch scratch;
   private final RunIndex run;
@@ -115,7 +115,7 @@ public final class Checker {
     intake.read(busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS, nowNanos);
     busy = false;
     for (WatchChecker watch : watches.values()) {
-      busy |= watch.step(nowNanos, intake.ripeThrough());
+      busy |= watch.step(nowNanos, intake.ripeness());
     }
     if (run.facts().finished() && !intake.hasBacklog()) {
       watches.forEach(this::concludeIfSettled);

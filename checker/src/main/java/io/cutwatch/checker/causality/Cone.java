@@ -78,8 +78,7 @@ public final class Cone {
     droppedBefore = 0;
   }
 
-  /** Whether clearing it and adding the latest points again would free much memory. */
-  public boolean isCluttered() {
+  boolean isCluttered() {
     return unscanned.size() > 4 * reached.length + 1024;
   }
 
@@ -99,10 +98,6 @@ public final class Cone {
       search(target, time);
     }
     return reached[target] >= time;
-  }
-
-  boolean hasSearched() {
-    return turns > 0;
   }
 
   private void search(int target, long time) {
@@ -166,7 +161,7 @@ public final class Cone {
   }
 
   /** The history that the last LATE was waiting for. */
-  public @Nullable Timeline awaited() {
+  @Nullable Timeline awaited() {
     return awaited;
   }
 

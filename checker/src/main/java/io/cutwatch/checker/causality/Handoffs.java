@@ -22,18 +22,23 @@ public final class Handoffs {
   private static final int ANSWER_BITS = 14;
 
   private final RunIndex run;
+  private final Cones cones;
+
+  /** The last point that needed a search. Going on with that is cheaper than guessing again. */
+  private long searched = -1;
 
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
-  public Handoffs(RunIndex run) {
+  public Handoffs(RunIndex run, Cones cones) {
+    this.cones = cones;
     this.run = run;
   }
 
-  /** As {@link Cone#reaches}, for a cone of just this point. */
-  public boolean follows(Cone past, Timeline from, long time, Timeline target, long least) {
-    if (past.reached(target) >= least || least >= time) {
-      return past.reached(target) >= least;
+  /** Whether the records read so far put the target's time in the past of the point. */
+  public boolean follows(Timeline from, long time, Timeline target, long least) {
+    if (from == target || least >= time) {
+      return from == target && least <= time;
     }
     int pair = from.number() * 0x9e3779b9 + target.number() * 0x85ebca6b;
     int slot = 2 * (pair >>> (Integer.SIZE - ANSWER_BITS));
@@ -43,13 +48,19 @@ public final class Handoffs {
         && Heard.time(answers[slot + 1]) >= least) {
       return true;
     }
-    boolean chained = from.isDirect() && !past.hasSearched();
-    long found = chained ? alongChain(from, time, target.number(), least) : 0;
-    if (found == 0 && !past.reaches(target, least)) {
-      return false;
+    long point = Heard.of(from.number(), time);
+    boolean guess = from.isDirect() && point != searched;
+    long found = guess ? alongChain(from, time, target.number(), least) : 0;
+    if (found == 0) {
+      searched = point;
+      Cone past = cones.of(from, time);
+      if (!past.reaches(target, least)) {
+        return false;
+      }
+      found = past.reached(target);
     }
-    answers[slot] = Heard.of(from.number(), time);
-    answers[slot + 1] = Heard.of(target.number(), Math.max(found, past.reached(target)));
+    answers[slot] = point;
+    answers[slot + 1] = Heard.of(target.number(), found);
     return true;
   }
 

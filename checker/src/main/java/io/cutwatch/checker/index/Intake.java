@@ -6,16 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/**
- * Reads confirmed bytes into the index, and says which events are ripe.
- *
- * <p>An event is ripe once all that precedes it has been read, or after a short wait. Taking ripe
- * events in Lamport order lets a key's holders arrive one after the other, which is the cheap case.
- * No answer depends on it.
- */
+/** Reads confirmed bytes into the index. */
 public final class Intake {
   private static final int CHUNK_BYTES = 4096;
-  private static final long RIPEN_NANOS = 15_000_000;
 
   private final RunIndex run;
   private final byte[] chunk = new byte[CHUNK_BYTES];
@@ -28,14 +21,11 @@ public final class Intake {
           Comparator.comparingLong(Timeline::known).thenComparingInt(Timeline::number));
 
   private long surveyedVersion = -1;
-  private long newest;
-  private long orderedThrough;
-  private long waitingSinceNanos;
-  private long waitingThrough;
-  private long waitedThrough;
+  private final Ripeness ripeness;
 
   public Intake(RunIndex run) {
     this.run = run;
+    ripeness = new Ripeness(run);
   }
 
   public void grew(long history, long confirmedLength, long aliveMicros) {
@@ -60,11 +50,7 @@ public final class Intake {
       surveyedVersion = run.version();
       survey();
     }
-    if (nowNanos - waitingSinceNanos >= RIPEN_NANOS || nowNanos < waitingSinceNanos) {
-      waitedThrough = waitingThrough;
-      waitingThrough = newest;
-      waitingSinceNanos = nowNanos;
-    }
+    ripeness.update(backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), nowNanos);
   }
 
   private void readChunk(Timeline timeline) {
@@ -79,14 +65,9 @@ public final class Intake {
 
   private void survey() {
     long whole = Long.MAX_VALUE;
-    orderedThrough = backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known();
     for (Timeline timeline : run.all()) {
       long through = run.frontier().wholeThrough(timeline.number());
       whole = Math.min(whole, Math.min(through, timeline.breaks().firstHole()));
-      if (through < orderedThrough && !timeline.isSpent()) {
-        orderedThrough = through;
-      }
-      newest = Math.max(newest, timeline.known());
     }
     run.setWholeThrough(whole);
   }
@@ -95,12 +76,7 @@ public final class Intake {
     return !unread.isEmpty();
   }
 
-  public long ripeThrough() {
-    boolean finished = run.facts().finished();
-    if (backlog.isEmpty()) {
-      return finished ? Long.MAX_VALUE : Math.max(orderedThrough, waitedThrough);
-    }
-    boolean catchingUp = finished || 2 * backlog.size() > run.opened().size();
-    return catchingUp ? backlog.element().known() : Math.max(orderedThrough, waitedThrough);
+  public Ripeness ripeness() {
+    return ripeness;
   }
 }

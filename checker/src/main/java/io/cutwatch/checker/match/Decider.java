@@ -105,7 +105,7 @@ final class Decider {
 
   private void decide(
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
-    elimination.reset();
+
     Outcome outcome = watch.hasRoom() ? elimination.run(parts, false) : Outcome.INTERRUPTED;
     // Another cast of the watch can give the same instance.
     if ((outcome == Outcome.STARVED && needsRise(parts)) || watch.isDetected(instance)) {

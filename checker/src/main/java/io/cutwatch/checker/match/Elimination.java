@@ -1,8 +1,8 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Answer;
-import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.HiddenCauses;
+import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
@@ -28,7 +28,7 @@ final class Elimination {
   private final WatchContext watch;
   private final Effort effort;
   private final WallLimits limits;
-  private final Cone starts;
+  private final Starts starts;
   private final HiddenCauses hidden;
   private long latestStartWall = HistoryFormat.NO_WALL;
   private boolean changed;
@@ -39,25 +39,21 @@ final class Elimination {
     this.watch = watch;
     effort = watch.run().effort();
     limits = watch.limits();
-    starts = new Cone(watch.run());
+    starts = new Starts(watch.run(), watch.cones());
     hidden = new HiddenCauses(watch.run());
-  }
-
-  /** Call before turning to another instance. */
-  void reset() {
-    starts.clear();
-    latestStartWall = HistoryFormat.NO_WALL;
   }
 
   /**
    * Drops what it can.
    *
-   * @param streamed whether the parts read their histories as they go. They then go on while some
-   *     part has no head, so that no backlog builds up behind a part that rarely holds
+   * @param streamed whether these are always the same parts, which read their histories as they go.
+   *     They then go on while some part has no head, so that no backlog builds up behind a part
+   *     that rarely holds
    */
   Outcome run(List<? extends Intervals> parts, boolean streamed) {
-    if (starts.isCluttered()) {
-      reset();
+    if (!streamed || starts.isCluttered()) {
+      starts.clear(!streamed, parts.size());
+      latestStartWall = HistoryFormat.NO_WALL;
     }
     while (true) {
       starved = null;
@@ -115,7 +111,7 @@ final class Elimination {
 
   private boolean isRuledOut(Intervals part) {
     return limits.excludesEnd(part.timeline(), part.end(), latestStartWall)
-        || starts.reaches(part.timeline(), part.end());
+        || starts.follow(part.timeline(), part.end());
   }
 
   /** Whether nothing missing could order the heads. Drops one for which that can never be shown. */
@@ -129,7 +125,7 @@ final class Elimination {
         proved = false;
       }
       if (parts.size() > 1 && mayEnd(part)) {
-        proved &= accept(part, starts.contains(part.timeline(), part.end()));
+        proved &= accept(part, starts.mayFollow(part.timeline(), part.end()));
       }
     }
     if (!proved || parts.size() == 1) {

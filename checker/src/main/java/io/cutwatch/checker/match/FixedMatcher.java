@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Elimination.Outcome;
@@ -33,7 +34,7 @@ final class FixedMatcher implements Matcher {
   }
 
   @Override
-  public boolean step(long nowNanos, long ripeThrough) {
+  public boolean step(long nowNanos, Ripeness ripeness) {
     if (isSettled() || !watch.hasRoom()) {
       return false;
     }

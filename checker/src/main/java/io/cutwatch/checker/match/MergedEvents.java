@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -40,7 +41,8 @@ final class MergedEvents {
   private final BitSet flags;
   private final List<Feed> feeds = new ArrayList<>();
   private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
-  private final PriorityQueue<Feed> waiting = new PriorityQueue<>(OLDEST_FIRST);
+  private final PriorityQueue<Feed> ripe = new PriorityQueue<>(OLDEST_FIRST);
+  private final PriorityQueue<Feed> unripe = new PriorityQueue<>(OLDEST_FIRST);
   private long polledVersion = -1;
 
   MergedEvents(RunIndex run, BitSet flags) {
@@ -49,7 +51,12 @@ final class MergedEvents {
   }
 
   /** Notices what has been read since the last call. */
-  void poll() {
+  void poll(Ripeness ripeness) {
+    if (!unripe.isEmpty()) {
+      List<Feed> waiting = new ArrayList<>(unripe);
+      unripe.clear();
+      waiting.forEach(feed -> queue(feed, ripeness));
+    }
     if (polledVersion == run.version()) {
       return;
     }
@@ -58,7 +65,7 @@ final class MergedEvents {
     for (Feed feed : feeds) {
       if (!feed.queued) {
         if (hasRaisedAny(feed.timeline)) {
-          queue(feed);
+          queue(feed, ripeness);
         } else {
           feed.cursor.skipAll();
         }
@@ -83,17 +90,21 @@ final class MergedEvents {
     return false;
   }
 
-  /** The feed with the oldest event, if that is at or before this time. Then call {@link #pass}. */
-  @Nullable Feed take(long throughTime) {
-    return waiting.isEmpty() || waiting.element().nextTime > throughTime ? null : waiting.remove();
+  /** The feed with the oldest ripe event, if any. Then call {@link #pass}. */
+  @Nullable Feed takeRipe() {
+    return ripe.poll();
   }
 
-  void pass(Feed feed) {
+  @Nullable Feed takeAny() {
+    return ripe.isEmpty() ? unripe.poll() : ripe.poll();
+  }
+
+  void pass(Feed feed, Ripeness ripeness) {
     feed.cursor.skip();
-    queue(feed);
+    queue(feed, ripeness);
   }
 
-  private void queue(Feed feed) {
+  private void queue(Feed feed, Ripeness ripeness) {
     EventCursor cursor = feed.cursor;
     int skips = 0;
     for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor.flag()); skips++) {
@@ -103,7 +114,7 @@ final class MergedEvents {
     feed.queued = cursor.hasNext();
     if (feed.queued) {
       feed.nextTime = cursor.time();
-      waiting.add(feed);
+      (ripeness.isRipe(feed.timeline, feed.nextTime) ? ripe : unripe).add(feed);
     }
   }
 
@@ -116,11 +127,14 @@ final class MergedEvents {
   }
 
   boolean isDrained() {
-    return waiting.isEmpty() && polledVersion == run.version();
+    return ripe.isEmpty() && unripe.isEmpty() && polledVersion == run.version();
   }
 
   long eventsBehind() {
-    return waiting.stream().mapToLong(feed -> feed.timeline.eventsAfter(feed.nextTime - 1)).sum();
+    return feeds.stream()
+        .filter(feed -> feed.queued)
+        .mapToLong(feed -> feed.timeline.eventsAfter(feed.nextTime - 1))
+        .sum();
   }
 
   void save(Saver out) {

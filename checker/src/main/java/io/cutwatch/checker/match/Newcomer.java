@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Timeline;
 import java.util.Objects;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Newcomer {
   private final WallLimits limits;
   private final Tracks tracks;
-  private final Cone past;
+
   private final Handoffs handoffs;
   private @Nullable Timeline process;
   private long start;
@@ -19,20 +18,19 @@ final class Newcomer {
   Newcomer(WatchContext watch, Tracks tracks) {
     this.tracks = tracks;
     limits = watch.limits();
-    past = new Cone(watch.run());
-    handoffs = new Handoffs(watch.run());
+
+    handoffs = new Handoffs(watch.run(), watch.cones());
   }
 
   void arrive(Timeline timeline, long time) {
     process = timeline;
     start = time;
-    past.clear();
-    past.add(timeline, time);
+
     wall = limits.wallAt(timeline, time);
   }
 
   boolean follows(Timeline timeline, long time) {
-    return handoffs.follows(past, Objects.requireNonNull(process), start, timeline, time);
+    return handoffs.follows(Objects.requireNonNull(process), start, timeline, time);
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */

@@ -2,6 +2,8 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
@@ -19,13 +21,14 @@ final class Proof {
 
   private record Member(Intervals head, String label, long until) {}
 
-  private final Cone past;
+  private final RunIndex run;
+  private final Cones cones;
   private final List<Member> members = new ArrayList<>();
   private boolean bound;
 
-  /** {@code past} is spare room for the searches. */
-  Proof(Cone past, List<? extends Intervals> heads) {
-    this.past = past;
+  Proof(RunIndex run, Cones cones, List<? extends Intervals> heads) {
+    this.run = run;
+    this.cones = cones;
     List<Intervals> sorted = new ArrayList<>(heads);
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
     for (int i = 0; i < sorted.size(); i++) {
@@ -44,7 +47,12 @@ final class Proof {
   }
 
   @Nullable Map<String, Long> join() {
-    return members.size() > MAX_FULL_CLOCKS ? clockOf(members) : null;
+    if (members.size() <= MAX_FULL_CLOCKS) {
+      return null;
+    }
+    Cone past = new Cone(run);
+    members.forEach(member -> past.add(member.head.timeline(), member.head.start()));
+    return clockOf(members, past);
   }
 
   /** Call after {@link #join}. */
@@ -56,7 +64,9 @@ final class Proof {
     Intervals head = member.head;
     Timeline timeline = head.timeline();
     Map<String, Long> clock =
-        members.size() > MAX_FULL_CLOCKS ? Map.of() : clockOf(List.of(member));
+        members.size() > MAX_FULL_CLOCKS
+            ? Map.of()
+            : clockOf(List.of(member), cones.of(timeline, head.start()));
     boolean started = head.start() > 0;
     return new CutEntry(
         member.label,
@@ -81,11 +91,10 @@ final class Proof {
   }
 
   /** The join of these members' clocks. Sets {@link #bound}. */
-  private Map<String, Long> clockOf(List<Member> starts) {
-    past.clear();
+  private Map<String, Long> clockOf(List<Member> starts, Cone past) {
     boolean tainted = false;
     for (Member start : starts) {
-      past.add(start.head.timeline(), start.head.start());
+
       tainted |= start.head.timeline().breaks().isTainted(start.head.start());
     }
     bound = false;
@@ -95,7 +104,7 @@ final class Proof {
       if (starts.size() == 1 && starts.get(0).head == member.head) {
         position = member.head.timeline().positionAt(member.head.start());
       } else {
-        position = tainted ? upperBound(member) : lastPositionInPast(member);
+        position = tainted ? upperBound(member) : lastPositionIn(past, member);
       }
       if (position > 0) {
         clock.put(member.label, position);
@@ -104,7 +113,7 @@ final class Proof {
     return clock;
   }
 
-  private long lastPositionInPast(Member member) {
+  private long lastPositionIn(Cone past, Member member) {
     Timeline timeline = member.head.timeline();
     while (true) {
       long seen = past.reached(timeline);

@@ -4,6 +4,7 @@ import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.MergedEvents.Feed;
@@ -13,7 +14,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a pattern with variables without listing its instances. Each change of a flag goes into
@@ -22,6 +25,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class VariableMatcher implements Matcher {
   private static final int EVENT_EFFORT = 30;
+
+  /** Enough to keep a quiet watch on time. A busy one does far better to wait for the causes. */
+  private static final int UNRIPE_EFFORT_PER_STEP = 10_000;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -72,8 +78,8 @@ final class VariableMatcher implements Matcher {
   }
 
   @Override
-  public boolean step(long nowNanos, long ripeThrough) {
-    events.poll();
+  public boolean step(long nowNanos, Ripeness ripeness) {
+    events.poll(ripeness);
     while (processesSeen < run.opened().size()) {
       Timeline process = run.opened().get(processesSeen++);
       index.newcomer().arrive(process, 0);
@@ -82,22 +88,29 @@ final class VariableMatcher implements Matcher {
     if (decider.retry()) {
       return true;
     }
-    while (!run.effort().exhausted() && watch.hasRoom()) {
-      Feed feed = events.take(ripeThrough);
-      if (feed == null) {
-        break;
-      }
-      take(feed);
+    takeEvents(ripeness, Long.MAX_VALUE, events::takeRipe);
+    if (ripeness.isOverdue()) {
+      takeEvents(ripeness, run.effort().total() + UNRIPE_EFFORT_PER_STEP, events::takeAny);
     }
     boolean finished = run.facts().finished();
-    boolean allSeen = ripeThrough == Long.MAX_VALUE && events.isDrained();
+    boolean allSeen = ripeness.isAllRipe() && events.isDrained();
     if (!finished || allSeen) {
       decider.agenda().startRounds(version(), finished);
     }
     return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
   }
 
-  private void take(Feed feed) {
+  private void takeEvents(Ripeness ripeness, long effortLimit, Supplier<@Nullable Feed> next) {
+    while (!run.effort().exhausted() && run.effort().total() < effortLimit && watch.hasRoom()) {
+      Feed feed = next.get();
+      if (feed == null) {
+        return;
+      }
+      take(feed, ripeness);
+    }
+  }
+
+  private void take(Feed feed, Ripeness ripeness) {
     run.effort().spend(EVENT_EFFORT);
     eventsSeen++;
     EventCursor event = feed.cursor;
@@ -107,7 +120,7 @@ final class VariableMatcher implements Matcher {
     boolean raises = event.raises();
     boolean clears = event.clearsFlags();
     String key = event.key();
-    events.pass(feed);
+    events.pass(feed, ripeness);
     if (clears) {
       flags.stream().forEach(cleared -> lowerAll(process, cleared, time));
     } else if (flags.get(flag) && (!sharedOut.get(flag) || ownsKey(key))) {

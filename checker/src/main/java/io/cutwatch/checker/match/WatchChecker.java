@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -52,12 +53,12 @@ public final class WatchChecker {
   }
 
   /** Does a slice of work, and returns whether it has more to do at once. */
-  public boolean step(long nowNanos, long ripeThrough) {
+  public boolean step(long nowNanos, Ripeness ripeness) {
     recast();
     boolean busy = false;
     for (Matcher matcher : matchers.values()) {
       run.effort().allow(EFFORT_PER_STEP);
-      busy |= matcher.step(nowNanos, ripeThrough);
+      busy |= matcher.step(nowNanos, ripeness);
     }
     run.effort().allow(EFFORT_PER_STEP);
     counting = false;

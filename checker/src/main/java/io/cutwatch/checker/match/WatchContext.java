@@ -1,7 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
@@ -24,7 +24,7 @@ final class WatchContext {
   private final Assignment assignment;
   private final WallLimits limits;
   private final Findings findings;
-  private final Cone past;
+  private final Cones cones;
   private final HashIndex detected;
   private boolean skipped;
   private List<Gap> lost = List.of();
@@ -35,12 +35,16 @@ final class WatchContext {
     this.assignment = assignment;
     this.limits = limits;
     this.findings = findings;
-    past = new Cone(run);
+    cones = new Cones(run);
     detected = new HashIndex(run.scratch());
   }
 
   RunIndex run() {
     return run;
+  }
+
+  Cones cones() {
+    return cones;
   }
 
   WallLimits limits() {
@@ -80,7 +84,7 @@ final class WatchContext {
 
   void report(Instance instance, Map<String, String> bindings, List<? extends Intervals> heads) {
     run.effort().spend(DETECTION_EFFORT);
-    Proof proof = new Proof(past, heads);
+    Proof proof = new Proof(run, cones, heads);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     detected.add(instance.idHigh(), instance.idLow());

@@ -1,0 +1,45 @@
+package io.cutwatch.checker.causality;
+
+import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+
+/**
+ * The cones of the last few points asked about. Proposing, deciding and proving a match all ask
+ * about the same starts, and this way they share the searching.
+ */
+public final class Cones {
+  static final int KEPT = 6;
+
+  private final RunIndex run;
+
+  /** The last used first. */
+  private final Cone[] cones = new Cone[KEPT];
+
+  private final long[] points = new long[KEPT];
+
+  public Cones(RunIndex run) {
+    this.run = run;
+  }
+
+  /** Good until a few other points have been asked for. Add nothing to it. */
+  public Cone of(Timeline timeline, long time) {
+    long point = Heard.of(timeline.number(), time);
+    int at = 0;
+    while (at < KEPT - 1 && cones[at] != null && points[at] != point) {
+      at++;
+    }
+    Cone cone = cones[at] == null ? new Cone(run) : cones[at];
+    if (cones[at] == null || points[at] != point) {
+      cone.clear();
+      cone.add(timeline, time);
+    }
+    for (; at > 0; at--) {
+      cones[at] = cones[at - 1];
+      points[at] = points[at - 1];
+    }
+    cones[0] = cone;
+    points[0] = point;
+    return cone;
+  }
+}
