@@ -18,7 +18,7 @@ final class Encoder {
 
   /** How many bytes a number's varint takes. */
   static int varintBytes(long value) {
-    return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    return ((70 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by 7, faster.
   }
 
   /** The varint of a number below 2^28, as a little-endian word. It has no branch to mispredict. */
