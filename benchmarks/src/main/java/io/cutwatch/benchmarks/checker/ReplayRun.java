@@ -81,7 +81,8 @@ public final class ReplayRun implements Findings {
     boolean right =
         found.stream().sorted().toList().equals(recording.expected().stream().sorted().toList());
     if (!right || concluded != recording.watches().size()) {
-      throw new AssertionError("wrong answers: " + found.size() + " found, " + concluded + " ended");
+      throw new AssertionError(
+          "wrong answers: " + found.size() + " found, " + concluded + " ended");
     }
   }
 

@@ -30,7 +30,8 @@ final class World {
     random = new SplittableRandom(seed);
     probes =
         IntStream.range(0, processes)
-            .mapToObj(i -> ScriptedProbe.open("bench", Recording.name(i), i + 1, StampKind.DIRECT, 0))
+            .mapToObj(
+                i -> ScriptedProbe.open("bench", Recording.name(i), i + 1, StampKind.DIRECT, 0))
             .toList();
     while (arrivals.size() <= MAX_DELAY_TICKS) {
       arrivals.add(new ArrayDeque<>());
