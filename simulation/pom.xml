@@ -9,6 +9,11 @@
   <artifactId>cutwatch-simulation</artifactId>
   <description>Runs shippers, stores and checkers over a faulty network and disk, held to the oracle.</description>
 
+  <properties>
+    <!-- It has no public class, which Javadoc takes for an error. -->
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cutwatch</groupId>
