@@ -15,7 +15,7 @@ from .probe import Probe
 from .recorder import Recorder
 from .writer_lock import WriterLock
 
-DEFAULT_STAMPS = "vector"
+DEFAULT_STAMPS = "direct"
 
 _DEFAULT_LIMIT = 1 << 30
 _LEAST_LIMIT = 16 << 10

@@ -10,7 +10,7 @@ public enum StampKind {
   /** The sender's own entry alone, in 16 bytes. Checkers complete the vector clock. */
   DIRECT;
 
-  public static final StampKind DEFAULT = VECTOR;
+  public static final StampKind DEFAULT = DIRECT;
 
   /** Reads {@code vector} or {@code direct}, in any case. */
   public static StampKind parse(String text) {

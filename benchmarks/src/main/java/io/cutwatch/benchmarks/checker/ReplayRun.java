@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * directory, and {@code live} (shipment by shipment) or {@code backlog} (all at once).
  */
 public final class ReplayRun implements Findings {
-  private static final long MEMORY_BYTES = 384 << 20;
+  private static final long MEMORY_BYTES = 256 << 20;
 
   private final Recording recording;
   private final List<ByteBuffer> histories = new ArrayList<>();

@@ -1,0 +1,46 @@
+# Which detection algorithm
+
+**Problem.** Find the earliest consistent cut for each instance of each watch, online, with memory
+that stays flat while a process is paused, and with no answer lost when a checker dies.
+
+**Options**, from the published summaries. Only the first was built, so there are no rival numbers.
+
+| option | why not |
+| --- | --- |
+| Garg and Waldecker's elimination, one checker for each instance | chosen |
+| Garg and Chase's token | Its gain is to keep each queue next to its process. Ours are in the store, and a lost token needs a recovery protocol that a pure function does not. It may still win for one watch too busy for a core |
+| Hurfin and others, on application messages | It runs inside the application, and waits for traffic to carry the news |
+| Slicing | It finds all matches; users need the earliest |
+| Pruning the queues (Chiou and Korfhage) | A paused process can wake to match any waiting interval, so nothing can be dropped |
+
+**Variables.** With 200,000 keys and 60 holders each there are 354 million instances, so they cannot
+be listed. Three designs were weighed before any code:
+
+- *A log of intervals for each key, walked back from the tip.* Cheapest to append, but groups that
+  never talk make each walk as long as the other group's history, and an interval's number needs a
+  walk to the start.
+- *A cursor pair for each instance, kept from the start of the run.* A planted overlap on a hot key
+  would replay every earlier alternation of that pair first.
+- *A track for each process and key, with a filter in front* (chosen). A rise proposes only the
+  instances that it may complete, and the elimination starts at that rise. That is still the earliest
+  match, because any earlier one was proposed by its own last rise.
+
+**What went wrong.**
+
+- The checker was bistable. Live at 500,000 messages/s it took about 0.15 core, but at 1M/s it fell
+  behind and stayed there. We suspected the block cache. The cause was order: after a 15 ms timeout,
+  lock events were taken before the routers' larger backlog had been read, so every handoff became an
+  exhaustive search that ended in "unknown", which made the backlog larger. `Ripeness` now waits for
+  causes for as long as they are arriving, and gives unripe events only a small allowance.
+- `busy@$a AND busy@$b` on a trace of 600 processes found all 179,700 pairs in its first tenth, and
+  then proposed them again on every rise: 54 s of CPU. A bit set of finished partners fixed it.
+- `lock[$k]@$a AND lock[$k]@$b AND busy@$c` went through all keys on every rise of `busy`, and had
+  not finished after 60 s. `Gate` skips that until the locks have overlapped once. After that it is
+  slow again; joining only the known overlaps would fix it.
+- The just-in-time compiler took 49% of all CPU in a 20 s replay (about 17 s), because each scratch
+  access inlined its page fault. Lower inlining limits cut that to under 3 s, with the same thread
+  time (14.3 s against 14.9 s, on a busy machine).
+
+**Damaged stamps.** A taint bit alone spreads through a connected system in milliseconds, and would
+make everything after one bad stamp unknown for ever. The rescue is that no event precedes its own
+past: an end that follows the damaged receive cannot have been its cause.
