@@ -62,6 +62,10 @@ final class FakeSpool implements Spools.History {
     state = State.EARLIER_BOOT;
   }
 
+  boolean isLost() {
+    return state == State.EARLIER_BOOT && !ended;
+  }
+
   boolean hasStarted() {
     return length > 0;
   }

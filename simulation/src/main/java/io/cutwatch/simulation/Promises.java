@@ -120,11 +120,19 @@ final class Promises {
       if (spool.history.whole() && !spool.deleted) {
         return "the spool of " + spool.process() + " is still there";
       }
+      if (spool.isLost() && !isListedAsLost(spool)) {
+        return "the loss of " + spool.process() + " is not in the ledger";
+      }
       if (!hostRebooted && confirmed(spool) < spool.history.bytes().length) {
         return "not all of " + spool.process() + " is confirmed";
       }
     }
     return missingCopy();
+  }
+
+  private boolean isListedAsLost(FakeSpool spool) {
+    return world.ledger.run().facts().losses().stream()
+        .anyMatch(loss -> Long.valueOf(spool.history.id()).equals(loss.history()));
   }
 
   private boolean hasTheOraclesVerdict(Watch watch) {

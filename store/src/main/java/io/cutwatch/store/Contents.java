@@ -68,6 +68,12 @@ final class Contents {
     filed = extent;
   }
 
+  /** Cuts it back to the start of a block of its file. */
+  synchronized void truncate(long blockStart) {
+    filed = new Extent(blockStart, 0);
+    discard();
+  }
+
   /** Frees the tail of a deleted history, which links may still refer to. */
   synchronized void discard() {
     tail = NO_BYTES;

@@ -163,11 +163,16 @@ final class FileKeeper {
   }
 
   private void applyPatch(Copy copy, Patch patch) {
-    if (copy.run.deleted || patch.offset() != copy.damagedAt) {
+    if (!canMend(copy) || patch.offset() != copy.damagedAt) {
       return;
     }
     HistoryFile file = copy.contents.file;
     Extent before = copy.contents.filed();
+    long end = patch.offset() + patch.bytes().capacity();
+    if (end < Math.min(before.length(), patch.offset() + limits.blockBytes())) {
+      dropUnconfirmedEnd(copy, end);
+      return;
+    }
     run(
         () -> {
           Extent after = file.patch(before, patch.offset(), patch.bytes().array());
@@ -186,8 +191,26 @@ final class FileKeeper {
         });
   }
 
+  /**
+   * Handles a damaged block in which the peers' copies end, as they may for good once a host is
+   * lost. No patch can cover it, so the copy is cut back to the block's start, and grows from there.
+   */
+  private void dropUnconfirmedEnd(Copy copy, long peersEnd) {
+    if (peersEnd >= Math.max(copy.confirmed, copy.longestClaim())
+        && copy.contents.length() == copy.contents.filed().length()) {
+      copy.contents.truncate(copy.damagedAt);
+      copy.synced = copy.damagedAt;
+      patchedRuns.add(copy.run);
+    }
+  }
+
+  /** A copy must not pass for sound before its manifest agrees with its file. */
+  private boolean canMend(Copy copy) {
+    return !copy.run.deleted && (copy.damagedAt == Copy.UNDAMAGED || !patchedRuns.contains(copy.run));
+  }
+
   private void check(Copy copy, long from, long to) {
-    if (copy.run.deleted || from > copy.damagedAt) {
+    if (!canMend(copy) || from > copy.damagedAt) {
       return;
     }
     Extent filed = copy.contents.filed();

@@ -42,7 +42,7 @@ final class Filing {
       }
     }
     for (Copy copy : catalog.copies()) {
-      if (copy.synced > 0 && changed.contains(copy.run)) {
+      if (changed.contains(copy.run)) {
         runs.computeIfAbsent(copy.run, run -> new ArrayList<>()).add(new Item(copy));
       }
     }
@@ -59,8 +59,6 @@ final class Filing {
       for (Item item : grown) {
         item.copy.contents.file.sync();
       }
-      // The manifest must not reach the disk before the names of the files that it lists.
-      disk.syncDirectory(run.getKey().directory);
       List<Manifest.Entry> entries =
           run.getValue().stream()
               .map(item -> new Manifest.Entry(item.copy.history, item.after, item.confirmed))

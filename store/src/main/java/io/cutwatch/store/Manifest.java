@@ -26,6 +26,8 @@ final class Manifest {
     disk.delete(run.directory + NEXT_NAME);
     disk.write(run.directory + NEXT_NAME, 0, Records.frame(body));
     disk.sync(run.directory + NEXT_NAME);
+    // The manifest must not reach the disk before the names of the files that it lists.
+    disk.syncDirectory(run.directory);
     disk.rename(run.directory + NEXT_NAME, run.directory + NAME);
     disk.syncDirectory(run.directory);
   }

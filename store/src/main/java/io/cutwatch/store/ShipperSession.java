@@ -48,7 +48,9 @@ final class ShipperSession implements Link.Handler {
     for (Message.Piece piece : pieces) {
       Copy copy = announcer.copyAt(piece.slot());
       if (piece.offset() > copy.contents.length() && !copy.run.deleted) {
-        throw new MalformedException("a piece would leave a hole in its history");
+        // The copy was cut back after damage. On a new link the shipper learns its length again.
+        link.close();
+        break;
       }
       if (store.log.append(copy, piece.offset(), piece.bytes())) {
         copy.shippedAtMillis = now;
