@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * successor cannot learn from the spools and the stores. All calls come from one thread.
  */
 public final class Dispatcher {
-  /** How often to call {@link #tick}. Each tick sends each store one frame, unless it is behind. */
-  public static final long TICK_MILLIS = 10;
-
   /** The world, as a shipper sees it. */
   public record Environment(Clock clock, Spools spools, Link.Dialer dialer) {}
 
@@ -33,6 +30,7 @@ public final class Dispatcher {
     void run() throws IOException;
   }
 
+  private static final long TICK_MILLIS = 10;
   private static final long UPKEEP_MILLIS = 50;
   private static final long OVERDUE_MILLIS = 250;
   private static final long REPORT_MILLIS = 1_000;
@@ -76,7 +74,12 @@ public final class Dispatcher {
     router = new Router(this, world.dialer(), stores);
   }
 
-  public void tick() {
+  /**
+   * Sends each store one frame, or more if it is behind, and does whatever else is due.
+   *
+   * @return the milliseconds until it should be called again
+   */
+  public long tick() {
     long now = clock.millis();
     boolean upkeep = now >= upkeepAtMillis;
     if (upkeep || !viewHandled) {
@@ -108,6 +111,11 @@ public final class Dispatcher {
       upkeep(now);
     }
     requests.send(router.links());
+    boolean idle = view != null && requests.isEmpty();
+    for (RunShipping run : runs.values()) {
+      idle &= run.isDone();
+    }
+    return idle ? UPKEEP_MILLIS : TICK_MILLIS;
   }
 
   private void upkeep(long now) {

@@ -39,6 +39,11 @@ final class RunShipping {
     return shipments.values();
   }
 
+  /** Whether the run has finished, and all that it had here is listed and gone. */
+  boolean isDone() {
+    return listed && shipments.isEmpty();
+  }
+
   /** Opens the spools that are new. If one cannot be opened, it throws after trying the rest. */
   void discover(boolean fresh) throws IOException {
     if (listed) {

@@ -118,7 +118,8 @@ final class Shipment {
   }
 
   void confirm(long upTo) {
-    confirmed = Math.max(confirmed, Math.min(upTo, length));
+    // A store can know of more than was here at the last look, from an earlier shipper.
+    confirmed = Math.max(confirmed, Math.min(upTo, spool.length()));
   }
 
   long confirmed() {
@@ -168,7 +169,7 @@ final class Shipment {
 
   /** Whether it is over and nothing is left to send. */
   boolean isDelivered() {
-    return isOver() && confirmed == length;
+    return isOver() && confirmed >= length;
   }
 
   /** Whether a process is just now opening or closing it. */

@@ -28,7 +28,6 @@ public final class Shipper implements AutoCloseable {
   private final CompletableFuture<Boolean> retired = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The ticks end with the transport.
   private Shipper(
       String host,
       List<Address> stores,
@@ -40,7 +39,7 @@ public final class Shipper implements AutoCloseable {
     transport = new Transport("shipper", credential);
     var world = new Dispatcher.Environment(Clock.SYSTEM, spools, transport);
     dispatcher = new Dispatcher(host, stores, onlyRun, world);
-    transport.every(Dispatcher.TICK_MILLIS, this::tick);
+    transport.execute(this::tick);
   }
 
   /** Returns at once, and keeps trying while the cluster is unreachable. */
@@ -77,13 +76,12 @@ public final class Shipper implements AutoCloseable {
 
   private void tick() {
     try {
-      dispatcher.tick();
+      transport.after(dispatcher.tick(), this::tick);
     } catch (RuntimeException | Error e) {
       LOG.error("The shipper has stopped", e);
       stopped.completeExceptionally(e);
       ready.complete(false);
       retired.complete(false);
-      throw e;
     }
     if (dispatcher.isReady()) {
       ready.complete(true);

@@ -2,10 +2,10 @@ package io.cutwatch.simulation;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
+import io.cutwatch.wire.Loop;
 
 /** One run of a program, from its start to its death. Its tasks wait while it is paused. */
-final class Life implements Executor {
+final class Life implements Loop {
   /** Thrown by a fake to end the program in the middle of what it is doing. */
   static final class Death extends Error {
     private static final long serialVersionUID = 1L;
@@ -34,7 +34,8 @@ final class Life implements Executor {
     after(0, task);
   }
 
-  void after(long delayMillis, Runnable task) {
+  @Override
+  public void after(long delayMillis, Runnable task) {
     time.after(delayMillis, () -> runNow(task));
   }
 

@@ -34,7 +34,11 @@ final class SimulatedHost implements Spools, Spools.Run {
     List<Address> seeds = world.ledger.members().stream().map(member -> member.store()).toList();
     var environment = new Dispatcher.Environment(world.time, this, world.network.dialerOf(life));
     String onlyRun = run.equals(World.RUN) ? null : run;
-    life.every(Dispatcher.TICK_MILLIS, new Dispatcher(name, seeds, onlyRun, environment)::tick);
+    tick(new Dispatcher(name, seeds, onlyRun, environment));
+  }
+
+  private void tick(Dispatcher shipper) {
+    life.after(shipper.tick(), () -> tick(shipper));
   }
 
   void killShipper() {

@@ -5,6 +5,7 @@ import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostControl;
 import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Loop;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import java.io.IOException;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * its own and starts no thread. All calls come from one thread, except where noted.
  */
 public final class Store {
-  /** How often to call {@link #tick}. */
-  public static final long TICK_MILLIS = 5;
+  /** How often to call {@link #tick}. New bytes never wait for a tick. */
+  public static final long TICK_MILLIS = 50;
 
   /**
    * The world, as a store sees it.
@@ -34,15 +35,14 @@ public final class Store {
       Disk disk,
       Link.Dialer dialer,
       Function<String, Worker> workers,
-      Executor thread) {}
+      Loop thread) {}
 
   private static final long SWEEP_MILLIS = 100;
-  private static final long MIN_ACK_SPACING_MILLIS = 50;
   private static final long MAX_ACK_SPACING_MILLIS = 200;
 
   final String member;
   final Clock clock;
-  final Executor thread;
+  final Loop thread;
   final HostControl control;
   final Catalog catalog;
   final WriteAheadLog log;
@@ -55,6 +55,7 @@ public final class Store {
   private final StoreLimits limits;
   private @Nullable ClusterView view;
   private boolean viewShown;
+  private boolean flushScheduled;
   private boolean reading = true;
   private long sweepAtMillis;
   private long ackAtMillis;
@@ -159,6 +160,8 @@ public final class Store {
     }
     view = next;
     viewShown = false;
+    // Soon, but once for a burst of changes.
+    thread.after(1, this::showView);
     boolean deleted = false;
     for (ClusterView.Run run : next.runs()) {
       if (run.state() == ClusterView.RunState.DELETED && catalog.delete(run.name())) {
@@ -186,12 +189,7 @@ public final class Store {
 
   public void tick() {
     long now = clock.millis();
-    if (!viewShown && view != null) {
-      viewShown = true;
-      for (ShipperSession shipper : shippers) {
-        viewShown &= shipper.show(view);
-      }
-    }
+    showView();
     if (now >= sweepAtMillis) {
       sweepAtMillis = now + SWEEP_MILLIS;
       repairer.connect();
@@ -201,10 +199,19 @@ public final class Store {
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
     if (now >= ackAtMillis) {
       ackAtMillis =
-          now + Math.min(MAX_ACK_SPACING_MILLIS, MIN_ACK_SPACING_MILLIS + shippers.size());
+          now + Math.min(MAX_ACK_SPACING_MILLIS, 2L * shippers.size());
       shippers.forEach(ShipperSession::acknowledge);
     }
     afterSync();
+  }
+
+  private void showView() {
+    if (!viewShown && view != null) {
+      viewShown = true;
+      for (ShipperSession shipper : shippers) {
+        viewShown &= shipper.show(view);
+      }
+    }
   }
 
   private void afterSync() {
@@ -215,7 +222,16 @@ public final class Store {
   }
 
   void afterAppend() {
-    log.flush();
+    long waitMillis = log.flush();
+    if (waitMillis > 0 && !flushScheduled) {
+      flushScheduled = true;
+      thread.after(
+          waitMillis,
+          () -> {
+            flushScheduled = false;
+            afterAppend();
+          });
+    }
     if (reading != hasRoom()) {
       reading = !reading;
       // A link that starts to read may deliver at once, so go by the latest state.

@@ -28,7 +28,6 @@ public final class StoreServer implements AutoCloseable {
   private final Address address;
   private volatile @Nullable Throwable failure;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The ticks end with the transport.
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
       throws IOException {
     disk = new LocalDisk(config.directory());
@@ -41,7 +40,7 @@ public final class StoreServer implements AutoCloseable {
       close();
       throw e;
     }
-    transport.every(Store.TICK_MILLIS, this::tick);
+    transport.execute(this::tick);
   }
 
   /** Recovers the directory and listens. Nothing is stored before the first view arrives. */
@@ -63,10 +62,10 @@ public final class StoreServer implements AutoCloseable {
   private void tick() {
     try {
       store.tick();
+      transport.after(Store.TICK_MILLIS, this::tick);
     } catch (RuntimeException | Error e) {
       LOG.error("The store has stopped", e);
       failure = e;
-      throw e;
     }
   }
 

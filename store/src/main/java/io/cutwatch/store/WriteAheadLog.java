@@ -89,10 +89,14 @@ final class WriteAheadLog {
     }
   }
 
-  /** Starts a write and a sync, if one is needed and due. */
-  void flush() {
-    if (writing || unsyncedBytes == 0 || clock.millis() < nextSyncAtMillis || health.isResting()) {
-      return;
+  /** Starts a write and a sync if one is needed. If it is too soon, returns the wait in millis. */
+  long flush() {
+    if (writing || unsyncedBytes == 0 || health.isResting()) {
+      return 0;
+    }
+    long waitMillis = nextSyncAtMillis - clock.millis();
+    if (waitMillis > 0) {
+      return waitMillis;
     }
     List<Pending> batch = new ArrayList<>(waiting.size());
     byte[] record = encodeWaiting(batch);
@@ -105,6 +109,7 @@ final class WriteAheadLog {
         () -> write(file, position, record),
         end -> written(batch, batchBytes, end),
         failure -> failed(batch, failure));
+    return 0;
   }
 
   private byte[] encodeWaiting(List<Pending> batch) {

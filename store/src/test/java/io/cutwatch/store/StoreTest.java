@@ -8,6 +8,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Loop;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import java.io.IOException;
@@ -77,7 +78,7 @@ class StoreTest {
     store =
         new Store(
             "a",
-            new Store.Environment(clock(), disk, dialer, name -> worker(), Runnable::run),
+            new Store.Environment(clock(), disk, dialer, name -> worker(), loop()),
             new StoreLimits(16, 1_000, 1_000, 100),
             (run, history, length, alive) -> growth.add(length + " alive " + alive),
             request -> new CompletableFuture<>());
@@ -247,6 +248,24 @@ class StoreTest {
       @Override
       public long wallMicros() {
         return 0;
+      }
+    };
+  }
+
+  private Loop loop() {
+    return new Loop() {
+      @Override
+      public void execute(Runnable task) {
+        task.run();
+      }
+
+      @Override
+      public void after(long millis, Runnable task) {
+        diskJobs.add(
+            () -> {
+              nowMillis += millis;
+              task.run();
+            });
       }
     };
   }

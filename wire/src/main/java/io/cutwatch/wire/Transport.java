@@ -36,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Links over TCP, with TLS if there is a credential, and the one thread that handles them all. */
-public final class Transport implements Link.Dialer, Executor, AutoCloseable {
+public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
@@ -158,9 +158,13 @@ public final class Transport implements Link.Dialer, Executor, AutoCloseable {
     }
   }
 
-  /** Runs a task again and again on the transport's thread, until it throws. */
-  public Future<?> every(long millis, Runnable task) {
-    return loop.scheduleWithFixedDelay(task, 0, millis, MILLISECONDS);
+  /** As {@link #execute}, after a delay. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Handing on to execute() gets a failure logged.
+  public void after(long millis, Runnable task) {
+    if (!loop.isShuttingDown()) {
+      loop.schedule(() -> execute(task), millis, MILLISECONDS);
+    }
   }
 
   /** Closes every link, and returns once the thread has ended. */
