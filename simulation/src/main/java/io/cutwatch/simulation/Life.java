@@ -1,8 +1,8 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.wire.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import io.cutwatch.wire.Loop;
 
 /** One run of a program, from its start to its death. Its tasks wait while it is paused. */
 final class Life implements Loop {

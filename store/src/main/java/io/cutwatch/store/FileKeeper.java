@@ -193,7 +193,8 @@ final class FileKeeper {
 
   /**
    * Handles a damaged block in which the peers' copies end, as they may for good once a host is
-   * lost. No patch can cover it, so the copy is cut back to the block's start, and grows from there.
+   * lost. No patch can cover it, so the copy is cut back to the block's start, and grows from
+   * there.
    */
   private void dropUnconfirmedEnd(Copy copy, long peersEnd) {
     if (peersEnd >= Math.max(copy.confirmed, copy.longestClaim())
@@ -206,7 +207,8 @@ final class FileKeeper {
 
   /** A copy must not pass for sound before its manifest agrees with its file. */
   private boolean canMend(Copy copy) {
-    return !copy.run.deleted && (copy.damagedAt == Copy.UNDAMAGED || !patchedRuns.contains(copy.run));
+    return !copy.run.deleted
+        && (copy.damagedAt == Copy.UNDAMAGED || !patchedRuns.contains(copy.run));
   }
 
   private void check(Copy copy, long from, long to) {

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +30,7 @@ public final class Store {
    * @param thread runs a task on the store's thread, later
    */
   public record Environment(
-      Clock clock,
-      Disk disk,
-      Link.Dialer dialer,
-      Function<String, Worker> workers,
-      Loop thread) {}
+      Clock clock, Disk disk, Link.Dialer dialer, Function<String, Worker> workers, Loop thread) {}
 
   private static final long SWEEP_MILLIS = 100;
   private static final long MAX_ACK_SPACING_MILLIS = 200;
@@ -198,8 +193,7 @@ public final class Store {
     }
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
     if (now >= ackAtMillis) {
-      ackAtMillis =
-          now + Math.min(MAX_ACK_SPACING_MILLIS, 2L * shippers.size());
+      ackAtMillis = now + Math.min(MAX_ACK_SPACING_MILLIS, 2L * shippers.size());
       shippers.forEach(ShipperSession::acknowledge);
     }
     afterSync();
