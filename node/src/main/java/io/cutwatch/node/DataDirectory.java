@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DataDirectory implements AutoCloseable {
   /** A lock belongs to the process, and closing any channel to its file would give it up. */
   private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
 
   private final Path root;
   private final FileChannel lock;
@@ -25,7 +29,9 @@ final class DataDirectory implements AutoCloseable {
 
   static DataDirectory open(Path directory) {
     try {
-      Path root = Files.createDirectories(directory).toRealPath();
+      Path root =
+          Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY))
+              .toRealPath();
       if (!OPEN.add(root)) {
         throw inUse(directory);
       }
@@ -74,11 +80,14 @@ final class DataDirectory implements AutoCloseable {
     return privatePart("checkers");
   }
 
-  /** The root's own mode is left alone: the user may have named a directory that others use. */
+  /**
+   * A root that was there already keeps its mode: the user may have named a directory that others
+   * use.
+   */
   private Path privatePart(String name) {
     try {
       Path part = Files.createDirectories(root.resolve(name));
-      return Files.setPosixFilePermissions(part, PosixFilePermissions.fromString("rwx------"));
+      return Files.setPosixFilePermissions(part, OWNER_ONLY);
     } catch (IOException e) {
       throw new BadInputException(root + ": cannot be a node's directory (" + e + ")");
     }
