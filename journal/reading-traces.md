@@ -1,0 +1,27 @@
+# Reading traces
+
+## Problem
+
+The contract leaves some questions about traces open, and a trace can be a pipe of millions of lines.
+
+## One pass, into columns
+
+The roster, the refusal of bad input and the freeing of stamps all need the whole trace before it is
+played. Reading the file twice rules out pipes, and a repeated message id can only be found by keeping
+the ids anyway. So the trace is read once, into arrays of 24 bytes a line. With the ids and the
+histories, a trace of 4.3 million lines (248 MB) peaked at 930 MiB resident. Reading was 44% of the
+profile's samples, playing 24% and checking 28%.
+
+Since any message may be received never, late, twice or by anyone, every stamp is self-contained. With
+`vector` that is up to 600 entries a message, which is why it takes over three times as long as
+`direct` (see `launcher.md`).
+
+## Open questions, and the answers chosen
+
+| question | answer | why |
+| --- | --- | --- |
+| Which lines need `t` under `WITHIN`? | Those that change a flag of that watch, and one line of a process whose part holds from the start | Asking for it everywhere refuses good traces. Falling back on an earlier time would invent an answer |
+| Is `is leader` a flag, without quotes? | Yes | In a JSON string of its own, it cannot mean anything else |
+| Is `*` inside quotes a wildcard? | In an `ALL` term, yes; `\*` is a star | Otherwise `"worker pool *"` would match nothing |
+| May `msg` be an integer? | Yes | Ids often are, and there is one way to read it |
+| An empty watches file? | Refused | Exit status 0 would tell a CI job that something had been checked |
