@@ -32,6 +32,8 @@ public final class Blocks {
   /** Keeps summaries to half a byte for each record. */
   private static final int RECORDS_PER_SUMMARY_ENTRY = 16;
 
+  private static final int INTS_PER_LINE = 16;
+
   private static final int TIME = 0;
   private static final int POSITION = 1;
   private static final int OFFSET = 2;
@@ -52,6 +54,9 @@ public final class Blocks {
   private int flagCount;
   private int[] flags = {};
   private long recordsSinceSummary;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private int prefetched;
 
   private Block tail =
       new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), Block.NO_WORDS);
@@ -84,6 +89,15 @@ public final class Blocks {
       flags = Arrays.copyOf(flags, 2 * flagCount + 2);
     }
     flags[flagCount++] = flag;
+  }
+
+  /** Loads the peer table into the processor's cache in one sweep, not one miss at a time. */
+  void prefetch(int comingBytes) {
+    int sum = 0;
+    for (int i = 0; i < peerCount && peerCount <= INTS_PER_LINE * comingBytes; i += INTS_PER_LINE) {
+      sum += peers[i];
+    }
+    prefetched = sum;
   }
 
   /** Adds a HEARD record, and returns its sender. */

@@ -60,6 +60,7 @@ public final class Timeline {
   /** Reads the next unread bytes, as many as fit the buffer. */
   void readMore(byte[] buffer) {
     int length = (int) Math.min(buffer.length, supply.unreadBytes());
+    blocks.prefetch(length);
     run.source().read(history, supply.readBytes(), buffer, length);
     record.feed(buffer, 0, length);
     Frontier frontier = run.frontier();
