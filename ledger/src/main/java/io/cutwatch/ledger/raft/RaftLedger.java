@@ -186,7 +186,7 @@ public final class RaftLedger implements Ledger {
   }
 
   public LedgerStatus status() {
-    Optional<Voter> voter = voter().filter(Voter::isSeated);
+    Optional<Voter> voter = voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();
     String waitingFor = supervisor.candidacy().waitingFor();
     return new LedgerStatus(

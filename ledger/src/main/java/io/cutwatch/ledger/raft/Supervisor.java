@@ -1,5 +1,6 @@
 package io.cutwatch.ledger.raft;
 
+import io.cutwatch.ledger.raft.PeerState.Standing;
 import io.cutwatch.ledger.raft.Threads.StopSignal;
 import io.cutwatch.ledger.raft.Voter.Ticket;
 import io.cutwatch.wire.Address;
@@ -8,7 +9,9 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,7 @@ final class Supervisor implements Runnable {
   private final Candidacy candidacy;
   private volatile @Nullable Office office;
   private volatile @Nullable Server listener;
+  private Set<String> votingBefore = Set.of();
 
   /** A running voter. */
   record Office(Voter voter, Leadership leadership) {}
@@ -198,7 +202,13 @@ final class Supervisor implements Runnable {
       Voter voter = held.voter();
       acquaintances.learn(voter.identity().group(), voter.voters());
       acquaintances.witness(voter.identity().seat().id(), voter.durable());
-      acquaintances.greet(voter.voters().addresses());
+      Set<String> voting =
+          acquaintances.greet(voter.voters().addresses()).stream()
+              .filter(peer -> peer.standing() == Standing.VOTING)
+              .map(PeerState::id)
+              .collect(Collectors.toSet());
+      voting.stream().filter(id -> !votingBefore.contains(id)).forEach(voter::reconnect);
+      votingBefore = voting;
       acquaintances.save();
     }
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
@@ -24,6 +25,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -120,6 +122,25 @@ final class Voter implements AutoCloseable {
 
   boolean isSeated() {
     return voters().find(identity.seat().id()).isPresent();
+  }
+
+  /**
+   * It counts in every majority. While a new seat is being agreed, the old voters are still needed.
+   */
+  boolean hasFullVote() {
+    Voters voters = voters();
+    return voters.current().contains(identity.seat())
+        && (voters.previous().isEmpty() || voters.previous().contains(identity.seat()));
+  }
+
+  /**
+   * Call when a voter is back. gRPC's back-off would keep requests for its vote from it for up to
+   * two minutes; Ratis cuts that short only while it leads.
+   */
+  void reconnect(String id) {
+    if (!division.getInfo().isLeader()) {
+      ((GrpcServicesImpl) server.getServerRpc()).getProxies().resetProxy(RaftPeerId.valueOf(id));
+    }
   }
 
   boolean leads() {
