@@ -77,7 +77,7 @@ final class Host implements Findings {
     specs.forEach(spec -> insert(inputs, () -> addWatch(spec)));
     int stepsBetween = backlog ? 0 : List.of(0, 1, 3, 50).get(random.nextInt(4));
     double upsetRate = random.nextInt(3) * 6.0 / inputs.size();
-    boolean restoresOften = random.nextInt(6) == 0;
+    double restoreRate = random.nextInt(6) == 0 ? Math.min(0.5, 40.0 / inputs.size()) : 0;
     boolean pressure = random.nextInt(3) == 0;
     for (Runnable input : inputs) {
       input.run();
@@ -85,7 +85,7 @@ final class Host implements Findings {
       for (int left = random.nextInt(stepsBetween + 1); left > 0; left--) {
         left = step() ? left : Math.min(left, 2);
       }
-      if (restoresOften && random.nextBoolean()) {
+      if (random.nextDouble() < restoreRate) {
         storedCheckpoint = checker.checkpoint();
         pendingCheckpoint = null;
         crash();
