@@ -36,6 +36,10 @@ on an old address would answer the lost member's appends, and be counted twice.
 **Wrong guess.** A node whose Raft server stopped three times running gave up its identity. On a full disk
 (a small tmpfs) that threw away a good copy. Failures now count only while the disk has room.
 
+**Another.** A new member called itself a voter as soon as the joint configuration reached it. A test on two
+cores then stopped a second node while the old majority was still needed, and the ledger rightly stalled. A
+node now reports a vote only once the change is complete.
+
 ## Commit delay on followers
 
 Turning off Ratis's entry that records each commit saves a sync, and a first run looked fine: p50 4.2 ms
@@ -77,6 +81,12 @@ each, at a load average of 90 to 370. The longest pause of writes on the other t
 | disk full | 0.30 s |
 
 None of its 8,304 reads was older than a confirmed write.
+
+**One trial missed the target.** Seconds after all three nodes had restarted, at a load average of 304, the
+leader was killed and writes stopped for about 20 s. The source shows a likely cause: Ratis resets gRPC's
+reconnection back-off only while it leads, so a follower's requests for votes can keep failing after a peer
+is back. Voters now reconnect to a peer that has returned, and two repeats gave 0.84 s (load 239) and 0.44 s
+(load 84). The cause was not confirmed: cold JVMs that cannot finish a vote within 300 ms would look the same.
 
 Three defaults of Ratis had to go: a server shuts down after a pause of 60 s, a leader that lost its
 majority sits out elections for 10 s, and a failure to listen ends the JVM.
