@@ -65,7 +65,7 @@ final class Catalog {
     placement = new Placement(members);
     for (Copy copy : copies) {
       copy.belongsHere = placement.belongsOn(member, copy.history);
-      update(copy);
+      update(copy, copy.held());
     }
   }
 
@@ -83,19 +83,26 @@ final class Catalog {
     return true;
   }
 
-  /** Call after any change to what is here or is claimed by a peer. */
-  void update(Copy copy) {
-    if (copy.run.deleted) {
-      return;
+  /** Call when some store, this one or a peer, has come to hold so much of a history. */
+  void update(Copy copy, long held) {
+    // The last of three stores to sync confirms nothing new, so its news needs no count.
+    if (held > copy.confirmed) {
+      boolean alone = copy.belongsHere && placement.quorum() == 1;
+      copy.confirmed = Math.max(copy.confirmed, alone ? copy.held() : copy.heldTwice());
     }
-    boolean alone = copy.belongsHere && placement.quorum() == 1;
-    copy.confirmed = Math.max(copy.confirmed, alone ? copy.held() : copy.heldTwice());
-    copy.publish(listener);
+    publish(copy);
+  }
+
+  /** Call when a copy has new bytes or sightings. */
+  void publish(Copy copy) {
+    if (!copy.run.deleted) {
+      copy.publish(listener);
+    }
   }
 
   /** Call after a change to {@link Copy#held}, which others wait to hear of. */
   void updateHeld(Copy copy) {
-    update(copy);
+    update(copy, copy.held());
     for (int i = 0; i < copy.subscriptions.size(); i++) {
       copy.subscriptions.get(i).markChanged();
     }

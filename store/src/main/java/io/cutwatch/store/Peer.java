@@ -100,7 +100,7 @@ final class Peer implements Link.Handler {
     claim.held = holding.held();
     copy.confirmed = Math.max(copy.confirmed, holding.confirmed());
     copy.sightings.add(holding.confirmed(), holding.aliveMicros());
-    store.catalog.update(copy);
+    store.catalog.update(copy, claim.held);
     store.repairer.claimChanged(copy);
   }
 

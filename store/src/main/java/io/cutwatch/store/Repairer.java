@@ -156,7 +156,7 @@ final class Repairer {
     }
     copy.fetchAgainAtMillis = 0;
     store.log.append(copy, piece.offset(), piece.bytes());
-    store.catalog.update(copy);
+    store.catalog.publish(copy);
     // Once its shipper feeds it again, fetching as well would send every byte twice.
     if (copy.belongsHere && copy.shippedAtMillis >= store.clock.millis() - SHIPPER_GRACE_MILLIS) {
       behind.remove(copy);

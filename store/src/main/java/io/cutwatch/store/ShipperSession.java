@@ -56,7 +56,7 @@ final class ShipperSession implements Link.Handler {
         copy.shippedAtMillis = now;
       }
       copy.sightings.add(piece.end(), piece.aliveMicros());
-      store.catalog.update(copy);
+      store.catalog.publish(copy);
     }
     store.afterAppend();
   }

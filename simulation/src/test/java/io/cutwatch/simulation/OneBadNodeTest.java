@@ -1,0 +1,60 @@
+package io.cutwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A fault that never ends, on one node: the others must carry on without waiting for it. */
+class OneBadNodeTest {
+  static Stream<Named<BiConsumer<World, SimulatedNode>>> faults() {
+    return Stream.of(
+        Named.of("power loss", (world, node) -> node.losePower()),
+        Named.of("pause", (world, node) -> node.life.setPaused(true)),
+        Named.of("full disk", (world, node) -> node.disk.full = true),
+        Named.of("slow disk", (world, node) -> node.slowDisk = true),
+        Named.of(
+            "deaf to shippers",
+            (world, node) -> world.hosts.forEach(host -> world.network.cut(host.name, node.name))),
+        Named.of(
+            "unheard by peers",
+            (world, node) -> world.nodes.forEach(peer -> world.network.cut(node.name, peer.name))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("faults")
+  void theOthersConfirmEverythingAsSoonAsTheyWouldHave(BiConsumer<World, SimulatedNode> fault) {
+    int clusters = 0;
+    for (long seed = 0; seed < 30; seed++) {
+      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
+        clusters++;
+        long healthyMillis = millisUntilAllIsReleased(seed, (world, node) -> {});
+        // The spool keeps bytes for a lagging third copy for up to half a second.
+        assertThat(millisUntilAllIsReleased(seed, fault))
+            .as("seed %d, in simulated time", seed)
+            .isLessThanOrEqualTo(healthyMillis + 800);
+      }
+    }
+    assertThat(clusters).isPositive();
+  }
+
+  private static long millisUntilAllIsReleased(long seed, BiConsumer<World, SimulatedNode> fault) {
+    World world = new World(seed, PlantedBug.NONE);
+    world.faulty = false;
+    world.ledger.memberNodes().forEach(SimulatedNode::start);
+    world.hosts.forEach(SimulatedHost::startShipper);
+    new Application(world).schedule(2_000);
+    world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
+    boolean released =
+        world.time.runUntil(
+            () ->
+                world.spools.values().stream()
+                    .allMatch(spool -> spool.everReleased() == spool.history.bytes().length),
+            60_000);
+    assertThat(released).as("seed %d", seed).isTrue();
+    return world.time.millis();
+  }
+}
