@@ -28,7 +28,7 @@ public final class Checker {
   private static final int BACKLOG_CHUNKS = 64;
 
   /** Reading far ahead of a busy watch would push its blocks out of memory. */
-  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 16;
+  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
 
   private final Scratch scratch;
   private final RunIndex run;

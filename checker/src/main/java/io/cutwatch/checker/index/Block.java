@@ -37,10 +37,15 @@ public final class Block {
   private final long startTime;
   boolean used;
 
+  /** The next block's start time, once there is one. */
+  long endTime = Long.MAX_VALUE;
+
   private long[] words;
   private int heardCount;
   private int eventCount;
   private boolean evicted;
+  private int heardHint;
+  private int eventHint;
 
   private @Nullable String @Nullable [] keys;
   private @Nullable String @Nullable [] notes;
@@ -147,7 +152,8 @@ public final class Block {
   }
 
   public int heardThrough(long time) {
-    return countAtMost(0, HEARD_WORDS, heardCount, time);
+    heardHint = countAtMost(0, HEARD_WORDS, heardCount, heardHint, time);
+    return heardHint;
   }
 
   public long heardAt(int index) {
@@ -176,7 +182,8 @@ public final class Block {
   }
 
   int eventsThrough(long time) {
-    return countAtMost(wordOf(0), -EVENT_WORDS, eventCount, time);
+    eventHint = countAtMost(wordOf(0), -EVENT_WORDS, eventCount, eventHint, time);
+    return eventHint;
   }
 
   private int wordOf(int event) {
@@ -221,15 +228,18 @@ public final class Block {
     return texts == null || event >= texts.length ? null : texts[event];
   }
 
-  /** Gallops from the end, since most questions are about the newest records. */
-  private int countAtMost(int first, int step, int count, long bound) {
-    int high = count;
-    int low = count - 1;
-    for (int stride = 4; low >= 0 && words[first + step * low] > bound; stride *= 2) {
-      high = low;
-      low -= stride;
+  /** Gallops from the last answer, since one question is mostly near the one before. */
+  private int countAtMost(int first, int step, int count, int hint, long bound) {
+    int low = hint;
+    int high = hint;
+    for (int stride = 2; low > 0 && words[first + step * (low - 1)] > bound; stride *= 4) {
+      high = low - 1;
+      low = Math.max(0, high - stride);
     }
-    low = Math.max(0, low + 1);
+    for (int stride = 2; high < count && words[first + step * high] <= bound; stride *= 4) {
+      low = high + 1;
+      high = Math.min(count, low + stride);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (words[first + step * middle] <= bound) {

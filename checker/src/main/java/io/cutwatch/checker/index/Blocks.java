@@ -60,7 +60,9 @@ public final class Blocks {
 
   private Block tail =
       new Block(0, new Block.Start(0, 0, 0, HistoryFormat.NO_WALL, NULL), Block.NO_WORDS);
-  private Block beforeTail = tail;
+
+  /** The finished block that was last asked for. */
+  private Block recent = tail;
 
   Blocks(RunIndex run, long history, int timeline) {
     this.run = run;
@@ -74,7 +76,7 @@ public final class Blocks {
     direct = state.direct();
     starts = lists.create();
     tail = begin(0, offset, state, run.summaries().write());
-    beforeTail = tail;
+    recent = tail;
   }
 
   void addPeer(int sender) {
@@ -150,8 +152,9 @@ public final class Blocks {
     if (summary == NULL && recordsSinceSummary >= (long) RECORDS_PER_SUMMARY_ENTRY * peerCount) {
       summary = summarise();
     }
+    tail.endTime = state.time();
     run.cache().add(timeline, tail);
-    beforeTail = tail;
+    recent = tail;
     tail = begin(tail.number + 1, offset, state, summary);
   }
 
@@ -184,10 +187,10 @@ public final class Blocks {
     if (time > tail.startTime() || tail.number == 0) {
       return tail;
     }
-    if (time > beforeTail.startTime()) {
-      return get(beforeTail.number);
+    if (recent.isEvicted() || time <= recent.startTime() || time > recent.endTime) {
+      return get(Math.max(0, lists.countAtMost(starts, TIME, time - 1) - 1));
     }
-    return get(Math.max(0, lists.countAtMost(starts, TIME, time - 1) - 1));
+    return recent;
   }
 
   /** The last block that starts at or before this position, which skips those with no event. */
@@ -209,14 +212,16 @@ public final class Blocks {
     if (number == tail.number) {
       return tail;
     }
-    if (number == beforeTail.number && !beforeTail.isEvicted()) {
-      return beforeTail;
+    if (number == recent.number && !recent.isEvicted()) {
+      return recent;
     }
     Block block = run.cache().get(timeline, number);
     if (block == null) {
       block = decode(number, lists.get(starts, number + 1, OFFSET), run.cache().takeWords());
+      block.endTime = lists.get(starts, number + 1, TIME);
       run.cache().add(timeline, block);
     }
+    recent = block;
     return block;
   }
 
@@ -268,7 +273,7 @@ public final class Blocks {
     flagCount = flags.length;
     if (starts != NULL) {
       tail = decode(lists.size(starts) - 1, readBytes, Block.NO_WORDS);
-      beforeTail = tail;
+      recent = tail;
     }
   }
 }

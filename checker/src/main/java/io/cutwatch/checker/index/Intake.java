@@ -50,7 +50,8 @@ public final class Intake {
       surveyedVersion = run.version();
       survey();
     }
-    ripeness.update(backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), nowNanos);
+    ripeness.update(
+        backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), backlog.size(), nowNanos);
   }
 
   private void readChunk(Timeline timeline) {

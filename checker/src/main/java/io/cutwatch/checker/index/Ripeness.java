@@ -37,8 +37,13 @@ public final class Ripeness {
     this.run = run;
   }
 
-  /** {@code readThrough} is a time up to which no confirmed bytes are unread. */
-  void update(long readThrough, long nowNanos) {
+  /**
+   * Looks again, after reading.
+   *
+   * @param readThrough a time up to which no confirmed bytes are unread
+   * @param backlog how many histories have unread bytes
+   */
+  void update(long readThrough, int backlog, long nowNanos) {
     int before = progress.length;
     if (before < run.all().size()) {
       progress = Arrays.copyOf(progress, run.all().size());
@@ -47,8 +52,8 @@ public final class Ripeness {
       }
     }
     Frontier frontier = run.frontier();
-    boolean nothingMoreIsDue = run.facts().finished() && readThrough == Long.MAX_VALUE;
-    boolean roundDone = true;
+    boolean nothingMoreIsDue = run.facts().finished() && backlog == 0;
+    boolean roundDone = backlog == 0;
     orderedThrough = readThrough;
     for (int i = 0; i < progress.length && !nothingMoreIsDue; i++) {
       if (isAwaited(i, nowNanos)) {
@@ -64,7 +69,10 @@ public final class Ripeness {
         progress[i].wantedAtRoundStart = frontier.lastHeard(i);
       }
     }
-    overdue = nowNanos - roundStartNanos >= OVERDUE_NANOS;
+    // A backlog is the checker's own to clear, unless it is only that of a few returning hosts.
+    overdue =
+        2 * backlog < progress.length
+            && nowNanos - roundStartNanos >= (backlog == 0 ? OVERDUE_NANOS : STALLED_NANOS);
   }
 
   private boolean isAwaited(int number, long nowNanos) {

@@ -14,9 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a pattern with variables without listing its instances. Each change of a flag goes into
@@ -26,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class VariableMatcher implements Matcher {
   private static final int EVENT_EFFORT = 30;
 
-  /** Enough to keep a quiet watch on time. A busy one does far better to wait for the causes. */
-  private static final int UNRIPE_EFFORT_PER_STEP = 10_000;
+  /** A watch that sees more than one event in this time does far better to wait for the causes. */
+  private static final long QUIET_NANOS_PER_EVENT = 200_000;
+
+  private static final long QUIET_WINDOW_NANOS = 500_000_000;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -48,6 +48,10 @@ final class VariableMatcher implements Matcher {
   private final List<Gate> gates;
   private int processesSeen;
   private long eventsSeen;
+  private long lastStepNanos;
+
+  /** Positive while events have lately been few. */
+  private long quietNanos;
 
   VariableMatcher(WatchContext watch, Pattern pattern) {
     this.watch = watch;
@@ -88,9 +92,15 @@ final class VariableMatcher implements Matcher {
     if (decider.retry()) {
       return true;
     }
-    takeEvents(ripeness, Long.MAX_VALUE, events::takeRipe);
-    if (ripeness.isOverdue()) {
-      takeEvents(ripeness, run.effort().total() + UNRIPE_EFFORT_PER_STEP, events::takeAny);
+    quietNanos = Math.min(QUIET_WINDOW_NANOS, quietNanos + Math.max(0, nowNanos - lastStepNanos));
+    lastStepNanos = nowNanos;
+    while (!run.effort().exhausted() && watch.hasRoom()) {
+      Feed feed = ripeness.isOverdue() && quietNanos > 0 ? events.takeAny() : events.takeRipe();
+      if (feed == null) {
+        break;
+      }
+      quietNanos = Math.max(-QUIET_WINDOW_NANOS, quietNanos - QUIET_NANOS_PER_EVENT);
+      take(feed, ripeness);
     }
     boolean finished = run.facts().finished();
     boolean allSeen = ripeness.isAllRipe() && events.isDrained();
@@ -98,16 +108,6 @@ final class VariableMatcher implements Matcher {
       decider.agenda().startRounds(version(), finished);
     }
     return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
-  }
-
-  private void takeEvents(Ripeness ripeness, long effortLimit, Supplier<@Nullable Feed> next) {
-    while (!run.effort().exhausted() && run.effort().total() < effortLimit && watch.hasRoom()) {
-      Feed feed = next.get();
-      if (feed == null) {
-        return;
-      }
-      take(feed, ripeness);
-    }
   }
 
   private void take(Feed feed, Ripeness ripeness) {
