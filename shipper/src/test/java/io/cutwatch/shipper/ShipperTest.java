@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real probes, spools, sockets and disks. The simulation covers the interleavings. */
 class ShipperTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int BOOT_TEXT_AT = 516;
 
   @TempDir Path directory;
 
@@ -126,6 +127,48 @@ class ShipperTest {
 
       probe.close();
       assertThat(shipper.retire(PATIENCE)).isTrue();
+    }
+  }
+
+  @Test
+  void sealsTheHistoryOfAProcessThatDied() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    Process victim =
+        new ProcessBuilder(java, "-cp", classes, DyingProcess.class.getName(), spool().toString())
+            .start();
+    assertThat(victim.waitFor()).isZero();
+    int unsealedLength = spooled().values().iterator().next().length;
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster, null)) {
+      cluster.setRun(RunState.FINISHED, "host");
+
+      assertThat(shipper.retire(PATIENCE)).isTrue();
+
+      assertThat(listed(cluster)).singleElement().matches(h -> h.length() > unsealedLength);
+    }
+  }
+
+  @Test
+  void aSpoolFromBeforeARebootIsReportedLostAndNeverSent() throws Exception {
+    record("a", 10).close();
+    SpoolEntry entry = entries().get(0);
+    try (RandomAccessFile file = new RandomAccessFile(entry.file().toFile(), "rw")) {
+      file.seek(BOOT_TEXT_AT);
+      file.writeBytes("earlier");
+    }
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster, null)) {
+      cluster.setRun(RunState.FINISHED, "host");
+
+      assertThat(shipper.retire(PATIENCE)).isTrue();
+
+      assertThat(cluster.requests)
+          .containsSubsequence(
+              new HostRequest.ReportLoss(
+                  RUN, new RunFacts.Loss(entry.id(), "a", RunShipping.REBOOT)),
+              new HostRequest.ListHistories(RUN, "host", List.of(), true));
+      assertThat(cluster.lengths(0)).isEmpty();
     }
   }
 
