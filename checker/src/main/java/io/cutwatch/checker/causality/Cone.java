@@ -85,7 +85,10 @@ public final class Cone {
   /** Adds a point, which must have been read, with its past. */
   public void add(Timeline timeline, long time) {
     refresh();
-    newestPoint = Math.max(newestPoint, time);
+    if (time > newestPoint) {
+      newestPoint = time;
+      turns = 0;
+    }
     reach(timeline.number(), time);
     enqueue(timeline.number(), time);
   }

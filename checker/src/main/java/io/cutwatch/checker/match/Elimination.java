@@ -6,7 +6,9 @@ import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +27,19 @@ final class Elimination {
     INTERRUPTED
   }
 
+  private static final int DROP_EFFORT = 8;
+
   private final WatchContext watch;
   private final Effort effort;
   private final WallLimits limits;
   private final Starts starts;
   private final HiddenCauses hidden;
+  private final PriorityQueue<Intervals> closed =
+      new PriorityQueue<>(Comparator.comparingLong(Intervals::end));
   private long latestStartWall = HistoryFormat.NO_WALL;
+  private long latestStart;
+  private long keepUpThrough;
+  private long nextKeepUpThrough;
   private boolean changed;
   private @Nullable Intervals starved;
   private @Nullable Timeline awaited;
@@ -59,9 +68,7 @@ final class Elimination {
       starved = null;
       changed = false;
       parts.forEach(this::findHead);
-      for (int i = 0; i < parts.size() && (streamed || starved == null); i++) {
-        dropEnded(parts.get(i));
-      }
+      dropEnded(parts, streamed);
       if (starved != null && !streamed) {
         return Outcome.STARVED;
       }
@@ -95,18 +102,41 @@ final class Elimination {
     // With no head yet, any that comes will start after all that has been searched.
     long start = found ? part.start() : part.through();
     starts.add(part.timeline(), start);
+    latestStart = Math.max(latestStart, start);
     latestStartWall = Math.max(latestStartWall, limits.wallAt(part.timeline(), start));
     return found;
   }
 
-  private void dropEnded(Intervals part) {
-    boolean hasHead = part.findHead();
-    while (hasHead && !part.isOpen() && isRuledOut(part)) {
-      effort.spend(4);
-      part.drop();
-      changed = true;
-      hasHead = findHead(part) && !effort.exhausted();
+  /** Oldest end first: that one is the likeliest to go, and a yes costs far less than a no. */
+  private void dropEnded(List<? extends Intervals> parts, boolean streamed) {
+    closed.clear();
+    for (Intervals part : parts) {
+      if (part.findHead() && !part.isOpen()) {
+        closed.add(part);
+      }
     }
+    for (Intervals part = closed.poll(); part != null; part = closed.poll()) {
+      if (starved != null && !(streamed && part.end() <= keepUpThrough)) {
+        return;
+      }
+      if (isRuledOut(part)) {
+        effort.spend(DROP_EFFORT);
+        part.drop();
+        changed = true;
+        if (findHead(part) && !part.isOpen() && !effort.exhausted()) {
+          closed.add(part);
+        }
+      }
+    }
+  }
+
+  /**
+   * While some part has no head there is no hurry, so heads are dropped only if they had ended by
+   * the call of this before last, when it is cheap to show.
+   */
+  void keepUp() {
+    keepUpThrough = nextKeepUpThrough;
+    nextKeepUpThrough = latestStart;
   }
 
   private boolean isRuledOut(Intervals part) {

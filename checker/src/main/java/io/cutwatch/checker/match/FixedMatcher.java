@@ -22,7 +22,7 @@ final class FixedMatcher implements Matcher {
   private boolean done;
   private Outcome outcome = Outcome.INTERRUPTED;
   private long checkedVersion = -1;
-  private long lastRunNanos;
+  private long keptUpNanos;
 
   FixedMatcher(WatchContext watch, Pattern pattern) {
     this.watch = watch;
@@ -39,10 +39,12 @@ final class FixedMatcher implements Matcher {
       return false;
     }
     checkedVersion = run.version();
-    if (isStillStarved() && nowNanos - lastRunNanos < KEEP_UP_NANOS) {
+    if (nowNanos - keptUpNanos >= KEEP_UP_NANOS) {
+      keptUpNanos = nowNanos;
+      elimination.keepUp();
+    } else if (isStillStarved()) {
       return false;
     }
-    lastRunNanos = nowNanos;
     outcome = elimination.run(parts, true);
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       watch.report(instance, Map.of(), parts);

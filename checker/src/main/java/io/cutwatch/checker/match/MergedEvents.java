@@ -27,6 +27,7 @@ final class MergedEvents {
     final EventCursor cursor;
     private long nextTime;
     private boolean queued;
+    private boolean hasRaised;
 
     Feed(Timeline timeline) {
       this.timeline = timeline;
@@ -64,7 +65,8 @@ final class MergedEvents {
     addFeeds(run.opened().size());
     for (Feed feed : feeds) {
       if (!feed.queued) {
-        if (hasRaisedAny(feed.timeline)) {
+        feed.hasRaised = feed.hasRaised || hasRaisedAny(feed.timeline);
+        if (feed.hasRaised) {
           queue(feed, ripeness);
         } else {
           feed.cursor.skipAll();
