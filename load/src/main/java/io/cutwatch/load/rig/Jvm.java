@@ -1,6 +1,6 @@
 package io.cutwatch.load.rig;
 
-import io.cutwatch.launch.Directories;
+import io.cutwatch.load.tidewater.Worker;
 import io.cutwatch.probe.Probe;
 import java.io.File;
 import java.net.URISyntaxException;
@@ -10,9 +10,23 @@ import java.util.List;
 
 /** Starts this module's helper programs in JVMs so lean that a machine can hold hundreds. */
 final class Jvm {
+  private static final int SWEEPER_HEAP_MEBIBYTES = 256;
+
   private Jvm() {}
 
-  static ProcessBuilder command(Class<?> main, int heapMebibytes, List<String> arguments) {
+  /** Only the service and the probe are on a worker's class path. */
+  static ProcessBuilder worker(int heapMebibytes, List<String> arguments) {
+    String classPath = locationOf(Worker.class) + File.pathSeparator + locationOf(Probe.class);
+    return command(Worker.class, classPath, heapMebibytes, arguments);
+  }
+
+  static ProcessBuilder sweeper(Path directory) {
+    String classPath = System.getProperty("java.class.path");
+    return command(Sweeper.class, classPath, SWEEPER_HEAP_MEBIBYTES, List.of(directory.toString()));
+  }
+
+  private static ProcessBuilder command(
+      Class<?> main, String classPath, int heapMebibytes, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -37,11 +51,7 @@ final class Jvm {
             "-Xlog:disable",
             "-Xlog:all=warning:stderr",
             "-cp",
-            String.join(
-                File.pathSeparator,
-                locationOf(main),
-                locationOf(Probe.class),
-                locationOf(Directories.class)),
+            classPath,
             main.getName()));
     command.addAll(arguments);
     return new ProcessBuilder(command);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.launch.Launcher;
 import io.cutwatch.load.tidewater.Mark;
-import io.cutwatch.load.tidewater.Worker;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -105,7 +104,7 @@ final class LocalHost implements Host {
 
   private ProcessBuilder workerCommand(Share share) {
     int heap = HEAP_MEBIBYTES_PER_PROCESS * Math.min(share.perJvm(), 32);
-    ProcessBuilder command = Jvm.command(Worker.class, heap, share.workload().toArguments());
+    ProcessBuilder command = Jvm.worker(heap, share.workload().toArguments());
     Map<String, String> environment = command.environment();
     environment.keySet().removeIf(name -> name.startsWith("CUTWATCH_"));
     if (share.run() != null) {

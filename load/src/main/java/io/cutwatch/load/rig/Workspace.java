@@ -8,14 +8,12 @@ import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 
 /**
  * A temporary directory and the child processes that use it. None of them outlives this JVM, even
  * if it is killed, because a {@link Sweeper} process cleans up. Thread-safe.
  */
 public final class Workspace implements AutoCloseable {
-  private static final int SWEEPER_HEAP_MEBIBYTES = 256;
   private static final int LOG_TAIL_CHARS = 2_000;
 
   private final Path directory;
@@ -30,7 +28,7 @@ public final class Workspace implements AutoCloseable {
     }
     directory = Files.createTempDirectory(parent, "cutwatch-load-").toAbsolutePath();
     sweeper =
-        Jvm.command(Sweeper.class, SWEEPER_HEAP_MEBIBYTES, List.of(directory.toString()))
+        Jvm.sweeper(directory)
             .redirectOutput(Redirect.DISCARD)
             .redirectError(Redirect.INHERIT)
             .start();

@@ -1,0 +1,84 @@
+# The standard load: a hard test that fits one machine
+
+All figures are from a virtual machine with 32 AMD EPYC cores and 128 GB.
+
+## Fitting 600 JVMs and 1.5M messages a second
+
+The debugger needs spare cores, and the library's cost is a difference between two totals, so noise
+in the service's own CPU goes straight into the headline figure.
+
+| service without the library (other work shared the machine) | writes a second | cores |
+| --- | --- | --- |
+| a 5 ms tick, every connection written each tick, receipts to any of 120 gateways | 700,000 | 24 |
+| a 10 ms tick, bulk may wait 30 ms or for 4 KiB, receipts to 30 gateways, huge pages | 257,000 | 13.5 |
+
+The guess beforehand was 8 cores for the first row, from what a loopback write costs in a hot loop.
+A profile was flat, with half of it in the kernel and no symbol above 5%. The likely cause is that
+each process wakes with cold caches.
+
+Sending a tick's payments to one peer would have saved more writes. It was rejected: messages made
+back to back have equal `direct` stamps, so the debugger would have had less to record. Waiting
+after the stamp is made keeps a message's own route and stamp.
+
+Workers use only the quick compiler. With its default thresholds, 120 JVMs took 10 s to settle from
+4.3 to 2.7 cores. With lower thresholds they were at 2.9 after 2 s.
+
+## Watches that provably never hold
+
+Timing cannot keep intervals apart, since the debugger judges by causality and any process may be
+paused. So each exclusion is a handoff by messages.
+
+For `ALL`, one pair of processes passing a token would do, but a checker could then ignore the other
+598 flags. Instead a veto wanders over all processes, and its old holder is free only when the new
+one has answered. Every consistent cut has a holder, and no fixed subset shows it.
+
+## Plants whose earliest match is known
+
+The service has no vector clocks, so it can know the earliest match only by construction. Granting a
+lock twice and hoping is not enough: some other path may order the two. There are two kinds of plant:
+
+- Both holders keep the lock until each has been told that the other has it.
+- Both unlock at once, but send nothing until then. These need not overlap in wall or Lamport time,
+  so a checker that only compared times would miss them.
+
+The split brain also freezes the third term, whose earliest matching interval would otherwise depend
+on who had heard what.
+
+## Measuring
+
+- Traffic comes from the kernel's counters on the nodes' sockets. Counters in the product would have
+  left out Raft's transport and TLS.
+- The library's cost compares the first 5 s of two windows. Comparing a short run with the whole of
+  a long one would credit the library with the end of the JIT's work.
+- That cost is far above what a microbenchmark suggests: 1.5 to 2.5 cores with `direct` at scale 1,
+  about 1.1 us a message. At scale 0.03 it was lost in the noise, at 0.25 us or less.
+- A separate process cleans up, because no hook runs in a JVM that is killed. Its first class path
+  was too lean, and it failed on a missing class until an end-to-end test looked for leftovers.
+
+## First figures
+
+600 processes, `--seconds 20`, on an otherwise idle machine. One run each at commit 9a6294b, to find
+the rate that each kind of stamp holds:
+
+| stamps | offered | delay p50 | holds? |
+| --- | --- | --- | --- |
+| `vector` | 250,000 | 41 ms | yes |
+| `vector` | 500,000 | 4.7 s | steadily behind |
+| `vector` | 1,500,000 | nothing found in the window | no |
+| `direct` | 500,000 | 25 ms | yes |
+| `direct` | 1,000,000 | 4.8 s | falls behind |
+| `direct` | 1,500,000 | 6.8 s | falls behind |
+
+Then in turn at commit 7cf69fe, with seeds 1, 2 and 3. The first had three pairs, the others one.
+
+| | `vector`, 250,000 a second | `direct`, 1.5M a second |
+| --- | --- | --- |
+| missed, of 1,202 | 0, 0, 0 | 70 (found late), 0, 0 |
+| false alarms, wrong verdicts | none | none |
+| `messages_per_core_s` | 21,379; 19,520; 18,863 | not meaningful: the checkers fell behind |
+| debugger's cores | 4.5, 6.5, 6.8 | 4.8, 5.8, 5.8 |
+| application's rise, cores | 7.2, 6.3, 6.5 | 1.7, 2.1, 1.7 |
+| delay p50 | 47, 43, 43 ms | 20.0, 6.8, 8.9 s |
+| delay p99 | 459, 571, 1,274 ms | 52, 17, 20 s |
+| `stamp_bytes` | 613, 609, 616 | 16 |
+| `traffic_share` | 4.38, 4.36, 4.41 | 0.133, 0.134, 0.134 |
