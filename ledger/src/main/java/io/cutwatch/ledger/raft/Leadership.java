@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +31,13 @@ final class Leadership {
   private static final int SLOW_LOOKS = 3;
   private static final Duration SLOW_MEMORY = Duration.ofSeconds(5);
 
+  /** Voters greet each other every second or two. Counted in looks, so a pause adds nothing. */
+  private static final int UNGREETED_LOOKS = 25;
+
   private final Voter voter;
   private final LedgerView view;
   private final Queue<Long> slowLookNanos = new ArrayDeque<>();
+  private final AtomicInteger looksSinceGreeted = new AtomicInteger();
   private long othersHad = -1;
   private @Nullable Address offeredTo;
   private long offeredNanos;
@@ -130,6 +135,27 @@ final class Leadership {
     if (best.isPresent() && slowLookNanos.size() >= SLOW_LOOKS) {
       slowLookNanos.clear();
       LOG.warn("The ledger's disk is slow, so {} is to lead", best.get().seat().address());
+      voter.handOver(best.get().seat());
+    }
+  }
+
+  void greeted() {
+    looksSinceGreeted.set(0);
+  }
+
+  /**
+   * Call at a steady pace. A leader that can call out but cannot be called, as behind a firewall,
+   * satisfies Raft for ever, though no other node can hand it a command.
+   */
+  void checkReachable() throws IOException {
+    if (looksSinceGreeted.incrementAndGet() < UNGREETED_LOOKS) {
+      return;
+    }
+    Optional<Progress> best = voter.leads() ? bestFollower() : Optional.empty();
+    if (best.isPresent()) {
+      looksSinceGreeted.set(0);
+      LOG.warn(
+          "No other node reaches the ledger here, so {} is to lead", best.get().seat().address());
       voter.handOver(best.get().seat());
     }
   }

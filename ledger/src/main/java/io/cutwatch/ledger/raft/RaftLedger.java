@@ -257,6 +257,7 @@ public final class RaftLedger implements Ledger {
   }
 
   private PeerState answerGreeting(Request.Greet greeting) throws IOException {
+    supervisor.office().ifPresent(office -> office.leadership().greeted());
     UUID group = greeting.group();
     if (group != null && acquaintances.group() == null) {
       acquaintances.learn(group, greeting.voters());

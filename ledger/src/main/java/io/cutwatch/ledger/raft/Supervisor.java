@@ -173,6 +173,7 @@ final class Supervisor implements Runnable {
       while (!replica.isDamaged()) {
         voter.maintain();
         leadership.checkOwnDisk();
+        leadership.checkReachable();
         if (seating.isDone() && !voter.isSeated()) {
           if (!seating.join()) {
             return;
