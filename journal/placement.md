@@ -1,0 +1,73 @@
+# Which nodes check a run
+
+## The problem
+
+A detection must reach a subscriber within a second while a node is killed, paused or cut off. A
+checker's state is large: an index of every history of the run, and each watch's cursors. A successor
+would have to notice the failure, load a checkpoint up to 40 s old or have none, and catch up. At the
+target of five times the live rate, 40 s of backlog takes 10 s.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| One checker, with a lease in the ledger | Rejected by the sum above; not built |
+| Every node checks | Rejected: checking would cost more with each node added; not built |
+| Watches spread over all nodes, two each | Not built. Each node would index every history, and a run's watches share that index |
+| **Two nodes race for a whole run, and a third steps in** | Chosen |
+
+The nodes are ranked for each run by a hash. The first two check it. Each of the others asks the nodes
+ahead of it for their health twice a second, steps in after a second in which fewer than two keep up,
+and steps out 15 s after they do again. At most three live nodes check a run, since a run that is too
+heavy for all of them would otherwise spread over the whole cluster. None of this is in the ledger: the
+earliest match is unique, so a wrong decision costs only time.
+
+The price is checking everything twice. And more nodes add capacity for more runs and more storage, but
+not for checking one run.
+
+A subscriber gets the same treatment. It reads two nodes' streams at once and drops repeats by sequence
+number, so no timeout stands between a failure and the next detection.
+
+## Measured
+
+Three node processes and a shipper on one shared 32-core machine, with a load average between 20 and
+480, so the figures show the shape and no more. A small driver, which is not in the repository, planted
+50 overlaps a second and broke each node in turn. Delay is from the `set` to the subscriber, in ms, over
+the fault and the recovery from it. No run missed, repeated or invented a detection.
+
+| fault | node | p50 | p99 |
+| --- | --- | --- | --- |
+| none | | 17 | 30 |
+| paused for 4 s | follower | 19 | 32 |
+| paused for 4 s | ledger's leader and checker (twice) | 34, 15 | 498, 290 |
+| killed for 3 s | checker (twice) | 13, 23 | 21, 81 |
+| killed for 3 s | leader and checker | 39 | 423 |
+| killed and wiped | checker | 33 | 91 |
+| killed and wiped | leader and checker (twice) | 18, 19 | 369, 619 |
+| incoming packets dropped | checker | 24 | 72 |
+| incoming packets dropped | leader (twice) | 22, 15 | 2,415, 266 |
+
+Losing a checker costs little. What is left is the ledger's election. The worst p99 under kill, pause or
+wipe was 1,154 ms, for a wiped checker in an earlier run at a load average of over 200.
+
+A million detections on one watch took 105 s and 108 s in two runs, with a peak of 1.35 GiB resident
+and about 300 MiB of heap after a full collection. Another watch's delay meanwhile rose from a p50 of 17
+and 26 ms to 52 and 71 ms, with a p99 of 340 ms. No thread of a node's own was near a full core: a watch
+has one commit on its way at a time, which is what leaves room for the others.
+
+## Wrong guesses
+
+- **Both racers commit at once, and the ledger drops the second.** Correct, but it doubles the commits.
+  Now the later racer leaves a detection to the first for 40 ms. At 50 detections a second the Raft and
+  gRPC threads of the three nodes took 680 ms of CPU a second before, and 636 and 659 after. That is a
+  far smaller gain than expected, within the noise of that machine, and the flood was no faster.
+- **A node that has caught up is healthy.** A wiped node copies the ledger before it has its vote back.
+  Status showed it as well, a test stopped the next node, and the cluster had no majority. A node now
+  says that it is ready only once it votes.
+- **A checkpoint that fails to load is damaged.** Loading reads history, and a store that has just
+  restarted has yet to learn what is confirmed. Restarts threw good checkpoints away. Unreadable history
+  now means waiting, for up to a minute.
+- **Raft deals with any leader that is cut off.** With only its incoming packets dropped, a leader kept
+  its place through the connections that it had opened, and no other node could commit for as long as
+  that lasted. A leader that nobody has greeted for 2.5 s now hands over. That is the 2,415 ms above,
+  which misses the target of a second.
