@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What a soak prints. A figure that could not be measured is null, and a note says why. */
 public final class Figures {
   private static final int COPIES = 3;
+  private static final double BEHIND_MILLIS = 1_000;
   private static final double RATE_TOLERANCE = 0.99;
 
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -84,6 +85,9 @@ public final class Figures {
     put("messages_per_write", 1 / window.perMessage(Counter.SOCKET_WRITES));
     fields.put("flag_changes_per_s", Math.round(window.perSecond(Counter.FLAG_CHANGES)));
     fields.put("lock_changes_per_s", Math.round(window.perSecond(Counter.LOCK_CHANGES)));
+    if (!window.isAligned()) {
+      notes.add("the machine was too busy to be measured on time, so CPU and traffic are rough");
+    }
     if (delivered < workload.rate() * RATE_TOLERANCE) {
       notes.add("the service delivered less than was offered");
     }
@@ -97,6 +101,10 @@ public final class Figures {
     fields.put("wrong_verdicts", answers.wrongVerdicts());
     fields.put("retracted", answers.retracted());
     addDelays("delay", main.delays());
+    Double median = Delay.percentileMillis(main.delays(), 50);
+    if (median != null && median > BEHIND_MILLIS) {
+      notes.add("the checkers were behind, so the window holds only part of their CPU time");
+    }
     if (faults != null) {
       fields.put("faults", faults.count());
       addDelays("fault_delay", faults.during(main.delays()));

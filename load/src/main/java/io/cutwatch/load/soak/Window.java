@@ -9,8 +9,7 @@ import java.util.TreeMap;
 /** The rates between two snapshots. */
 public record Window(Snapshot from, Snapshot to) {
   public double perSecond(Counter counter) {
-    double seconds = (to.service().micros() - from.service().micros()) / 1e6;
-    return (to.service().count(counter) - from.service().count(counter)) / seconds;
+    return (to.service().count(counter) - from.service().count(counter)) / serviceSeconds();
   }
 
   double perMessage(Counter counter) {
@@ -64,6 +63,15 @@ public record Window(Snapshot from, Snapshot to) {
       node.wireBytes()
           .forEach((purpose, bytes) -> sums.merge(purpose, bytes * weight, Double::sum));
     }
+  }
+
+  /** Whether the service and the debugger were read over about the same stretch of time. */
+  boolean isAligned() {
+    return Math.abs(serviceSeconds() / debuggerSeconds() - 1) < 0.1;
+  }
+
+  private double serviceSeconds() {
+    return (to.service().micros() - from.service().micros()) / 1e6;
   }
 
   private double debuggerSeconds() {
