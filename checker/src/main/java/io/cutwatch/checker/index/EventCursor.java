@@ -45,6 +45,10 @@ public final class EventCursor {
     return loaded().time(event);
   }
 
+  public long wall() {
+    return loaded().wall(event);
+  }
+
   /** {@link FlagNames#NONE} unless the event changes a flag. */
   public int flag() {
     return loaded().flag(event);

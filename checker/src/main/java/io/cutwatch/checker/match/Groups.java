@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * held it, each with its track.
  *
  * <pre>
- * group:  flag, table, holders, four words for {@link Succession}, key
+ * group:  flag, table, holders, six words for {@link Succession}, key
  * table:  (timeline + 1) * 2^40 + track, or 0
  * </pre>
  */
@@ -24,7 +24,7 @@ final class Groups {
   private static final int TABLE = 1;
   private static final int HOLDERS = 2;
   static final int SUCCESSION = 3;
-  private static final int KEY = 7;
+  private static final int KEY = 9;
 
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;

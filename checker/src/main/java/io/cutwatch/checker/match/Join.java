@@ -15,7 +15,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class Join {
   private static final int LOOKUP_EFFORT = 10;
-  private static final int MAX_REMEMBERED_TRACKS = 4096;
+  private static final int MAX_REMEMBERED_TRACKS = 16_384;
+
+  /** A holder that has overlapped so many others makes a poor barrier. */
+  private static final int MANY_DONE = 16;
+
   private static final int TERM_BITS = 16;
 
   @FunctionalInterface
@@ -116,7 +120,7 @@ final class Join {
             if (isPair && lastWasDone) {
               markDone(holder);
             }
-          } else {
+          } else if (done.cardinality() < MANY_DONE) {
             index.succession().visitedInVain(track);
           }
           binding.undo(mark);

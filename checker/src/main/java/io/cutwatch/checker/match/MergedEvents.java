@@ -16,7 +16,10 @@ import java.util.PriorityQueue;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The events of all processes that can change some flags, merged in Lamport order. */
+/**
+ * The events of all processes that can change some flags, merged in Lamport order or by the wall
+ * clock. The order matters only for speed: it should be the one in which holders take turns.
+ */
 final class MergedEvents {
   /** A feed rests on an event of no interest after skipping this many, to let others work. */
   private static final int MAX_SKIPS = 1024;
@@ -26,6 +29,7 @@ final class MergedEvents {
     final Timeline timeline;
     final EventCursor cursor;
     private long nextTime;
+    private long rank;
     private boolean queued;
     private boolean hasRaised;
 
@@ -36,17 +40,19 @@ final class MergedEvents {
   }
 
   private static final Comparator<Feed> OLDEST_FIRST =
-      (one, other) -> Long.compare(one.nextTime, other.nextTime);
+      (one, other) -> Long.compare(one.rank, other.rank);
 
   private final RunIndex run;
   private final BitSet flags;
+  private final boolean byWall;
   private final List<Feed> feeds = new ArrayList<>();
   private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
   private final PriorityQueue<Feed> ripe = new PriorityQueue<>(OLDEST_FIRST);
   private final PriorityQueue<Feed> unripe = new PriorityQueue<>(OLDEST_FIRST);
   private long polledVersion = -1;
 
-  MergedEvents(RunIndex run, BitSet flags) {
+  MergedEvents(RunIndex run, BitSet flags, boolean byWall) {
+    this.byWall = byWall;
     this.run = run;
     this.flags = flags;
   }
@@ -116,7 +122,13 @@ final class MergedEvents {
     feed.queued = cursor.hasNext();
     if (feed.queued) {
       feed.nextTime = cursor.time();
-      (ripeness.isRipe(feed.timeline, feed.nextTime) ? ripe : unripe).add(feed);
+      feed.rank = byWall ? cursor.wall() : feed.nextTime;
+      // A backlog is read in Lamport order, so only its end settles the wall clock's.
+      boolean isRipe =
+          (byWall && run.facts().finished())
+              ? ripeness.isAllRipe()
+              : ripeness.isRipe(feed.timeline, feed.nextTime);
+      (isRipe ? ripe : unripe).add(feed);
     }
   }
 

@@ -40,7 +40,18 @@ final class Newcomer {
 
   /** False only if none of the track's intervals so far can be in a match with it. */
   boolean mayOverlap(long track) {
-    return tracks.count(track) > 0
-        && (tracks.isUp(track) || !excludes(tracks.timeline(track), tracks.lastTime(track)));
+    if (tracks.count(track) == 0 || tracks.isUp(track)) {
+      return tracks.isUp(track);
+    }
+    return !isLongAfter(track) && !excludes(tracks.timeline(track), tracks.lastTime(track));
+  }
+
+  /** Whether the wall clocks alone keep a track that is down from overlapping it. */
+  boolean isLongAfter(long track) {
+    return !tracks.isUp(track) && limits.isTooEarly(tracks.lastWall(track), wall);
+  }
+
+  long wall() {
+    return wall;
   }
 }

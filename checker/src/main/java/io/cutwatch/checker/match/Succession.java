@@ -12,7 +12,9 @@ import java.util.function.LongConsumer;
  *
  * <p>Each group has a <em>barrier</em>, the start of one of its intervals, and a list of
  * <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
- * follows the barrier can overlap only the active ones: just one, while holders take turns.
+ * follows the barrier can overlap only the active ones: just one, while holders take turns. Under
+ * WITHIN a track may instead have gone down long enough before by the wall clock, since such
+ * holders often never talk. A newcomer must then follow the barrier on that clock.
  */
 final class Succession {
   private static final int BARRIER_TRACK = Groups.SUCCESSION;
@@ -21,6 +23,14 @@ final class Succession {
 
   /** Set once a newcomer has visited a track in vain, so that a new barrier is worth making. */
   private static final int STALE = Groups.SUCCESSION + 3;
+
+  private static final int BARRIER_WALL = Groups.SUCCESSION + 4;
+
+  /** In which of these two senses the inactive tracks went down before the barrier. */
+  private static final int SENSES = Groups.SUCCESSION + 5;
+
+  private static final int BY_CAUSE = 1;
+  private static final int BY_WALL = 2;
 
   /** Ends the active list. A track's link is NULL when it is not on the list. */
   private static final long END = -1;
@@ -54,11 +64,13 @@ final class Succession {
     }
     if (!followsBarrier(group)) {
       groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
+      scratch.set(group + SENSES, 0);
     }
     long link = group + FIRST_ACTIVE;
     for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
-      if (!tracks.isUp(active)
-          && newcomer.follows(tracks.timeline(active), tracks.lastTime(active))) {
+      int sense = senseInWhichItIsOver(active);
+      if (sense != 0) {
+        scratch.set(group + SENSES, scratch.get(group + SENSES) | sense);
         scratch.set(link, scratch.get(active + Tracks.SUCCESSION));
         scratch.set(active + Tracks.SUCCESSION, NULL);
       } else {
@@ -67,12 +79,16 @@ final class Succession {
     }
     scratch.set(group + BARRIER_TRACK, track);
     scratch.set(group + BARRIER_TIME, tracks.lastTime(track));
+    scratch.set(group + BARRIER_WALL, newcomer.wall());
     scratch.set(group + STALE, 0);
   }
 
   /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
   void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
-    if (!followsBarrier(group)) {
+    // If the barrier's holder needs no visit, it overlaps all the time, and asking would be slow.
+    long barrier = scratch.get(group + BARRIER_TRACK);
+    boolean useless = barrier != NULL && !wanted.test(tracks.timeline(barrier).number());
+    if (useless || !followsBarrier(group)) {
       groups.forEachTrack(group, wanted, action);
       return;
     }
@@ -84,11 +100,25 @@ final class Succession {
     }
   }
 
+  private int senseInWhichItIsOver(long track) {
+    if (tracks.isUp(track)) {
+      return 0;
+    }
+    if (newcomer.isLongAfter(track)) {
+      return BY_WALL;
+    }
+    return newcomer.follows(tracks.timeline(track), tracks.lastTime(track)) ? BY_CAUSE : 0;
+  }
+
   private boolean followsBarrier(long group) {
-    long track = scratch.get(group + BARRIER_TRACK);
-    if (track == NULL) {
+    long senses = scratch.get(group + SENSES);
+    if ((senses & BY_WALL) != 0 && newcomer.wall() < scratch.get(group + BARRIER_WALL)) {
+      return false;
+    }
+    if ((senses & BY_CAUSE) == 0) {
       return true;
     }
+    long track = scratch.get(group + BARRIER_TRACK);
     // Its end comes first: that question is needed anyway, and a yes settles both.
     Timeline holder = tracks.timeline(track);
     return newcomer.follows(holder, tracks.lastTime(track))

@@ -30,7 +30,8 @@ final class Tracks {
 
   static final int SUCCESSION = LAST + 5;
   static final int WAITERS = LAST + 6;
-  private static final int TRACK_WORDS = LAST + 7;
+  private static final int LAST_WALL = LAST + 7;
+  private static final int TRACK_WORDS = LAST + 8;
 
   private static final int UP = 0;
   private static final int DOWN = 1;
@@ -68,7 +69,8 @@ final class Tracks {
     return track;
   }
 
-  void toggle(long track, long time) {
+  void toggle(long track, long time, long wall) {
+    scratch.set(track + LAST_WALL, wall);
     times.append(track, time);
     scratch.set(track + LAST, time);
     unlink(track);
@@ -135,6 +137,10 @@ final class Tracks {
 
   long lastTime(long track) {
     return scratch.get(track + LAST);
+  }
+
+  long lastWall(long track) {
+    return scratch.get(track + LAST_WALL);
   }
 
   long count(long track) {

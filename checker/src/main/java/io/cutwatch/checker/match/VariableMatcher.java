@@ -73,7 +73,7 @@ final class VariableMatcher implements Matcher {
     for (Atom atom : pattern.triggers()) {
       triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
     }
-    events = new MergedEvents(run, flags);
+    events = new MergedEvents(run, flags, watch.limits().withinMicros() != null);
     index = new KeyIndex(watch, plan);
     tracks = index.tracks();
     decider = new Decider(watch, pattern, index, events::through);
@@ -94,15 +94,16 @@ final class VariableMatcher implements Matcher {
     }
     quietNanos = Math.min(QUIET_WINDOW_NANOS, quietNanos + Math.max(0, nowNanos - lastStepNanos));
     lastStepNanos = nowNanos;
+    boolean finished = run.facts().finished();
+    boolean hurry = ripeness.isOverdue() && !finished;
     while (!run.effort().exhausted() && watch.hasRoom()) {
-      Feed feed = ripeness.isOverdue() && quietNanos > 0 ? events.takeAny() : events.takeRipe();
+      Feed feed = hurry && quietNanos > 0 ? events.takeAny() : events.takeRipe();
       if (feed == null) {
         break;
       }
       quietNanos = Math.max(-QUIET_WINDOW_NANOS, quietNanos - QUIET_NANOS_PER_EVENT);
       take(feed, ripeness);
     }
-    boolean finished = run.facts().finished();
     boolean allSeen = ripeness.isAllRipe() && events.isDrained();
     if (!finished || allSeen) {
       decider.agenda().startRounds(version(), finished);
@@ -117,25 +118,26 @@ final class VariableMatcher implements Matcher {
     Timeline process = feed.timeline;
     long time = event.time();
     int flag = event.flag();
+    long wall = event.wall();
     boolean raises = event.raises();
     boolean clears = event.clearsFlags();
     String key = event.key();
     events.pass(feed, ripeness);
     if (clears) {
-      flags.stream().forEach(cleared -> lowerAll(process, cleared, time));
+      flags.stream().forEach(cleared -> lowerAll(process, cleared, time, wall));
     } else if (flags.get(flag) && (!sharedOut.get(flag) || ownsKey(key))) {
       if (raises) {
-        raise(process, flag, key, time);
+        raise(process, flag, key, time, wall);
       } else {
-        lower(tracks.find(process, flag, key), time);
+        lower(tracks.find(process, flag, key), time, wall);
       }
     }
   }
 
-  private void raise(Timeline process, int flag, String key, long time) {
+  private void raise(Timeline process, int flag, String key, long time, long wall) {
     long track = tracks.findOrCreate(process, flag, key);
     if (!tracks.isUp(track)) {
-      tracks.toggle(track, time);
+      tracks.toggle(track, time, wall);
       index.newcomer().arrive(process, time);
       if (contested.get(flag)) {
         index.succession().admit(track);
@@ -145,16 +147,16 @@ final class VariableMatcher implements Matcher {
     }
   }
 
-  private void lower(long track, long time) {
+  private void lower(long track, long time, long wall) {
     if (tracks.isUp(track)) {
-      tracks.toggle(track, time);
+      tracks.toggle(track, time, wall);
       decider.agenda().fell(track);
     }
   }
 
-  private void lowerAll(Timeline process, int flag, long time) {
+  private void lowerAll(Timeline process, int flag, long time, long wall) {
     for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.firstUp(process, flag)) {
-      lower(up, time);
+      lower(up, time, wall);
     }
   }
 

@@ -17,17 +17,17 @@ record WallLimits(@Nullable Long withinMicros, @Nullable Long sinceMicros) {
 
   /** Whether an interval that ends with this event is out, given a start at that wall time. */
   boolean excludesEnd(Timeline timeline, long end, long startWall) {
-    return (withinMicros != null && timeline.wallAt(end) < earliestEnd(startWall, withinMicros))
+    return (withinMicros != null && isTooEarly(timeline.wallAt(end), startWall))
         || (sinceMicros != null && timeline.lastAliveBefore(end) < sinceMicros);
   }
 
   /** Whether an open interval is yet to be seen lasting long enough. */
   boolean excludesAlive(long aliveWall, long startWall) {
-    return (withinMicros != null && aliveWall < earliestEnd(startWall, withinMicros))
-        || (sinceMicros != null && aliveWall < sinceMicros);
+    return isTooEarly(aliveWall, startWall) || (sinceMicros != null && aliveWall < sinceMicros);
   }
 
-  private static long earliestEnd(long startWall, long withinMicros) {
-    return startWall - Math.min(withinMicros, -HistoryFormat.NO_WALL);
+  boolean isTooEarly(long endWall, long startWall) {
+    return withinMicros != null
+        && endWall < startWall - Math.min(withinMicros, -HistoryFormat.NO_WALL);
   }
 }
