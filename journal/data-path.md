@@ -55,5 +55,11 @@ about 2 us in each process for each history and tick, and about 300 us for each 
 profile is flat and sits on first touches of a history's objects and of its spool's header, which points
 to cold caches after each sleep. Skipping the third count gained nothing that could be seen. So the
 budget of 0.7 core is missed: narrowly on one host, and widely on 30. The lever that is left is the
-shipper's tick. A longer one should cut nearly all of this in proportion, and adds half of the increase
-to the delay; it has not been tried.
+shipper's tick. Two alternating pairs of runs, with 600 histories on one host at 150,000 messages/s:
+
+| tick | shipper and three stores | age p50 |
+| --- | --- | --- |
+| 10 ms | 0.88, 0.89 cores | 15, 15 ms |
+| 20 ms | 0.54, 0.54 cores | 25, 26 ms |
+
+It was left at 10 ms, because checking and the ledger need the rest of the 25 ms allowed for the delay.

@@ -16,9 +16,12 @@ import java.util.stream.Stream;
 
 /** The spools under a root directory. */
 final class LocalSpools implements Spools {
+  private static final int MAX_STALE_MAPPINGS = 100;
+
   private final Spool spool;
   private final DirectoryWatch watch;
   private List<String> runNames = List.of();
+  private int staleMappings;
 
   LocalSpools(Path root) {
     spool = new Spool(root);
@@ -27,6 +30,11 @@ final class LocalSpools implements Spools {
 
   @Override
   public List<String> runNames(boolean fresh) throws IOException {
+    if (staleMappings > MAX_STALE_MAPPINGS) {
+      // Java 17 unmaps a file only in a collection, and a shipper's old objects see few of those.
+      staleMappings = 0;
+      System.gc();
+    }
     if (fresh || watch.isDue(runNames.size())) {
       runNames = spool.runs().stream().map(SpoolRun::name).toList();
     }
@@ -38,7 +46,7 @@ final class LocalSpools implements Spools {
     return new LocalRun(spool.run(name));
   }
 
-  private static final class LocalRun implements Run {
+  private final class LocalRun implements Run {
     /** The claim is the name of an empty file, which cannot be half written. */
     private static final String CLAIM_PREFIX = "cluster-";
 
@@ -88,7 +96,7 @@ final class LocalSpools implements Spools {
       if (entry == null) {
         throw new NoSuchFileException("the spool of history " + id);
       }
-      return new LocalHistory(entry, entry.open());
+      return new LocalHistory(entry);
     }
 
     @Override
@@ -102,7 +110,15 @@ final class LocalSpools implements Spools {
     }
   }
 
-  private record LocalHistory(SpoolEntry entry, SpoolReader reader) implements History {
+  private final class LocalHistory implements History {
+    private final SpoolEntry entry;
+    private final SpoolReader reader;
+
+    LocalHistory(SpoolEntry entry) throws IOException {
+      this.entry = entry;
+      this.reader = entry.open();
+    }
+
     @Override
     public String process() {
       return reader.process();
@@ -146,6 +162,7 @@ final class LocalSpools implements Spools {
     @Override
     public void close() {
       reader.close();
+      staleMappings++;
     }
 
     @Override

@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real probes, spools, sockets and disks. The simulation covers the interleavings. */
@@ -169,6 +171,29 @@ class ShipperTest {
                   RUN, new RunFacts.Loss(entry.id(), "a", RunShipping.REBOOT)),
               new HostRequest.ListHistories(RUN, "host", List.of(), true));
       assertThat(cluster.lengths(0)).isEmpty();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theSpoolsOfAFinishedRunDoNotStayMapped() throws Exception {
+    for (int i = 0; i < 150; i++) {
+      record("p" + i, 1).close();
+    }
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster, null)) {
+      cluster.setRun(RunState.FINISHED, "host");
+      assertThat(shipper.retire(PATIENCE)).isTrue();
+
+      await("the spools to be unmapped", () -> mappedSpools() < 100);
+    }
+  }
+
+  private long mappedSpools() {
+    try (Stream<String> mappings = Files.lines(Path.of("/proc/self/maps"))) {
+      return mappings.filter(line -> line.contains(spool().toString())).count();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
