@@ -1,6 +1,7 @@
 package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,10 @@ public final class RecordRun {
     World world = new World(shape.processes, Long.parseLong(args[3]));
     if (shape == Shape.PILE) {
       pile(world, seconds, directory);
+      return;
+    }
+    if (shape == Shape.HOARD) {
+      hoard(world, seconds, directory);
       return;
     }
     Service service = new Service(world, shape);
@@ -64,5 +69,33 @@ public final class RecordRun {
     String cut = " null [" + earliest + ", 1]";
     List<String> expected = List.of("named" + cut, "any" + cut);
     new Recording(2, 1, 2 * intervals, watches, world.lengths, expected).write(directory);
+  }
+
+  /** A million keys a second. The sleeper takes one that it knows to be free, and the next. */
+  private static void hoard(World world, double seconds, Path directory) throws IOException {
+    KeyedFlag busy = world.probe(0).keyedFlag("lock");
+    KeyedFlag sleepy = world.probe(1).keyedFlag("lock");
+    long ticks = (long) (seconds * 1e6 / World.TICK_MICROS);
+    long keys = 0;
+    long firstUnknown = 0;
+    Runnable letter = () -> {};
+    for (long tick = 0; tick < ticks; tick++) {
+      for (int i = 0; i < PILE_INTERVALS_PER_TICK; i++, keys++) {
+        busy.set(keys, true);
+        busy.set(keys, false);
+      }
+      if (tick == ticks / 2) {
+        letter = world.letter(0, 1);
+        firstUnknown = keys;
+      }
+      world.tick();
+    }
+    letter.run();
+    sleepy.set(firstUnknown - 1, true);
+    sleepy.set(firstUnknown, true);
+    world.finish(directory);
+    Map<String, String> watches = Map.of("double-lock", "lock[$k]@$a AND lock[$k]@$b");
+    List<String> expected = List.of("double-lock " + firstUnknown + " [1, 1]");
+    new Recording(2, 1, 2 * keys, watches, world.lengths, expected).write(directory);
   }
 }

@@ -15,7 +15,9 @@ enum Shape {
   /** A full mesh of 10,000, with watches over all of them. */
   WIDE(10_000),
   /** One process is paused while another piles up intervals, and wakes to match one deep down. */
-  PILE(2);
+  PILE(2),
+  /** As PILE, but each interval is on a new key. */
+  HOARD(2);
 
   final int processes;
 
