@@ -19,6 +19,7 @@
     <module>watch</module>
     <module>checker</module>
     <module>trace</module>
+    <module>shiviz</module>
     <module>report</module>
     <module>launch</module>
     <module>ledger</module>

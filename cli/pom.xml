@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-shiviz</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-verify</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -6,6 +6,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.StoredHistory;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.StampKind;
@@ -25,24 +26,32 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Check a trace: play it through the probe and the checkers, and report.",
+    description = "Check a trace or a ShiViz log: play it through the probe and the checkers.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  cutwatch check trace.jsonl --watches watches.yaml",
       "  cutwatch check trace.jsonl --watches watches.yaml --json --stamps direct",
+      "  cutwatch check *-Log.txt --flags flags.yaml --watches watches.yaml",
       "  zcat trace.jsonl.gz | cutwatch check - --watches watches.yaml --junit out.xml"
     })
 final class CheckCommand implements Callable<Integer> {
   private static final long POLL_MS = 20;
 
-  @Parameters(paramLabel = "TRACE", description = "JSON Lines, or - for standard input.")
-  Path traceFile;
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "TRACE",
+      description = "JSON Lines or, with --flags, the files of a log. - is standard input.")
+  List<Path> files;
+
+  @ArgGroup(exclusive = false, heading = "%nFor a ShiViz or GoVector log:%n")
+  @Nullable LogOptions log;
 
   @Option(names = "--watches", required = true, paramLabel = "FILE", description = "The watches.")
   Path watchesFile;
@@ -86,14 +95,10 @@ final class CheckCommand implements Callable<Integer> {
     List<WatchSpec> specs = since.applyTo(watches);
     Progress progress = new Progress();
     IntConsumer reading = line -> progress.update(() -> "reading line " + Units.number(line));
-    Trace trace =
-        traceFile.toString().equals("-")
-            ? Trace.read(System.in, "standard input", reading)
-            : Trace.read(traceFile, reading);
-    if (trace.roster().isEmpty()) {
-      Terminal.tell(traceFile + ": the trace is empty");
+    if (log != null && log.timeFormat == null && since.time != null) {
+      throw new BadInputException("--since needs the log's times: give --time-format");
     }
-    trace.checkWatches(watches);
+    Trace trace = log == null ? readTrace(watches, reading) : log.read(files, watches, reading);
     List<PlayedHistory> histories =
         TracePlayer.play(
             trace,
@@ -102,6 +107,22 @@ final class CheckCommand implements Callable<Integer> {
             stamps.kind == null ? StampKind.DEFAULT : stamps.kind,
             percent -> progress.update(() -> "playing the trace: " + percent + "%"));
     return new Played(trace.roster(), specs, histories);
+  }
+
+  private Trace readTrace(List<Watch> watches, IntConsumer reading) throws IOException {
+    if (files.size() > 1) {
+      throw new BadInputException("a trace is one file; the files of a ShiViz log need --flags");
+    }
+    Path traceFile = files.get(0);
+    Trace trace =
+        traceFile.toString().equals("-")
+            ? Trace.read(System.in, "standard input", reading)
+            : Trace.read(traceFile, reading);
+    if (trace.roster().isEmpty()) {
+      Terminal.tell(traceFile + ": the trace is empty");
+    }
+    trace.checkWatches(watches);
+    return trace;
   }
 
   private int checkEmbedded(String run, Played played) throws IOException {

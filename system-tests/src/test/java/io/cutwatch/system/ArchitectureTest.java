@@ -35,6 +35,7 @@ class ArchitectureTest {
     "ledger,   model watch wire",
     "api,      model wire",
     "trace,    model watch probe",
+    "shiviz,   model watch trace",
     "report,   model watch api",
     "launch,   model wire api",
     "verify,   model watch history probe api",

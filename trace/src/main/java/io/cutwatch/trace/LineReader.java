@@ -57,7 +57,8 @@ final class LineReader {
     }
     // Jackson goes on to name its own settings and sources, which mean nothing to a user.
     String cause = e.getOriginalMessage().split(": enable `|: maybe a | \\(for |, from `", 2)[0];
-    return InputFiles.refusal(file, noticedOnLine, "not valid JSON: " + cause);
+    String hint = line == 0 ? " (a ShiViz or GoVector log needs --flags)" : "";
+    return InputFiles.refusal(file, noticedOnLine, "not valid JSON: " + cause + hint);
   }
 
   private void readLine(JsonParser json) throws IOException {

@@ -2,11 +2,8 @@ package io.cutwatch.trace;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
-import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.InputFiles;
-import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Names;
-import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import io.cutwatch.watch.Watch;
@@ -14,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a trace has the times that a watch with WITHIN compares: one on each change of a flag
@@ -49,7 +45,7 @@ final class NeededTimes {
     List<Term> terms = watch.condition().terms();
     for (String process : trace.roster()) {
       timelines.add(
-          new Timeline(process, terms.stream().filter(t -> fits(t.process(), process)).toList()));
+          new Timeline(process, terms.stream().filter(t -> t.appliesTo(process)).toList()));
     }
   }
 
@@ -76,7 +72,7 @@ final class NeededTimes {
   private boolean changesWatchedFlag(Timeline timeline, int flag, boolean value) {
     FlagName name = trace.flags().get(flag);
     for (Term term : timeline.terms) {
-      if (term.flag().equals(name.name()) && fits(term.key(), name.key())) {
+      if (term.isAbout(name)) {
         return value ? timeline.raised.add(flag) : timeline.raised.remove(flag);
       }
     }
@@ -100,14 +96,5 @@ final class NeededTimes {
             + ") uses WITHIN, so "
             + what
             + " needs a time \"t\"");
-  }
-
-  private static boolean fits(@Nullable Operand operand, @Nullable String value) {
-    if (operand == null || value == null) {
-      return operand == null && value == null;
-    }
-    return operand instanceof Variable
-        || (operand instanceof Name name && name.text().equals(value))
-        || (operand instanceof Glob glob && glob.matches(value));
   }
 }

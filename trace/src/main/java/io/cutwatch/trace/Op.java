@@ -7,5 +7,9 @@ enum Op {
   SEND,
   RECV,
   END,
-  RESTART
+  RESTART,
+
+  /** Only a {@link Script} has gaps. */
+  BEGIN_GAP,
+  END_GAP
 }

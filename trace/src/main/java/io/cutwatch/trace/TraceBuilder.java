@@ -56,7 +56,7 @@ final class TraceBuilder {
           case RAISE, LOWER -> flags.numberOf(required(line.flag, "flag"), FlagName::parse);
           case SEND -> send(required(line.message, "msg"), line.number);
           case RECV -> receive(required(line.message, "msg"));
-          case END, RESTART -> 0;
+          default -> 0;
         };
     steps.add(line.number, process, op, subject, line.micros, line.note);
     if (steps.size() % LINES_PER_PROGRESS == 0) {

@@ -102,6 +102,8 @@ public final class TracePlayer {
       }
       case END -> script.probe().close();
       case RESTART -> script.restart();
+      case BEGIN_GAP -> script.beginGap();
+      case END_GAP -> script.endGap();
     }
     player.ended = op == Op.END;
   }

@@ -4,6 +4,25 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code [ALL] [NOT] flag[key]@process}. A term with ALL has a {@link Glob} as its process. */
 public record Term(boolean negated, String flag, @Nullable Operand key, Operand process) {
+  /** Whether some instance of its watch puts the term on this process. */
+  public boolean appliesTo(String processName) {
+    return fits(process, processName);
+  }
+
+  /** Whether some instance of its watch makes the term a test of this flag. */
+  public boolean isAbout(FlagName name) {
+    return flag.equals(name.name()) && fits(key, name.key());
+  }
+
+  private static boolean fits(@Nullable Operand operand, @Nullable String value) {
+    if (operand == null || value == null) {
+      return operand == null && value == null;
+    }
+    return operand instanceof Variable
+        || (operand instanceof Name name && name.text().equals(value))
+        || (operand instanceof Glob glob && glob.matches(value));
+  }
+
   /** The term as a watch spells it. It parses back to an equal term. */
   @Override
   public String toString() {

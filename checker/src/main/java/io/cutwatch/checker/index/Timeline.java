@@ -137,6 +137,11 @@ public final class Timeline {
     return number;
   }
 
+  /** Whether it was played from a trace or a log. */
+  public boolean isScripted() {
+    return scripted;
+  }
+
   public boolean isOpened() {
     return opened;
   }

@@ -100,7 +100,8 @@ public final class Gaps {
     for (int i = 0; i < Math.min(count, MAX_STRETCHES) && breaks.holeStart(i) < beforeTime; i++) {
       long resumed = breaks.nextSplit(breaks.holeStart(i == MAX_STRETCHES - 1 ? count - 1 : i));
       long to = resumed == Breaks.NEVER ? HistoryFormat.NO_WALL : timeline.wallAt(resumed);
-      add(timeline, "spool space ran out", true, timeline.wallAt(breaks.holeStart(i)), to);
+      String reason = timeline.isScripted() ? "the log lacks events" : "spool space ran out";
+      add(timeline, reason, true, timeline.wallAt(breaks.holeStart(i)), to);
     }
   }
 

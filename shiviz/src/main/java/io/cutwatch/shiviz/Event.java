@@ -1,0 +1,59 @@
+package io.cutwatch.shiviz;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.InputFiles;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One event of a log, or a stand-in for a stretch of one host's events that the log lacks. */
+final class Event {
+  final int host;
+  final Clock clock;
+
+  /** Its place among its host's events, from 1. A stand-in has that of its first event. */
+  final int number;
+
+  /** Where its clock is. For a stand-in, where a clock names one of its events. */
+  final String file;
+
+  final int line;
+  final long micros;
+
+  /** What the named groups captured, of those that are needed. A stand-in has none. */
+  final Map<String, String> groups;
+
+  /** The events of other hosts from which it has its news. */
+  List<Event> senders = List.of();
+
+  boolean sends;
+
+  /** The number of its message, once it has been played. */
+  int message;
+
+  Event(int host, Clock clock, String file, int line, long micros, Map<String, String> groups) {
+    this.host = host;
+    this.clock = clock;
+    this.number = clock.get(host);
+    this.file = file;
+    this.line = line;
+    this.micros = micros;
+    this.groups = groups;
+  }
+
+  boolean isMissing() {
+    return groups.isEmpty();
+  }
+
+  String group(String name) {
+    return groups.getOrDefault(name, "");
+  }
+
+  String place() {
+    return InputFiles.place(file, line);
+  }
+
+  BadInputException refusal(@Nullable String cause) {
+    return InputFiles.refusal(file, line, String.valueOf(cause));
+  }
+}

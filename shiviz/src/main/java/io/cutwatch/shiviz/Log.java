@@ -1,0 +1,88 @@
+package io.cutwatch.shiviz;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.trace.Trace;
+import io.cutwatch.watch.Names;
+import io.cutwatch.watch.NearestName;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Watch;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+
+/**
+ * One execution of a ShiViz or GoVector log, as a trace.
+ *
+ * @param trace has the flags that the watches use, and suits only those watches
+ * @param gaps a sentence, with a file and line, for each stretch of events that the log lacks
+ */
+public record Log(Trace trace, int eventCount, List<String> gaps) {
+  /**
+   * Reads one file, or several that each have some of the events.
+   *
+   * @param progress is now and then told the line that is being read
+   * @throws BadInputException naming the file, the line and the cause
+   */
+  public static Log read(
+      List<LogText> files,
+      LogFormat format,
+      Map<String, FlagRule> rules,
+      List<Watch> watches,
+      IntConsumer progress) {
+    try (RegexEngine engine = new RegexEngine()) {
+      Map<String, CompiledFlag> defined = new LinkedHashMap<>();
+      rules.forEach((name, rule) -> defined.put(name, new CompiledFlag(engine, rule)));
+      List<CompiledFlag> flags = watchedFlags(defined, watches, format);
+      Hosts hosts = new Hosts();
+      EventReader reader =
+          new EventReader(
+              hosts,
+              flags.stream().map(CompiledFlag::rule).toList(),
+              format.timeFormat(),
+              progress);
+      Sections sections = new Sections(engine, format);
+      files.forEach(file -> reader.read(sections.choose(file)));
+      Causality causality = new Causality(hosts, reader.events());
+      Set<String> roster = new HashSet<>(hosts.names());
+      watches.forEach(watch -> watch.checkRoster(roster));
+      Playback playback = new Playback(files, hosts.names(), flags, watches);
+      causality.order().forEach(playback::play);
+      return new Log(playback.finish(), reader.events().size(), causality.gaps());
+    }
+  }
+
+  /** Refuses a watch that could only ever be reported as never held. */
+  private static List<CompiledFlag> watchedFlags(
+      Map<String, CompiledFlag> defined, List<Watch> watches, LogFormat format) {
+    Set<CompiledFlag> watched = new LinkedHashSet<>();
+    for (Watch watch : watches) {
+      if (watch.condition().withinMicros() != null && format.timeFormat() == null) {
+        throw watch.refusal("WITHIN needs the log's times: give --time-format");
+      }
+      for (Term term : watch.condition().terms()) {
+        CompiledFlag flag = defined.get(term.flag());
+        if (flag == null) {
+          String nearest = NearestName.of(term.flag(), defined.keySet());
+          throw watch.refusal(
+              "the flags file does not define "
+                  + Names.spell(term.flag())
+                  + (nearest == null ? "" : " (did you mean " + Names.spell(nearest) + "?)"));
+        }
+        if (flag.isKeyed() != (term.key() != null)) {
+          throw watch.refusal(
+              term
+                  + (flag.isKeyed() ? " has no key, but" : " has a key, but")
+                  + " the pattern at "
+                  + flag.rule().origin()
+                  + (flag.isKeyed() ? " has (?<key>...)" : " has no (?<key>...)"));
+        }
+        watched.add(flag);
+      }
+    }
+    return List.copyOf(watched);
+  }
+}

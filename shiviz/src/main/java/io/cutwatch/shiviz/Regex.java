@@ -1,0 +1,106 @@
+package io.cutwatch.shiviz;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.Names;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mozilla.javascript.EcmaError;
+import org.mozilla.javascript.Scriptable;
+
+/**
+ * An expression in JavaScript's dialect. Its work is counted in steps, not seconds, so that a busy
+ * machine refuses nothing more. It earns steps by getting through text, and can save up only so
+ * many.
+ */
+final class Regex {
+  static final int MAX_CHARS = 4096;
+
+  private static final long MAX_SAVED_STEPS = 300_000_000;
+  private static final long STEPS_EARNED_PER_CHAR = 5000;
+
+  /** Lets one search cross a long stretch without a match, if it does so in linear time. */
+  private static final long STEPS_LENT_PER_CHAR = 20;
+
+  private final RegexEngine engine;
+  private final String source;
+  private final Scriptable compiled;
+  private final List<String> groups;
+  private long savedSteps = MAX_SAVED_STEPS;
+
+  /** One match, from {@code start} up to {@code end}. */
+  record Match(int start, int end, @Nullable Scriptable groups) {
+    /** What a named group captured. It is empty if the group took no part. */
+    String group(String name) {
+      return groups != null && groups.get(name, groups) instanceof CharSequence text
+          ? text.toString()
+          : "";
+    }
+
+    /** Where the next search starts. */
+    int next() {
+      return Math.max(end, start + 1);
+    }
+  }
+
+  /** {@code origin} says where the user wrote it, and starts any refusal. */
+  Regex(RegexEngine engine, String source, String origin) {
+    if (source.length() > MAX_CHARS) {
+      throw new BadInputException(
+          origin + ": an expression has at most " + MAX_CHARS + " characters");
+    }
+    this.engine = engine;
+    this.source = source;
+    try {
+      compiled = engine.compile(source);
+      // JavaScript lists the names of groups only in a match, which the empty branch ensures.
+      Scriptable match = engine.search(engine.compile("|" + source), "", 0, MAX_SAVED_STEPS);
+      groups =
+          match != null && match.get("groups", match) instanceof Scriptable named
+              ? Arrays.stream(named.getIds()).map(String::valueOf).toList()
+              : List.of();
+    } catch (EcmaError e) {
+      throw new BadInputException(
+          origin + ": not a JavaScript regular expression: " + e.getErrorMessage());
+    } catch (StackOverflowError e) {
+      throw new BadInputException(origin + ": the expression is nested too deeply");
+    }
+  }
+
+  /** An expression that matches exactly this text. */
+  static String quote(String text) {
+    return text.replaceAll("[\\\\^$.*+?()\\[\\]{}|-]", "\\\\$0");
+  }
+
+  List<String> groups() {
+    return groups;
+  }
+
+  /** The first match from an index on. A refusal says nothing of the place: the caller adds it. */
+  @Nullable Match find(String text, int from) {
+    long before = engine.steps();
+    Scriptable found;
+    try {
+      long lent = STEPS_LENT_PER_CHAR * (text.length() - from);
+      found = engine.search(compiled, text, from, savedSteps + lent);
+    } catch (RegexEngine.OutOfSteps e) {
+      throw new BadInputException(
+          "the expression "
+              + Names.excerpt(source)
+              + " takes too many steps here; start it with ^, and avoid a repeat inside a repeat");
+    }
+    Match match = found == null ? null : match(found);
+    long passed = (match == null ? text.length() : match.end()) - from + 1L;
+    savedSteps += STEPS_EARNED_PER_CHAR * passed - (engine.steps() - before);
+    savedSteps = Math.min(savedSteps, MAX_SAVED_STEPS);
+    return match;
+  }
+
+  private static Match match(Scriptable found) {
+    int start = ((Number) found.get("index", found)).intValue();
+    return new Match(
+        start,
+        start + ((CharSequence) found.get(0, found)).length(),
+        found.get("groups", found) instanceof Scriptable named ? named : null);
+  }
+}

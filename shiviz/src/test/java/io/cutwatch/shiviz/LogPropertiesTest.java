@@ -1,0 +1,94 @@
+package io.cutwatch.shiviz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.probe.StampKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LogPropertiesTest {
+  private static final int SEEDS = Integer.getInteger("shiviz.seeds", 400);
+
+  @ParameterizedTest
+  @EnumSource(StampKind.class)
+  void theEarliestMatchIsThatOfTheLogsOwnClocks(StampKind kind) {
+    int detected = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Random random = new Random(seed * 7919L);
+      RandomLog log = new RandomLog(random);
+      Checked checked = check(log, log.events, random, kind);
+      Map<String, Long> earliest = new HashMap<>();
+      log.matches()
+          .forEach(match -> match.forEach((host, n) -> earliest.merge(host, n, Math::min)));
+      Map<String, Long> found = new HashMap<>();
+      for (Detection detection : checked.detections) {
+        detection.cut().forEach(entry -> found.put(entry.process(), entry.interval()));
+        detected++;
+      }
+      assertThat(found).as("seed %d", seed).isEqualTo(earliest);
+      assertThat(checked.gaps).as("seed %d", seed).isEmpty();
+    }
+    assertThat(detected).isBetween(SEEDS / 10, SEEDS * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(StampKind.class)
+  void missingEventsGiveNoFalseAlarmAndNoFalseNeverHeld(StampKind kind) {
+    int detectedAfterAGap = 0;
+    for (int seed = 0; seed < 2 * SEEDS; seed++) {
+      Random random = new Random(seed * 7919L);
+      RandomLog log = new RandomLog(random);
+      List<RandomLog.State> kept = new ArrayList<>(log.events);
+      for (int drops = 1 + random.nextInt(3); drops > 0; drops--) {
+        // A host's last event stays, since no clock need name it.
+        RandomLog.State event = kept.get(random.nextInt(kept.size()));
+        if (event.number() < log.states.get(event.host()).size() - 1) {
+          kept.remove(event);
+        }
+      }
+      Checked checked = check(log, kept, random, kind);
+      assertThat(checked.gaps.isEmpty()).as("seed %d", seed).isEqualTo(kept.equals(log.events));
+      for (Detection detection : checked.detections) {
+        assertThat(log.matches()).as("seed %d", seed).anyMatch(m -> agrees(log, detection, m));
+        detectedAfterAGap += detection.afterGaps().isEmpty() ? 0 : 1;
+      }
+    }
+    assertThat(detectedAfterAGap).isGreaterThan(SEEDS / 40);
+  }
+
+  /** Whether a true match has the events at which the detection's notes say its intervals start. */
+  private static boolean agrees(RandomLog log, Detection detection, Map<String, Long> match) {
+    for (CutEntry entry : detection.cut()) {
+      if (entry.note() != null) {
+        int number = Integer.parseInt(entry.note().replaceAll(".*#(\\d+).*", "$1"));
+        RandomLog.State start = log.states.get(entry.process().charAt(1) - '0').get(number);
+        if (!log.holds(start)
+            || !Objects.equals(match.get(entry.process()), log.intervalsThrough(start))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Deals the events in any order into up to three files. */
+  private static Checked check(
+      RandomLog log, List<RandomLog.State> events, Random random, StampKind kind) {
+    List<RandomLog.State> shuffled = new ArrayList<>(events);
+    Collections.shuffle(shuffled, random);
+    Map<Integer, String> texts = new HashMap<>();
+    int files = 1 + random.nextInt(3);
+    shuffled.forEach(event -> texts.merge(random.nextInt(files), event.logged(), String::concat));
+    List<LogText> parts = texts.values().stream().map(text -> new LogText("log", text)).toList();
+    return new Checked(parts, LogFormat.DEFAULT, RandomLog.FLAGS, log.condition(), kind);
+  }
+}
