@@ -11,6 +11,7 @@
   <modules>
     <module>probe</module>
     <module>model</module>
+    <module>os</module>
     <module>history</module>
     <module>wire</module>
     <module>store</module>

@@ -56,17 +56,6 @@
       </exclusions>
     </dependency>
     <dependency>
-      <groupId>io.cutwatch</groupId>
-      <artifactId>cutwatch-launch</artifactId>
-      <version>${project.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>org.bouncycastle</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter-api</artifactId>
       <scope>provided</scope>

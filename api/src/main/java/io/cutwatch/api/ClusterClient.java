@@ -4,6 +4,7 @@ import static io.cutwatch.api.HttpNode.target;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.time.Duration;
@@ -23,7 +24,7 @@ public final class ClusterClient implements Debugger {
   private static final Duration SILENCE = Duration.ofSeconds(10);
   private static final Duration WAIT_SLICE = Duration.ofSeconds(1);
 
-  private final ExecutorService threads = Executors.newCachedThreadPool(ClusterClient::daemon);
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("client"));
   private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
   private final List<HttpNode> nodes;
   private final Failover failover;
@@ -173,11 +174,5 @@ public final class ClusterClient implements Debugger {
 
   private <T> T get(Class<T> type, String target) {
     return failover.call(node -> node.get(type, target, SILENCE));
-  }
-
-  private static Thread daemon(Runnable task) {
-    Thread thread = new Thread(task, "cutwatch-client");
-    thread.setDaemon(true);
-    return thread;
   }
 }

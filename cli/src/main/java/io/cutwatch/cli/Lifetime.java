@@ -2,6 +2,7 @@ package io.cutwatch.cli;
 
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.launch.Launcher;
+import io.cutwatch.os.Daemons;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -24,9 +25,7 @@ final class Lifetime {
     Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
     Long parent = LAUNCHER_PID == null ? Long.getLong(Launcher.PARENT_PID) : LAUNCHER_PID;
     if (parent != null) {
-      Thread watcher = new Thread(() -> exitWith(parent), "cutwatch-parent-watcher");
-      watcher.setDaemon(true);
-      watcher.start();
+      Daemons.start("parent-watcher", () -> exitWith(parent));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,9 +33,7 @@ final class Program implements AutoCloseable {
     } catch (IOException e) {
       throw new BadInputException(String.valueOf(e.getMessage()));
     }
-    copier = new Thread(this::copyOutputToStderr, "cutwatch-program-output");
-    copier.setDaemon(true);
-    copier.start();
+    copier = Daemons.start("program-output", this::copyOutputToStderr);
   }
 
   /** The launcher script sets LC_ALL for the JVM's own sake. */

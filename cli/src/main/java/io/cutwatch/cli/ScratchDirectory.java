@@ -1,6 +1,6 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.launch.Directories;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.shipper.Shipper;
@@ -50,9 +51,7 @@ final class ShipCommand implements Callable<Integer> {
     try (Shipper shipper =
         Shipper.start(new ShipperConfig(name, root, stores, cluster.credential.load(), null))) {
       Lifetime.onSignal(() -> stop(shipper, name));
-      Thread announcer = new Thread(() -> announce(shipper, root, name), "cutwatch-announcer");
-      announcer.setDaemon(true);
-      announcer.start();
+      Daemons.start("announcer", () -> announce(shipper, root, name));
       shipper.awaitTermination();
     }
     return ExitStatus.OK;

@@ -4,11 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Directories;
+import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,9 +98,7 @@ public final class LocalCluster {
 
   private static void createPrivate(Path directory) {
     try {
-      Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      Files.createDirectories(directory, OwnerOnly.DIRECTORY);
     } catch (IOException e) {
       throw new BadInputException(directory + ": cannot be made a directory (" + e + ")");
     }

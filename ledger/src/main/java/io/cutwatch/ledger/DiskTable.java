@@ -1,5 +1,6 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -124,7 +125,7 @@ public final class DiskTable implements Table {
     lock.writeLock().lock();
     try {
       closeDatabase();
-      Directories.delete(files);
+      Directories.deleteTree(files);
       Files.createDirectories(files);
       for (Path file : saved == null ? List.<Path>of() : Directories.list(saved)) {
         Path copy = files.resolve(file.getFileName());

@@ -3,6 +3,7 @@ package io.cutwatch.node;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
   private final RunChecker.Setting setting;
   private final Predicate<Run> placedHere;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(Threads.named("checker-host"));
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("checker-host"));
   private final AtomicBoolean reconcileQueued = new AtomicBoolean();
 
   /** Stopped, but perhaps still writing a checkpoint. A workspace has one user at a time. */

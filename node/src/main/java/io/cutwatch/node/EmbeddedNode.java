@@ -8,6 +8,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.store.StoreConfig;
@@ -131,7 +132,7 @@ public final class EmbeddedNode extends LocalDebugger {
             shipperFailure = e;
           }
         };
-    Threads.named("shipper-supervisor").newThread(await).start();
+    Daemons.start("shipper-supervisor", await);
   }
 
   /**

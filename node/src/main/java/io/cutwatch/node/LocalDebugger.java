@@ -20,6 +20,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
@@ -204,7 +205,7 @@ class LocalDebugger implements Debugger {
             delivery.fail(e);
           }
         };
-    Threads.named("subscription").newThread(feed).start();
+    Daemons.start("subscription", feed);
     return delivery;
   }
 

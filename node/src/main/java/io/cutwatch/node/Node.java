@@ -5,6 +5,7 @@ import io.cutwatch.ledger.raft.LedgerStatus;
 import io.cutwatch.ledger.raft.RaftLedger;
 import io.cutwatch.ledger.raft.RaftLedgerConfig;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
@@ -82,7 +83,7 @@ public final class Node implements AutoCloseable {
   /** Returns once the node listens. It serves requests once it has caught up with its cluster. */
   public static Node start(NodeConfig config) {
     Node node = Resources.build(resources -> new Node(config, resources));
-    Threads.named("node").newThread(node::run).start();
+    Daemons.start("node", node::run);
     return node;
   }
 

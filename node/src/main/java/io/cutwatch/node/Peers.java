@@ -4,6 +4,7 @@ import io.cutwatch.api.HttpNode;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.lang.System.Logger.Level;
@@ -35,7 +36,7 @@ final class Peers implements AutoCloseable {
   private final Peer local;
   private final Supplier<List<Address>> members;
   private final @Nullable SSLSocketFactory tls;
-  private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("peers"));
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("peers"));
 
   Peers(
       Address self, Peer local, Supplier<List<Address>> members, @Nullable Credential credential) {

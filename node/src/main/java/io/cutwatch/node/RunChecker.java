@@ -3,6 +3,7 @@ package io.cutwatch.node;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.store.GrowthListener;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -135,7 +136,7 @@ final class RunChecker implements GrowthListener {
 
   private synchronized void startThread() {
     if (thread == null && !stopped()) {
-      Thread started = Threads.named("checker").newThread(this::runThread);
+      Thread started = Daemons.named("checker").newThread(this::runThread);
       thread = started;
       started.start();
     }

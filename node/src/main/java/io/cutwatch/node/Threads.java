@@ -6,21 +6,12 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Threads and waiting, as the whole node does them. */
+/** Waiting, as the whole node does it. */
 final class Threads {
   private Threads() {}
-
-  static ThreadFactory named(String role) {
-    return task -> {
-      Thread thread = new Thread(task, "cutwatch-" + role);
-      thread.setDaemon(true);
-      return thread;
-    };
-  }
 
   /** Waits for the ledger. Giving up also stops the ledger from trying. */
   static <T> T await(CompletableFuture<T> future, Duration timeout) {

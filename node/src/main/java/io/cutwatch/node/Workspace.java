@@ -3,16 +3,15 @@ package io.cutwatch.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.ledger.Codec;
-import io.cutwatch.ledger.Directories;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,24 +44,20 @@ final class Workspace {
     if (!Files.exists(checkpointFile)) {
       return null;
     }
-    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(checkpointFile));
-    int end = file.limit() - Integer.BYTES;
-    if (end < Integer.BYTES || file.getInt(0) != VERSION || file.getInt(end) != crc(file, end)) {
-      throw new IOException(checkpointFile + " is damaged or of another version");
+    byte[] file = CheckedFile.read(checkpointFile);
+    if (file.length < Integer.BYTES || ByteBuffer.wrap(file).getInt() != VERSION) {
+      throw new IOException(checkpointFile + " is of another version");
     }
-    return Codec.decode(Arrays.copyOfRange(file.array(), Integer.BYTES, end), Checkpoint.class);
+    return Codec.decode(Arrays.copyOfRange(file, Integer.BYTES, file.length), Checkpoint.class);
   }
 
   /** The checkpoint is on disk when this returns. A crash before then leaves the last one. */
   void store(Checkpoint checkpoint) throws IOException {
     byte[] body = Codec.encode(checkpoint);
-    ByteBuffer file =
-        ByteBuffer.allocate(body.length + 2 * Integer.BYTES).putInt(VERSION).put(body);
-    file.putInt(crc(file, file.position()));
-    Path next = Files.write(Files.createDirectories(directory).resolve("next"), file.array());
-    Directories.sync(next);
-    Files.move(next, checkpointFile, StandardCopyOption.ATOMIC_MOVE);
-    Directories.sync(directory);
+    Files.createDirectories(directory);
+    CheckedFile.write(
+        checkpointFile,
+        ByteBuffer.allocate(Integer.BYTES + body.length).putInt(VERSION).put(body).array());
   }
 
   void erase() throws IOException {
@@ -70,12 +65,6 @@ final class Workspace {
     if (Files.deleteIfExists(checkpointFile)) {
       Directories.sync(directory);
     }
-    Directories.delete(directory);
-  }
-
-  private static int crc(ByteBuffer file, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(file.slice(0, length));
-    return (int) crc.getValue();
+    Directories.deleteTree(directory);
   }
 }

@@ -21,13 +21,13 @@ import io.cutwatch.api.Subscription;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.launch.FreePorts;
-import io.cutwatch.ledger.Directories;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
@@ -114,7 +114,7 @@ class ClusterTest {
         app.clash(node);
         seen.add(app.nextDetection());
         if (node == 1) {
-          Directories.delete(cluster.directory(node));
+          Directories.deleteTree(cluster.directory(node));
         }
         cluster.start(node, NodeConfig.Start.RESTART);
         awaitHealthy();

@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,9 +71,7 @@ final class LocalSpools implements Spools {
           return false;
         }
       }
-      Files.createFile(
-          claim,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.createFile(claim, OwnerOnly.FILE);
       return true;
     }
 

@@ -3,10 +3,12 @@ package io.cutwatch.shipper;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.Transport;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +48,7 @@ public final class Shipper implements AutoCloseable {
   public static Shipper start(ShipperConfig config) {
     checkAddresses(config.stores(), config.credential());
     Path root = config.spoolRoot();
-    SpoolLock lock = new SpoolLock(root);
+    DirectoryLock lock = lock(root);
     return new Shipper(
         config.host(),
         config.stores(),
@@ -131,5 +133,15 @@ public final class Shipper implements AutoCloseable {
     ready.complete(false);
     retired.complete(false);
     stopped.complete(true);
+  }
+
+  /** Keeps a second shipper away, since a spool must have one reader. */
+  private static DirectoryLock lock(Path root) {
+    try {
+      return DirectoryLock.tryTake(root, "shipper.lock")
+          .orElseThrow(() -> new BadInputException("the spool " + root + " already has a shipper"));
+    } catch (IOException e) {
+      throw new BadInputException("cannot use " + root + " as a spool: " + e);
+    }
   }
 }

@@ -5,18 +5,18 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Directories;
+import io.cutwatch.os.DirectoryLock;
+import io.cutwatch.os.OwnerOnly;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -26,32 +26,19 @@ import java.util.stream.Stream;
  * number of histories is not bounded by file handles.
  */
 final class LocalDisk implements Disk, Closeable {
-  private static final FileAttribute<?> PRIVATE_DIRECTORY = mode("rwx------");
-  private static final FileAttribute<?> PRIVATE_FILE = mode("rw-------");
-
   /** The JDK keeps a native buffer as large as a thread's largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private final Path root;
-  private final FileChannel lock;
+  private final DirectoryLock lock;
 
   LocalDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
-    Files.createDirectories(root, PRIVATE_DIRECTORY);
+    Files.createDirectories(root, OwnerOnly.DIRECTORY);
     syncDirectory("..");
-    lock = openForWriting("lock");
-    if (!tryLock()) {
-      lock.close();
-      throw new BadInputException(directory + " is in use by another node");
-    }
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
+    lock =
+        DirectoryLock.tryTake(root, "lock")
+            .orElseThrow(() -> new BadInputException(directory + " is in use by another node"));
   }
 
   @Override
@@ -101,9 +88,7 @@ final class LocalDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory(String directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(root.resolve(directory), READ)) {
-      channel.force(true);
-    }
+    Directories.sync(root.resolve(directory));
   }
 
   @Override
@@ -122,29 +107,25 @@ final class LocalDisk implements Disk, Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     lock.close();
   }
 
   private FileChannel openForWriting(String file) throws IOException {
     Path path = root.resolve(file);
     try {
-      return FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE_FILE);
+      return FileChannel.open(path, Set.of(CREATE, WRITE), OwnerOnly.FILE);
     } catch (NoSuchFileException e) {
       // Not the root too: a directory removed under a running store must not pass for its disk.
       if (root.equals(path.getParent())) {
         throw e;
       }
-      Files.createDirectory(path.getParent(), PRIVATE_DIRECTORY);
-      return FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE_FILE);
+      Files.createDirectory(path.getParent(), OwnerOnly.DIRECTORY);
+      return FileChannel.open(path, Set.of(CREATE, WRITE), OwnerOnly.FILE);
     }
   }
 
   private static ByteBuffer rest(byte[] bytes, int done) {
     return ByteBuffer.wrap(bytes, done, Math.min(bytes.length - done, MAX_TRANSFER_BYTES));
-  }
-
-  private static FileAttribute<?> mode(String permissions) {
-    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
   }
 }

@@ -113,10 +113,6 @@ public final class StoreServer implements AutoCloseable {
   public void close() {
     transport.close();
     workers.forEach(ThreadWorker::close);
-    try {
-      disk.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    disk.close();
   }
 }

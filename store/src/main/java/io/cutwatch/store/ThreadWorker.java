@@ -1,5 +1,6 @@
 package io.cutwatch.store;
 
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -18,13 +19,7 @@ final class ThreadWorker implements Worker, AutoCloseable {
 
   ThreadWorker(String name, Executor storeThread) {
     this.storeThread = storeThread;
-    thread =
-        Executors.newSingleThreadExecutor(
-            task -> {
-              Thread worker = new Thread(task, name);
-              worker.setDaemon(true);
-              return worker;
-            });
+    thread = Executors.newSingleThreadExecutor(Daemons.named(name));
   }
 
   @Override

@@ -29,15 +29,15 @@ class ArchitectureTest {
     "history,  probe",
     "watch,    model",
     "checker,  model watch history probe",
-    "wire,     model",
-    "store,    model wire",
-    "shipper,  model wire probe",
-    "ledger,   model watch wire",
-    "api,      model wire",
+    "wire,     model os",
+    "store,    model os wire",
+    "shipper,  model os wire probe",
+    "ledger,   model os watch wire",
+    "api,      model os wire",
     "trace,    model watch probe",
     "shiviz,   model watch trace",
     "report,   model watch api",
-    "launch,   model wire api",
+    "launch,   model os wire api",
     "verify,   model watch history probe api",
   })
   void aPartFollowsOnlyItsArrows(String part, String allowed) {
@@ -52,7 +52,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"probe", "oracle", "model"})
+  @ValueSource(strings = {"probe", "oracle", "model", "os"})
   void aPartNeedsOnlyTheJdk(String part) {
     classes()
         .that()

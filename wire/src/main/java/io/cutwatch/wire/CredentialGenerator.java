@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.OwnerOnly;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
@@ -11,7 +12,6 @@ import java.nio.channels.Channels;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -42,11 +42,9 @@ final class CredentialGenerator {
 
   static void write(Path file) {
     KeyStore keys = generate();
-    var ownerOnly =
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     try (OutputStream out =
         Channels.newOutputStream(
-            Files.newByteChannel(file, Set.of(CREATE_NEW, WRITE), ownerOnly))) {
+            Files.newByteChannel(file, Set.of(CREATE_NEW, WRITE), OwnerOnly.FILE))) {
       keys.store(out, Credential.PASSWORD.toCharArray());
     } catch (FileAlreadyExistsException e) {
       throw new BadInputException(file + ": already exists, and a credential is never replaced");

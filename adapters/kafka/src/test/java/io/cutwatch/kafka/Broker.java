@@ -1,7 +1,7 @@
 package io.cutwatch.kafka;
 
-import io.cutwatch.launch.Directories;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
 import java.io.OutputStream;

@@ -2,6 +2,7 @@ package io.cutwatch.ledger.raft;
 
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.raft.PeerState.Standing;
+import io.cutwatch.os.CheckedFile;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;

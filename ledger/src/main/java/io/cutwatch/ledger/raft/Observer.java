@@ -1,7 +1,6 @@
 package io.cutwatch.ledger.raft;
 
-import io.cutwatch.ledger.Directories;
-import io.cutwatch.ledger.raft.Threads.StopSignal;
+import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -140,7 +139,7 @@ final class Observer implements Runnable {
 
   private void copy(Address voter, Snapshots.Listing snapshot)
       throws IOException, InterruptedException {
-    Directories.delete(download);
+    Directories.deleteTree(download);
     Files.createDirectories(download);
     try {
       for (Map.Entry<String, Long> file : snapshot.files().entrySet()) {
@@ -159,7 +158,7 @@ final class Observer implements Runnable {
       }
       replica.restore(snapshot.position().index(), download);
     } finally {
-      Directories.delete(download);
+      Directories.deleteTree(download);
     }
   }
 }

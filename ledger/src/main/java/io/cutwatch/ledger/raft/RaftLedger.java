@@ -6,17 +6,14 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.raft.LedgerStatus.Role;
-import io.cutwatch.ledger.raft.Threads.StopSignal;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +36,7 @@ public final class RaftLedger implements Ledger {
   private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
 
   private final Address self;
-  private final FileChannel lock;
+  private final DirectoryLock lock;
   private final StopSignal stop = new StopSignal();
   private final Rpc rpc;
   private final Submitter submitter;
@@ -49,7 +46,7 @@ public final class RaftLedger implements Ledger {
   private final Supervisor supervisor;
   private final List<Thread> threads = new ArrayList<>();
 
-  private RaftLedger(RaftLedgerConfig config, FileChannel lock) {
+  private RaftLedger(RaftLedgerConfig config, DirectoryLock lock) {
     this.self = config.self();
     this.lock = lock;
     rpc = new Rpc(config.credential());
@@ -74,27 +71,17 @@ public final class RaftLedger implements Ledger {
       throw new BadInputException(
           "cannot listen on " + config.self().ledger() + ": " + Objects.toString(e.getCause(), ""));
     }
-    ledger.threads.add(Threads.daemon("supervise", ledger.supervisor));
-    ledger.threads.add(Threads.daemon("observe", ledger.supervisor.observer()));
-
-    ledger.threads.add(Threads.daemon("witness", ledger::bearWitness));
+    ledger.threads.add(Daemons.named("ledger-supervise").newThread(ledger.supervisor));
+    ledger.threads.add(Daemons.named("ledger-observe").newThread(ledger.supervisor.observer()));
+    ledger.threads.add(Daemons.named("ledger-witness").newThread(ledger::bearWitness));
     ledger.threads.forEach(Thread::start);
     return ledger;
   }
 
-  private static FileChannel lock(Path directory) {
+  private static DirectoryLock lock(Path directory) {
     try {
-      Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      FileChannel file =
-          FileChannel.open(
-              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      if (file.tryLock() == null) {
-        file.close();
-        throw new BadInputException(directory + " is in use by another node");
-      }
-      return file;
+      return DirectoryLock.tryTake(directory, "lock")
+          .orElseThrow(() -> new BadInputException(directory + " is in use by another node"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -286,8 +273,6 @@ public final class RaftLedger implements Ledger {
       lock.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.DiskTable;
 import io.cutwatch.ledger.LedgerState;
+import io.cutwatch.os.CheckedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.cutwatch.ledger.raft;
 
-import io.cutwatch.ledger.Directories;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -61,8 +61,8 @@ final class Snapshots implements StateMachineStorage {
   /** Returns false if the replica is not at this position. */
   boolean take(Position position, Replica replica) throws IOException {
     Path draft = root.resolve("draft");
-    Directories.delete(draft);
-    Directories.delete(root.resolve("draft.tmp"));
+    Directories.deleteTree(draft);
+    Directories.deleteTree(root.resolve("draft.tmp"));
     if (!replica.save(position.index(), draft)) {
       return false;
     }
@@ -131,7 +131,7 @@ final class Snapshots implements StateMachineStorage {
   public void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
     List<Position> all = positions();
     for (Position old : all.subList(0, Math.max(0, all.size() - KEPT))) {
-      Directories.delete(directory(old));
+      Directories.deleteTree(directory(old));
     }
   }
 

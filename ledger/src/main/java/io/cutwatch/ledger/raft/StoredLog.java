@@ -1,6 +1,6 @@
 package io.cutwatch.ledger.raft;
 
-import io.cutwatch.ledger.Directories;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package io.cutwatch.ledger.raft;
 
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class Submitter implements AutoCloseable {
   private final Map<UUID, List<Open>> open = new HashMap<>();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
-          1, task -> Threads.daemon("submit", task), new ThreadPoolExecutor.DiscardPolicy());
+          1, Daemons.named("ledger-submit"), new ThreadPoolExecutor.DiscardPolicy());
   private boolean closed;
 
   /** The way to the leader. The future completes once the entry is committed. */

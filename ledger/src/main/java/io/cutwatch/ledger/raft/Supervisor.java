@@ -1,7 +1,6 @@
 package io.cutwatch.ledger.raft;
 
 import io.cutwatch.ledger.raft.PeerState.Standing;
-import io.cutwatch.ledger.raft.Threads.StopSignal;
 import io.cutwatch.ledger.raft.Voter.Ticket;
 import io.cutwatch.wire.Address;
 import java.io.IOException;

@@ -1,7 +1,8 @@
 package io.cutwatch.ledger.raft;
 
 import io.cutwatch.ledger.Codec;
-import io.cutwatch.ledger.Directories;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +93,7 @@ final class VoterDisk {
     if (Files.deleteIfExists(identityFile)) {
       Directories.sync(root);
     }
-    Directories.delete(root);
+    Directories.deleteTree(root);
     Files.createDirectories(storage());
   }
 

@@ -3,11 +3,11 @@ package io.cutwatch.ledger.raft;
 import static io.cutwatch.ledger.raft.TestCluster.RUN;
 import static io.cutwatch.ledger.raft.TestCluster.WATCH;
 
-import io.cutwatch.ledger.Directories;
 import io.cutwatch.ledger.Findings;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.model.Detection;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ final class LedgerMeasurement {
           default -> throw new IllegalArgumentException(what);
         }
       } finally {
-        Directories.delete(root);
+        Directories.deleteTree(root);
       }
     }
   }

@@ -2,7 +2,7 @@ package io.cutwatch.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.ledger.Directories;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class LostDiskTest extends ClusterFixture {
       String before = cluster.seated(node);
       cluster.record(node, 20);
       cluster.stop(node);
-      Directories.delete(cluster.directory(node));
+      Directories.deleteTree(cluster.directory(node));
       // It may be told to initialise again, or be given no peers at all.
       cluster.start(node, node == 0, node == 2 ? List.of() : List.of(cluster.address(2)));
       assertThat(cluster.seated(node)).isNotEqualTo(before);
@@ -64,7 +64,7 @@ class LostDiskTest extends ClusterFixture {
     cluster.stop(2);
     cluster.record(0, 100);
     cluster.stop(0, 1);
-    Directories.delete(cluster.directory(1));
+    Directories.deleteTree(cluster.directory(1));
     cluster.start(1, true);
     cluster.start(2, true);
     cluster.assertStalled(1, 2);

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.ledger.Command;
-import io.cutwatch.ledger.Directories;
 import io.cutwatch.ledger.Findings;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
@@ -195,7 +195,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void copy(Path from, Path to) throws IOException {
-    Directories.delete(to);
+    Directories.deleteTree(to);
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.toList()) {
         Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);

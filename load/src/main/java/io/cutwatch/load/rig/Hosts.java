@@ -1,5 +1,6 @@
 package io.cutwatch.load.rig;
 
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -13,7 +14,8 @@ import java.util.concurrent.Future;
 
 /** Calls many hosts at once. */
 final class Hosts {
-  private static final ExecutorService THREADS = Executors.newCachedThreadPool(Hosts::daemon);
+  private static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(Daemons.named("host-call"));
 
   interface Call<T> {
     T on(Host host) throws IOException;
@@ -53,11 +55,5 @@ final class Hosts {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
-  }
-
-  private static Thread daemon(Runnable task) {
-    Thread thread = new Thread(task, "host-call");
-    thread.setDaemon(true);
-    return thread;
   }
 }

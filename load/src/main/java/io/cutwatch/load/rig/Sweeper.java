@@ -2,7 +2,7 @@ package io.cutwatch.load.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutwatch.launch.Directories;
+import io.cutwatch.os.Directories;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -4,6 +4,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.load.rig.Saboteur;
 import io.cutwatch.load.rig.Saboteur.Fault;
 import io.cutwatch.load.tidewater.Mark;
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,9 +47,7 @@ final class NodeFaults {
   }
 
   void start() {
-    Thread thread = new Thread(task, "faults");
-    thread.setDaemon(true);
-    thread.start();
+    Daemons.start("faults", task);
   }
 
   /** Returns once the last fault has healed. */

@@ -1,4 +1,4 @@
-package io.cutwatch.ledger;
+package io.cutwatch.os;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,12 +19,16 @@ public final class Directories {
     }
   }
 
-  /** Deletes the directory and all that is in it, if it exists. */
-  public static void delete(Path directory) throws IOException {
+  public static boolean isMissingOrEmpty(Path directory) throws IOException {
+    return !Files.exists(directory) || list(directory).isEmpty();
+  }
+
+  /** Deletes a directory, if it exists, with all that is in it. It follows no links. */
+  public static void deleteTree(Path directory) throws IOException {
     if (Files.exists(directory)) {
       try (Stream<Path> files = Files.walk(directory)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
+          Files.deleteIfExists(file);
         }
       }
     }

@@ -1,6 +1,5 @@
-package io.cutwatch.ledger.raft;
+package io.cutwatch.os;
 
-import io.cutwatch.ledger.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -10,10 +9,10 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** A small file that is replaced as a whole, durably: its content, then a CRC-32C of that. */
-final class CheckedFile {
+public final class CheckedFile {
   private CheckedFile() {}
 
-  static void write(Path file, byte[] content) throws IOException {
+  public static void write(Path file, byte[] content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     ByteBuffer bytes = ByteBuffer.allocate(content.length + Integer.BYTES);
     Files.write(draft, bytes.put(content).putInt(checksum(content)).array());
@@ -22,7 +21,7 @@ final class CheckedFile {
     Directories.sync(file.toAbsolutePath().resolve("..").normalize());
   }
 
-  static byte[] read(Path file) throws IOException {
+  public static byte[] read(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int length = bytes.length - Integer.BYTES;
     byte[] content = Arrays.copyOf(bytes, Math.max(0, length));
