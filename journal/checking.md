@@ -44,3 +44,15 @@ be listed. Three designs were weighed before any code:
 **Damaged stamps.** A taint bit alone spreads through a connected system in milliseconds, and would
 make everything after one bad stamp unknown for ever. The rescue is that no event precedes its own
 past: an end that follows the damaged receive cannot have been its cause.
+
+**Keys that change hands in strict turns.** With a track for each process and key, every lock touched
+three or four scattered pages. A replay of the standard load filled a 192 MiB page cache in under a
+minute, and its cost for each tenth of the run then rose from about 1.6 s to 3.4 s. `Turns` notes such
+intervals in the key's own record and in a sequential log, and enters them in tracks only in batches
+or on an overlap. The same replay went from 22.3 s to 18.3 s of thread time, with a third less cache
+(busy machine, one run each). The property tests caught the first version: `Gate` has to see every rise.
+
+**WITHIN.** Holders that take turns by time alone never talk, so Lamport order said nothing, and
+300,000 lease changes had not been checked after 40 s. Merging by wall time fixed that (2.6 s), but a
+barrier by wall time alone made a causal chain under `WITHIN 1s` take 37 s. A barrier now works in
+both senses, and both take about 2 s.

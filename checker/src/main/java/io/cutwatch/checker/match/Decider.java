@@ -98,7 +98,7 @@ final class Decider {
     List<TrackedIntervals> parts = new ArrayList<>();
     for (List<Literal> part : instance.parts()) {
       long through = indexedThrough.applyAsLong(part.get(0).process());
-      parts.add(new TrackedIntervals(part, index.tracks(), through));
+      parts.add(new TrackedIntervals(part, index, through));
     }
     return parts;
   }

@@ -17,12 +17,13 @@ final class Gate {
   private final Join join;
   private boolean open;
 
-  private Gate(RunIndex run, Pattern pattern, KeyIndex index, long variables, List<Atom> atoms) {
-    this.variables = variables;
+  Gate(RunIndex run, Pattern pattern, KeyIndex index, List<Atom> atoms) {
+    variables = atoms.stream().mapToLong(Gate::variablesOf).reduce(0, (a, b) -> a | b);
     join = new Join(run, pattern, new JoinPlan(atoms), index, this::open);
   }
 
-  static List<Gate> of(RunIndex run, Pattern pattern, KeyIndex index) {
+  /** The atoms of each gate that the pattern should have. */
+  static List<List<Atom>> atomsFor(Pattern pattern) {
     List<Long> sets = new ArrayList<>();
     for (Atom atom : pattern.triggers()) {
       long own = variablesOf(atom);
@@ -30,15 +31,10 @@ final class Gate {
       sets.removeIf(set -> set == own || (set & own) != 0);
       sets.add(joined);
     }
-    List<Gate> gates = new ArrayList<>();
-    for (long set : sets) {
-      List<Atom> atoms =
-          pattern.triggers().stream().filter(atom -> (variablesOf(atom) & set) != 0).toList();
-      if (sets.size() > 1 && atoms.size() > 1) {
-        gates.add(new Gate(run, pattern, index, set, atoms));
-      }
-    }
-    return gates;
+    return sets.stream()
+        .map(set -> pattern.triggers().stream().filter(a -> (variablesOf(a) & set) != 0).toList())
+        .filter(atoms -> sets.size() > 1 && atoms.size() > 1)
+        .toList();
   }
 
   private static long variablesOf(Atom atom) {

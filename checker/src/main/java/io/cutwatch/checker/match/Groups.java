@@ -15,16 +15,17 @@ import java.util.function.LongConsumer;
  * held it, each with its track.
  *
  * <pre>
- * group:  flag, table, holders, six words for {@link Succession}, key
+ * group:  six words for {@link Succession}, table, holders, {@link Turns}, flag, key
  * table:  (timeline + 1) * 2^40 + track, or 0
  * </pre>
  */
 final class Groups {
-  private static final int FLAG = 0;
-  private static final int TABLE = 1;
-  private static final int HOLDERS = 2;
-  static final int SUCCESSION = 3;
-  private static final int KEY = 9;
+  static final int SUCCESSION = 0;
+  private static final int TABLE = 6;
+  private static final int HOLDERS = 7;
+  static final int TURNS = 8;
+  private static final int FLAG = TURNS + Turns.WORDS;
+  private static final int KEY = FLAG + 1;
 
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;

@@ -80,7 +80,7 @@ final class Join {
         return;
       }
       if (atom.flag() != Atom.EXISTS
-          && !newcomer.mayOverlap(tracks.find(process, atom.flag(), key))) {
+          && !newcomer.mayOverlap(index.track(process, atom.flag(), key))) {
         return;
       }
     }

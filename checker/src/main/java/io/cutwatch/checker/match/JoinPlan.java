@@ -36,6 +36,20 @@ final class JoinPlan {
             .anyMatch(atom -> atom.flag() == flag && atom.processVariable() != NO_VARIABLE);
   }
 
+  /** Whether each trigger of this flag has a twin: the same key, on another process variable. */
+  boolean needsTwoHolders(int flag) {
+    List<Atom> atoms = triggers.stream().filter(atom -> atom.flag() == flag).toList();
+    return atoms.stream().allMatch(atom -> atoms.stream().anyMatch(other -> areTwins(atom, other)));
+  }
+
+  private static boolean areTwins(Atom one, Atom other) {
+    return one.keyVariable() == other.keyVariable()
+        && one.key().equals(other.key())
+        && one.processVariable() != NO_VARIABLE
+        && other.processVariable() != NO_VARIABLE
+        && one.processVariable() != other.processVariable();
+  }
+
   Atom[] after(Atom trigger) {
     Atom[] order = orders.get(trigger.term());
     if (order == null) {

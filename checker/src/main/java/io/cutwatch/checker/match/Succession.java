@@ -83,6 +83,30 @@ final class Succession {
     scratch.set(group + STALE, 0);
   }
 
+  /** Whether it is plain that the newcomer follows the end of every holder. */
+  boolean followsAll(long group) {
+    long only = scratch.get(group + FIRST_ACTIVE);
+    return only == NULL
+        || (only == scratch.get(group + BARRIER_TRACK)
+            && scratch.get(only + Tracks.SUCCESSION) == END
+            && senseInWhichItIsOver(only) == BY_CAUSE);
+  }
+
+  /** Every other holder of the track's key went down before this start of it. */
+  void leaveOnly(long track, long start) {
+    long group = tracks.group(track);
+    long former = scratch.get(group + FIRST_ACTIVE);
+    if (former != NULL) {
+      scratch.set(former + Tracks.SUCCESSION, NULL);
+      scratch.set(group + FIRST_ACTIVE, NULL);
+    }
+    activate(group, track);
+    scratch.set(group + BARRIER_TRACK, track);
+    scratch.set(group + BARRIER_TIME, start);
+    scratch.set(group + SENSES, BY_CAUSE);
+    scratch.set(group + STALE, 0);
+  }
+
   /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
   void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
     // If the barrier's holder needs no visit, it overlaps all the time, and asking would be slow.

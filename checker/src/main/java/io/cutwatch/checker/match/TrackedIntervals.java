@@ -19,6 +19,7 @@ final class TrackedIntervals implements Intervals {
 
   private final Timeline timeline;
   private final Breaks breaks;
+  private final KeyIndex index;
   private final Tracks tracks;
   private final List<Literal> literals;
   private final long[] trackOf;
@@ -33,15 +34,16 @@ final class TrackedIntervals implements Intervals {
   private long blockingTrack = Scratch.NULL;
 
   /** The tracks have every change up to {@code through}. */
-  TrackedIntervals(List<Literal> literals, Tracks tracks, long through) {
+  TrackedIntervals(List<Literal> literals, KeyIndex index, long through) {
     this.literals = literals;
-    this.tracks = tracks;
+    this.index = index;
+    tracks = index.tracks();
     this.through = through;
     timeline = literals.get(0).process();
     breaks = timeline.breaks();
     trackOf = new long[literals.size()];
     for (int i = 0; i < trackOf.length; i++) {
-      trackOf[i] = tracks.find(timeline, literals.get(i).flag(), literals.get(i).key());
+      trackOf[i] = index.track(timeline, literals.get(i).flag(), literals.get(i).key());
     }
   }
 
@@ -156,7 +158,7 @@ final class TrackedIntervals implements Intervals {
     if (trackOf.length == 1 && !literals.get(0).negated() && breaks.firstHole() > start) {
       return (tracks.countWhile(trackOf[0], time -> time <= start) + 1) / 2;
     }
-    TrackedIntervals earlier = new TrackedIntervals(literals, tracks, through);
+    TrackedIntervals earlier = new TrackedIntervals(literals, index, through);
     long number = 1;
     for (; earlier.findHead() && earlier.start < start; earlier.drop()) {
       number++;

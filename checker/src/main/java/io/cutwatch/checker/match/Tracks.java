@@ -52,21 +52,26 @@ final class Tracks {
     shelves = new HashIndex(scratch);
   }
 
-  long find(Timeline timeline, int flag, String key) {
-    return groups.track(groups.find(flag, key), timeline.number());
-  }
-
-  long findOrCreate(Timeline timeline, int flag, String key) {
-    long group = groups.find(flag, key);
-    long track = groups.track(group, timeline.number());
+  long findOrCreate(long group, int timeline) {
+    long track = groups.track(group, timeline);
     if (track == NULL) {
-      group = group == NULL ? groups.create(flag, key) : group;
       track = scratch.allocate(Arena.TRACKS, TRACK_WORDS);
-      scratch.set(track + TIMELINE, timeline.number());
+      scratch.set(track + TIMELINE, timeline);
       scratch.set(track + GROUP, group);
-      groups.addHolder(group, timeline.number(), track);
+      groups.addHolder(group, timeline, track);
     }
     return track;
+  }
+
+  /** For patterns that need neither wall times nor lowered shelves. An end of 0 leaves it open. */
+  void addInterval(long track, long start, long end) {
+    if (end == 0) {
+      toggle(track, start, 0);
+    } else {
+      times.append(track, start);
+      times.append(track, end);
+      scratch.set(track + LAST, end);
+    }
   }
 
   void toggle(long track, long time, long wall) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -33,7 +34,6 @@ final class VariableMatcher implements Matcher {
   private final RunIndex run;
   private final Pattern pattern;
   private final BitSet flags = new BitSet();
-  private final BitSet contested = new BitSet();
 
   /** The flags whose key is always the variable by which instances are shared out. */
   private final BitSet sharedOut = new BitSet();
@@ -42,7 +42,7 @@ final class VariableMatcher implements Matcher {
   private final Int2ObjectHashMap<List<Atom>> triggers = new Int2ObjectHashMap<>();
   private final MergedEvents events;
   private final KeyIndex index;
-  private final Tracks tracks;
+  private final LongConsumer fell;
   private final Decider decider;
   private final Join join;
   private final List<Gate> gates;
@@ -65,7 +65,7 @@ final class VariableMatcher implements Matcher {
             .findFirst()
             .orElse(NO_VARIABLE);
     pattern.atoms().forEach(atom -> flags.set(atom.flag()));
-    flags.stream().filter(plan::choosesHolders).forEach(contested::set);
+
     sharedOut.or(flags);
     pattern.atoms().stream()
         .filter(atom -> shareVariable == NO_VARIABLE || atom.keyVariable() != shareVariable)
@@ -74,11 +74,13 @@ final class VariableMatcher implements Matcher {
       triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
     }
     events = new MergedEvents(run, flags, watch.limits().withinMicros() != null);
-    index = new KeyIndex(watch, plan);
-    tracks = index.tracks();
+    List<List<Atom>> gated = Gate.atomsFor(pattern);
+    index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
+
     decider = new Decider(watch, pattern, index, events::through);
+    fell = decider.agenda()::fell;
     join = new Join(run, pattern, plan, index, this::propose);
-    gates = Gate.of(run, pattern, index);
+    gates = gated.stream().map(atoms -> new Gate(run, pattern, index, atoms)).toList();
   }
 
   @Override
@@ -124,39 +126,21 @@ final class VariableMatcher implements Matcher {
     String key = event.key();
     events.pass(feed, ripeness);
     if (clears) {
-      flags.stream().forEach(cleared -> lowerAll(process, cleared, time, wall));
+      flags.stream().forEach(cleared -> index.lowerAll(process, cleared, time, wall, fell));
     } else if (flags.get(flag) && (!sharedOut.get(flag) || ownsKey(key))) {
       if (raises) {
         raise(process, flag, key, time, wall);
       } else {
-        lower(tracks.find(process, flag, key), time, wall);
+        index.lower(process, flag, key, time, wall, fell);
       }
     }
   }
 
   private void raise(Timeline process, int flag, String key, long time, long wall) {
-    long track = tracks.findOrCreate(process, flag, key);
-    if (!tracks.isUp(track)) {
-      tracks.toggle(track, time, wall);
-      index.newcomer().arrive(process, time);
-      if (contested.get(flag)) {
-        index.succession().admit(track);
-      }
+    long track = index.raise(process, flag, key, time, wall);
+    if (track != NULL) {
       proposeAs(flag, process, key, track);
       index.succession().advance(track);
-    }
-  }
-
-  private void lower(long track, long time, long wall) {
-    if (tracks.isUp(track)) {
-      tracks.toggle(track, time, wall);
-      decider.agenda().fell(track);
-    }
-  }
-
-  private void lowerAll(Timeline process, int flag, long time, long wall) {
-    for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.firstUp(process, flag)) {
-      lower(up, time, wall);
     }
   }
 

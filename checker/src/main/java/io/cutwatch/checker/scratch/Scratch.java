@@ -16,6 +16,7 @@ public final class Scratch {
     GROUPS,
     HOLDERS,
     TRACKS,
+    TURNS,
     INSTANCES
   }
 
