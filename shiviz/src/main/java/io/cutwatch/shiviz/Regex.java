@@ -19,12 +19,13 @@ final class Regex {
   private static final long MAX_SAVED_STEPS = 300_000_000;
   private static final long STEPS_EARNED_PER_CHAR = 5000;
 
-  /** Lets one search cross a long stretch without a match, if it does so in linear time. */
-  private static final long STEPS_LENT_PER_CHAR = 20;
-
   private final RegexEngine engine;
   private final String source;
   private final Scriptable compiled;
+
+  /** Matches at an index if the expression does anywhere on the rest of that line. */
+  private final Scriptable onThisLine;
+
   private final List<String> groups;
   private long savedSteps = MAX_SAVED_STEPS;
 
@@ -43,6 +44,20 @@ final class Regex {
     }
   }
 
+  /** A search ran out of steps on the line of an index. The caller knows its file and number. */
+  static final class TooSlow extends BadInputException {
+    private static final long serialVersionUID = 1L;
+    final int index;
+
+    TooSlow(String source, int index) {
+      super(
+          "the expression "
+              + Names.excerpt(source)
+              + " takes too many steps here; start it with ^, and avoid a repeat inside a repeat");
+      this.index = index;
+    }
+  }
+
   /** {@code origin} says where the user wrote it, and starts any refusal. */
   Regex(RegexEngine engine, String source, String origin) {
     if (source.length() > MAX_CHARS) {
@@ -52,9 +67,10 @@ final class Regex {
     this.engine = engine;
     this.source = source;
     try {
-      compiled = engine.compile(source);
+      compiled = engine.compile(source, "g");
+      onThisLine = engine.compile("[^\\n]*?(?:" + source + ")", "y");
       // JavaScript lists the names of groups only in a match, which the empty branch ensures.
-      Scriptable match = engine.search(engine.compile("|" + source), "", 0, MAX_SAVED_STEPS);
+      Scriptable match = engine.search(engine.compile("|" + source, "g"), "", 0, MAX_SAVED_STEPS);
       groups =
           match != null && match.get("groups", match) instanceof Scriptable named
               ? Arrays.stream(named.getIds()).map(String::valueOf).toList()
@@ -76,24 +92,45 @@ final class Regex {
     return groups;
   }
 
-  /** The first match from an index on. A refusal says nothing of the place: the caller adds it. */
+  /** The first match from an index on. */
   @Nullable Match find(String text, int from) {
-    long before = engine.steps();
-    Scriptable found;
     try {
-      long lent = STEPS_LENT_PER_CHAR * (text.length() - from);
-      found = engine.search(compiled, text, from, savedSteps + lent);
+      return search(compiled, text, from, savedSteps / 3, text.length());
     } catch (RegexEngine.OutOfSteps e) {
-      throw new BadInputException(
-          "the expression "
-              + Names.excerpt(source)
-              + " takes too many steps here; start it with ^, and avoid a repeat inside a repeat");
+      return findLineByLine(text, from);
     }
-    Match match = found == null ? null : match(found);
-    long passed = (match == null ? text.length() : match.end()) - from + 1L;
-    savedSteps += STEPS_EARNED_PER_CHAR * passed - (engine.steps() - before);
-    savedSteps = Math.min(savedSteps, MAX_SAVED_STEPS);
-    return match;
+  }
+
+  /** This is slower, but tells a long stretch without a match from a line that never ends. */
+  private @Nullable Match findLineByLine(String text, int from) {
+    for (int start = from; start <= text.length(); ) {
+      int newline = text.indexOf('\n', start);
+      int end = newline < 0 ? text.length() : newline;
+      try {
+        if (search(onThisLine, text, start, savedSteps, end) != null) {
+          return search(compiled, text, start, MAX_SAVED_STEPS, end);
+        }
+      } catch (RegexEngine.OutOfSteps e) {
+        throw new TooSlow(source, start);
+      }
+      start = end + 1;
+    }
+    return null;
+  }
+
+  /** Finding no match counts as getting as far as {@code end}. */
+  private @Nullable Match search(Scriptable what, String text, int from, long maxSteps, int end) {
+    long before = engine.steps();
+    long passed = 0;
+    try {
+      Scriptable found = engine.search(what, text, from, maxSteps);
+      Match match = found == null ? null : match(found);
+      passed = (match == null ? end : match.end()) - from + 1L;
+      return match;
+    } finally {
+      savedSteps += STEPS_EARNED_PER_CHAR * passed - (engine.steps() - before);
+      savedSteps = Math.min(savedSteps, MAX_SAVED_STEPS);
+    }
   }
 
   private static Match match(Scriptable found) {

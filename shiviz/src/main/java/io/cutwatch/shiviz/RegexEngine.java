@@ -23,9 +23,9 @@ final class RegexEngine extends ContextFactory implements AutoCloseable {
     scope = context.initSafeStandardObjects();
   }
 
-  /** A global expression whose {@code ^} and {@code $} match at every line, as in ShiViz. */
-  Scriptable compile(String source) {
-    return context.newObject(scope, "RegExp", new Object[] {source, "gm"});
+  /** Besides these flags, {@code ^} and {@code $} match at every line, as in ShiViz. */
+  Scriptable compile(String source, String flags) {
+    return context.newObject(scope, "RegExp", new Object[] {source, flags + "m"});
   }
 
   /** Returns JavaScript's result of {@code exec}, searching from an index. */

@@ -1,6 +1,5 @@
 package io.cutwatch.shiviz;
 
-import io.cutwatch.model.BadInputException;
 import org.jspecify.annotations.Nullable;
 
 /** The text of one execution in one file, which starts at index {@code offset} of that file. */
@@ -9,9 +8,8 @@ record Section(LogText source, String label, int offset, String text, Regex even
   Regex.@Nullable Match find(Regex regex, int from) {
     try {
       return regex.find(text, from);
-    } catch (BadInputException e) {
-      boolean atLineEnd = from > 0 && text.startsWith("\n", from);
-      throw source.refusal(offset + from + (atLineEnd ? 1 : 0), e.getMessage());
+    } catch (Regex.TooSlow e) {
+      throw source.refusal(offset + e.index, e.getMessage());
     }
   }
 

@@ -13,6 +13,9 @@ final class Sections {
   private static final List<String> REQUIRED_GROUPS = List.of("host", "clock", "event");
   private static final int MAX_LISTED = 20;
 
+  /** A space after a clock would otherwise hide its event. */
+  private static final String GOVECTOR_AS_SAVED = LogFormat.GOVECTOR.replace("\\n", "[ \\t]*\\n");
+
   private final RegexEngine engine;
   private final LogFormat format;
 
@@ -85,7 +88,8 @@ final class Sections {
       origin = InputFiles.place(file.file(), 1);
       source = header.isEmpty() ? LogFormat.GOVECTOR : header.get(0).strip();
     }
-    Regex regex = new Regex(engine, source, origin);
+    Regex regex =
+        new Regex(engine, source.equals(LogFormat.GOVECTOR) ? GOVECTOR_AS_SAVED : source, origin);
     for (String group : REQUIRED_GROUPS) {
       if (!regex.groups().contains(group)) {
         throw new BadInputException(origin + ": the expression has no group (?<" + group + ">...)");

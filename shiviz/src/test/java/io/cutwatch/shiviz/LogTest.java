@@ -36,10 +36,6 @@ class LogTest {
     return Checked.of(text, LogFormat.DEFAULT, FLAGS, condition);
   }
 
-  private static LogFormat regex(String regex) {
-    return new LogFormat(regex, null, null, null);
-  }
-
   private static void assertRefused(Runnable reading, String start) {
     assertThatThrownBy(reading::run)
         .isInstanceOf(BadInputException.class)
@@ -81,7 +77,8 @@ class LogTest {
 
   @Test
   void readsFilesAsPeopleSaveThem(@TempDir Path directory) throws IOException {
-    String saved = ("\uFEFF" + LogFormat.GOVECTOR + "\n\n" + OVERLAP.strip()).replace("\n", "\r\n");
+    String saved =
+        ("\uFEFF" + LogFormat.GOVECTOR + "\n\n" + OVERLAP.strip()).replace("\n", " \r\n");
     for (var charset : List.of(UTF_8, StandardCharsets.UTF_16LE)) {
       LogText text = LogText.read(Files.writeString(directory.resolve("log"), saved, charset));
       Checked checked =
@@ -109,7 +106,9 @@ class LogTest {
   @Test
   void aPatternCanPickItsOwnHostOutOfAnotherGroup() {
     String text = log("a.1 {\\'a.1\\' : 1} x a.1=0 ab1=1|ab1 {\\'ab1\\':1} x a.1=0 ab1=1");
-    LogFormat format = regex("(?<host>\\S+) (?<clock>{.*}) (?<event>\\w+) (?<all_states>[^\\n]*)");
+    LogFormat format =
+        new LogFormat(
+            "(?<host>\\S+) (?<clock>{.*}) (?<event>\\w+) (?<all_states>[^\\n]*)", null, null, null);
     Checked checked =
         Checked.of(text, format, "f: {while: {event: x, all_states: '${host}=1'}}", "f@$p");
     assertThat(checked.detections)
@@ -207,6 +206,13 @@ class LogTest {
     assertRefused(
         () -> Checked.of(text, LogFormat.DEFAULT, "f: {raise: (x+x+)+y}", BOTH),
         "log:7: the expression \"(x+x+)+y\" takes too many steps");
+  }
+
+  @Test
+  void crossesALongStretchThatHasNoEvent() {
+    String noise = ("x".repeat(200) + "\n").repeat(2000);
+    String text = log("a {'a':1}|up") + noise + log("b {'b':1}|up");
+    assertThat(check(text, BOTH).detections.get(0).cut().get(1).note()).isEqualTo("line 2003: up");
   }
 
   @Test

@@ -1,0 +1,50 @@
+package io.cutwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class CheckLogTest {
+  private static final String FLAGS =
+      "lock: {raise: 'acquired (?<key>\\S+)', lower: 'released (?<key>\\S+)'}";
+
+  @TempDir Path directory;
+
+  @Test
+  void checksALogThatHasAFileForEachProcess() throws IOException {
+    Outcome outcome = check("b {\"b\":1, \"a\":1}\nacquired 7\n").expect(1);
+
+    assertThat(outcome.json().at("/watches/0/detections/0/cut/1/note").asText())
+        .endsWith("b-Log.txt:1: acquired 7");
+    check("b {\"b\":1, \"a\":2}\nacquired 7\n").expect(0);
+  }
+
+  @Test
+  void aMissingEventMakesTheVerdictIncomplete() throws IOException {
+    Outcome outcome = check("b {\"b\":1, \"a\":3}\nacquired 7\n").expect(3);
+
+    assertThat(outcome.json().at("/watches/0/gaps/0/reason").asText())
+        .isEqualTo("the log lacks events");
+    assertThat(outcome.err()).contains("b-Log.txt:1: this clock shows that the log lacks event 3");
+  }
+
+  private Outcome check(String logOfB) throws IOException {
+    return Outcome.of(
+        "check",
+        file("a-Log.txt", "a {\"a\":1}\nacquired 7\na {\"a\":2}\nreleased 7\n"),
+        file("b-Log.txt", logOfB),
+        "--flags=" + file("flags.yaml", FLAGS),
+        "--watches=" + file("watches.yaml", "two: lock[$k]@$a AND lock[$k]@$b"),
+        "--json");
+  }
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}
