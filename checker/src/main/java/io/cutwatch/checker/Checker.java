@@ -1,5 +1,6 @@
 package io.cutwatch.checker;
 
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Intake;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.Assignment;
@@ -33,6 +34,7 @@ public final class Checker {
   private final Scratch scratch;
   private final RunIndex run;
   private final Intake intake;
+  private final Handoffs handoffs;
   private final Findings findings;
   private final Map<String, WatchChecker> watches = new LinkedHashMap<>();
   private final Map<String, Long> concludedVersions = new LinkedHashMap<>();
@@ -45,6 +47,7 @@ public final class Checker {
     scratch = new Scratch(file, memoryBytes / 2);
     run = new RunIndex(source, scratch, memoryBytes / 2);
     intake = new Intake(run);
+    handoffs = new Handoffs(run);
   }
 
   /**
@@ -91,7 +94,7 @@ public final class Checker {
   }
 
   private WatchChecker assign(Assignment assignment) {
-    WatchChecker watch = new WatchChecker(run, assignment, findings);
+    WatchChecker watch = new WatchChecker(run, handoffs, assignment, findings);
     removeWatch(assignment.spec().name());
     watches.put(assignment.spec().name(), watch);
     return watch;

@@ -30,9 +30,14 @@ public final class Handoffs {
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
-  public Handoffs(RunIndex run, Cones cones) {
-    this.cones = cones;
+  public Handoffs(RunIndex run) {
     this.run = run;
+    cones = new Cones(run);
+  }
+
+  /** Where it searches when the quick ways fail. A run's watches share these too. */
+  public Cones cones() {
+    return cones;
   }
 
   /** Whether the records read so far put the target's time in the past of the point. */

@@ -48,7 +48,7 @@ final class Elimination {
     this.watch = watch;
     effort = watch.run().effort();
     limits = watch.limits();
-    starts = new Starts(watch.run(), watch.cones());
+    starts = new Starts(watch.run(), watch.handoffs().cones());
     hidden = new HiddenCauses(watch.run());
   }
 

@@ -19,7 +19,7 @@ final class Newcomer {
     this.tracks = tracks;
     limits = watch.limits();
 
-    handoffs = new Handoffs(watch.run(), watch.cones());
+    handoffs = watch.handoffs();
   }
 
   void arrive(Timeline timeline, long time) {

@@ -66,21 +66,27 @@ final class Tally {
     return new TermCount(term.toString(), held, suggestion());
   }
 
-  /** For a flag that no process ever raised, the nearest name that some process did. */
+  /** For a flag that no process ever raised, what the user may have meant. */
   private @Nullable String suggestion() {
-    if (wasRaised(term.flag())) {
+    String name = term.flag();
+    boolean keyed = term.key() != null;
+    if (wasRaised(name, keyed)) {
       return null;
     }
-    return NearestName.of(
-        term.flag(), run.flagNames().all().stream().filter(this::wasRaised).sorted().toList());
+    if (wasRaised(name, !keyed)) {
+      return keyed ? name : name + "[KEY]";
+    }
+    List<String> declared = run.flagNames().all().stream().sorted().toList();
+    String raised =
+        NearestName.of(
+            name,
+            declared.stream().filter(n -> wasRaised(n, false) || wasRaised(n, true)).toList());
+    return raised != null || flag() != FlagNames.NONE ? raised : NearestName.of(name, declared);
   }
 
-  private boolean wasRaised(String name) {
-    int plain = run.flagNames().find(name, false);
-    int keyed = run.flagNames().find(name, true);
-    return run.opened().stream()
-        .anyMatch(
-            process -> process.changeCount(plain, true) + process.changeCount(keyed, true) > 0);
+  private boolean wasRaised(String name, boolean keyed) {
+    int flag = run.flagNames().find(name, keyed);
+    return run.opened().stream().anyMatch(process -> process.changeCount(flag, true) > 0);
   }
 
   private int flag() {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -38,13 +39,13 @@ public final class WatchChecker {
   private boolean counting;
   private @Nullable Conclusion conclusion;
 
-  public WatchChecker(RunIndex run, Assignment assignment, Findings findings) {
+  public WatchChecker(RunIndex run, Handoffs handoffs, Assignment assignment, Findings findings) {
     this.run = run;
     this.assignment = assignment;
     this.findings = findings;
     condition = ConditionParser.parse(assignment.spec().condition());
     WallLimits limits = new WallLimits(condition.withinMicros(), assignment.spec().sinceMicros());
-    context = new WatchContext(run, assignment, limits, findings);
+    context = new WatchContext(run, handoffs, assignment, limits, findings);
     tallies = condition.terms().stream().map(term -> new Tally(run, term)).toList();
   }
 

@@ -1,7 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
@@ -24,18 +24,23 @@ final class WatchContext {
   private final Assignment assignment;
   private final WallLimits limits;
   private final Findings findings;
-  private final Cones cones;
+  private final Handoffs handoffs;
   private final HashIndex detected;
   private boolean skipped;
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
 
-  WatchContext(RunIndex run, Assignment assignment, WallLimits limits, Findings findings) {
+  WatchContext(
+      RunIndex run,
+      Handoffs handoffs,
+      Assignment assignment,
+      WallLimits limits,
+      Findings findings) {
     this.run = run;
     this.assignment = assignment;
     this.limits = limits;
     this.findings = findings;
-    cones = new Cones(run);
+    this.handoffs = handoffs;
     detected = new HashIndex(run.scratch());
   }
 
@@ -43,8 +48,8 @@ final class WatchContext {
     return run;
   }
 
-  Cones cones() {
-    return cones;
+  Handoffs handoffs() {
+    return handoffs;
   }
 
   WallLimits limits() {
@@ -84,7 +89,7 @@ final class WatchContext {
 
   void report(Instance instance, Map<String, String> bindings, List<? extends Intervals> heads) {
     run.effort().spend(DETECTION_EFFORT);
-    Proof proof = new Proof(run, cones, heads);
+    Proof proof = new Proof(run, handoffs.cones(), heads);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     detected.add(instance.idHigh(), instance.idLow());
