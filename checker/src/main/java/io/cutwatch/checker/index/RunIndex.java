@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The timelines of one run, which all of its watches share. */
 public final class RunIndex {
@@ -88,15 +89,23 @@ public final class RunIndex {
       Long history = loss.history();
       if (history != null) {
         timeline(history).supply().lose(loss.cause());
-      } else if (facts.finished() && facts.unconfirmedHosts().isEmpty()) {
-        // Every other host has spoken, so what none of them has went with this loss.
-        timelines.stream()
-            .filter(timeline -> !timeline.supply().isListed())
-            .filter(timeline -> !timeline.isOpened() || loss.process().equals(Gap.WHOLE_RUN))
-            .forEach(timeline -> timeline.supply().lose(loss.cause()));
       }
     }
     changed();
+  }
+
+  /** Once every host has spoken, a history that none has listed went with a loss that has no id. */
+  @Nullable String lossOfUnlisted(Timeline timeline) {
+    if (!facts.finished() || !facts.unconfirmedHosts().isEmpty()) {
+      return null;
+    }
+    for (RunFacts.Loss loss : facts.losses()) {
+      if (loss.history() == null
+          && (!timeline.isOpened() || loss.process().equals(Gap.WHOLE_RUN))) {
+        return loss.cause();
+      }
+    }
+    return null;
   }
 
   /** Rises whenever an answer that was unknown may have become known. */

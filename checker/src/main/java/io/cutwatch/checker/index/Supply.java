@@ -84,8 +84,7 @@ public final class Supply {
     return listed == read && confirmed <= read;
   }
 
-  /** Why the rest will never be read, if that is so. */
-  public @Nullable String lossCause() {
+  @Nullable String lossCause() {
     return corruption.isEmpty() ? loss : "history is unreadable: " + corruption;
   }
 

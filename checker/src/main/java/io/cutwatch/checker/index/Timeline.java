@@ -176,9 +176,15 @@ public final class Timeline {
 
   /** Nothing beyond {@link #known} will ever be read. */
   public boolean isSpent() {
-    return supply.lossCause() != null
+    return lossCause() != null
         ? supply.unreadBytes() == 0
         : ended && supply.isReadToListedEnd();
+  }
+
+  /** Why the rest will never be read, if that is so. */
+  public @Nullable String lossCause() {
+    String cause = supply.lossCause();
+    return cause != null || supply.isListed() ? cause : run.lossOfUnlisted(this);
   }
 
   public long lastAliveWall() {

@@ -106,7 +106,7 @@ public final class Gaps {
   }
 
   private void addTail(Timeline timeline, boolean finished) {
-    String cause = timeline.supply().lossCause();
+    String cause = timeline.lossCause();
     boolean lost = cause != null;
     if (cause == null && finished && !timeline.isFinal()) {
       cause = whyLate(timeline);
