@@ -96,7 +96,7 @@ public final class HistoryDecoder {
     }
     argument = peer;
     sentAt = time + delta;
-    if (sentAt < 0 || sentAt > MAX_TIME || !opened) {
+    if (sentAt < 0 || Math.max(time, sentAt) >= MAX_TIME || !opened) {
       throw new CorruptHistoryException("a receive record is out of range");
     }
     heardAt = Math.max(time, sentAt) + 1;
@@ -161,6 +161,9 @@ public final class HistoryDecoder {
     }
     if (elapsedMicros < 0 || wall + elapsedMicros < wall) {
       throw new CorruptHistoryException("a wall time is out of range");
+    }
+    if (time + events > MAX_TIME) {
+      throw new CorruptHistoryException("a Lamport time is out of range");
     }
     wall += elapsedMicros;
     time += events;
