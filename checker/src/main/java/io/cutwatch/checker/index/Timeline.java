@@ -65,8 +65,8 @@ public final class Timeline {
     record.feed(buffer, 0, length);
     Frontier frontier = run.frontier();
     int accepted = 0;
+    long wallBefore = record.wall();
     try {
-      long wallBefore = record.wall();
       for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
         if (type == HistoryDecoder.HEARD) {
           frontier.heard(blocks.addHeard(record), record.sentAt(), number, record.heardAt());
@@ -83,6 +83,8 @@ public final class Timeline {
       }
     } catch (CorruptHistoryException e) {
       supply.corrupt(String.valueOf(e.getMessage()));
+      // A record that was refused is no sign of life.
+      record.resume(record.direct(), known, positionAt(known), wallBefore);
     }
     supply.advance(accepted, length);
     frontier.readThrough(number, known);
@@ -176,9 +178,7 @@ public final class Timeline {
 
   /** Nothing beyond {@link #known} will ever be read. */
   public boolean isSpent() {
-    return lossCause() != null
-        ? supply.unreadBytes() == 0
-        : ended && supply.isReadToListedEnd();
+    return lossCause() != null ? supply.unreadBytes() == 0 : ended && supply.isReadToListedEnd();
   }
 
   /** Why the rest will never be read, if that is so. */
