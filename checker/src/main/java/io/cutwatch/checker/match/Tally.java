@@ -61,7 +61,7 @@ final class Tally {
     long held = keyChanges;
     for (Timeline process : processes) {
       held += term.key() instanceof Name ? 0 : process.changeCount(flag(), !term.negated());
-      held += term.negated() ? 1 + process.breaks().splitCount() : 0;
+      held += term.negated() ? 1 + process.breaks().splitCount() - process.breaks().holeCount() : 0;
     }
     return new TermCount(term.toString(), held, suggestion());
   }
