@@ -1,0 +1,154 @@
+package io.cutwatch.checker;
+
+import static io.cutwatch.checker.ScriptedRun.send;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cases that the generated scenarios of the {@code properties} module do not reach. */
+class CheckerTest {
+  private static final String FIXED = "up@a AND up@b";
+  private static final String VARIABLE = "up@$x AND up@$y";
+
+  @ParameterizedTest
+  @ValueSource(strings = {FIXED, VARIABLE})
+  void concludesOnlyOnceAListedHistoryHasArrived(String condition) {
+    ScriptedRun run = new ScriptedRun(condition);
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    a.probe().flag("up").set(true);
+    run.ship(b);
+    b.probe().flag("up").set(true);
+    run.finish(List.of(), a, b);
+    run.ship(a);
+    run.settle();
+    assertThat(run.conclusions).isEmpty();
+    assertThat(run.checker.progress(condition).gaps())
+        .singleElement()
+        .matches(gap -> gap.process().equals("b") && !gap.lost());
+
+    run.ship(b);
+    run.settle();
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.conclusions).singleElement().matches(last -> last.gaps().isEmpty());
+  }
+
+  @Test
+  void concludesWithAGapOnceALateListedHistoryIsAbandoned() {
+    ScriptedRun run = new ScriptedRun(FIXED);
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    a.probe().flag("up").set(true);
+    run.finish(List.of(new RunFacts.Loss(b.id(), "b", "abandoned")), a, b);
+    run.ship(a);
+    run.settle();
+    assertThat(run.conclusions.get(0).gaps())
+        .singleElement()
+        .matches(gap -> gap.process().equals("b") && gap.lost());
+  }
+
+  /** A checker that starts after the loss hears of it before it meets the lost history's id. */
+  @ParameterizedTest
+  @ValueSource(strings = {FIXED, VARIABLE})
+  void anAbandonedHostReleasesLaterMatchesForAFreshChecker(String condition) {
+    ScriptedRun run = new ScriptedRun(condition);
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    ScriptedProbe relay = run.open("relay");
+    a.probe().flag("up").set(true);
+    a.probe().flag("up").set(false);
+    send(a, relay);
+    send(relay, b);
+    b.probe().flag("up").set(true);
+    a.probe().flag("up").set(true);
+    run.finish(List.of(new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned")), a, b);
+    run.ship(a, b);
+    run.settle();
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.detections.get(0).cut()).map(CutEntry::interval).containsExactly(2L, 1L);
+    assertThat(run.detections.get(0).afterGaps()).isNotEmpty().allMatch(Gap::lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, false", "9, true"})
+  void moreThan64CombinationsOfNamesakesAreAGap(int namesakes, boolean tooMany) {
+    ScriptedRun run = new ScriptedRun(FIXED);
+    List<ScriptedProbe> probes = new ArrayList<>();
+    for (int i = 0; i < 2 * namesakes; i++) {
+      ScriptedProbe probe = run.open(i % 2 == 0 ? "a" : "b");
+      probe.probe().flag("up").set(true);
+      probes.add(probe);
+      // The combinations that are checked change as the histories appear.
+      run.ship(probe);
+      run.settle();
+    }
+    List<Gap> gaps = run.conclude(probes.toArray(ScriptedProbe[]::new)).gaps();
+    assertThat(gaps).map(Gap::process).isEqualTo(tooMany ? List.of("a", "b") : List.of());
+    assertThat(run.detections).hasSizeGreaterThanOrEqualTo(64);
+    assertThat(run.detections).map(found -> found.instance()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void showsHowManyMessagesCameWithNoStamp() {
+    ScriptedRun run = new ScriptedRun(FIXED);
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    a.probe().accept(new byte[0]);
+    a.probe().acceptText(null);
+    a.probe().flag("up").set(true);
+    b.probe().flag("up").set(true);
+    run.conclude(a, b);
+    assertThat(run.detections.get(0).cut()).map(CutEntry::unstamped).containsExactly(2L, 0L);
+  }
+
+  @Test
+  void theStartOfAGapIsNotCountedAsAnInterval() {
+    ScriptedRun run = new ScriptedRun("NOT up@a");
+    ScriptedProbe a = run.open("a");
+    a.probe().flag("up");
+    a.beginGap();
+    a.endGap();
+    assertThat(run.conclude(a).terms()).map(TermCount::held).containsExactly(2L);
+  }
+
+  @Test
+  void suggestsANameForAFlagThatNeverRose() {
+    ScriptedRun run = new ScriptedRun("laeder@a");
+    ScriptedProbe a = run.open("a");
+    a.probe().flag("leader").set(true);
+    assertThat(run.conclude(a).terms()).containsExactly(new TermCount("laeder@a", 0, "leader"));
+  }
+
+  /** More tracks are done with a partner than the join remembers, so it forgets them midway. */
+  @Test
+  void thousandsOfKeysThatOverlapTwiceAreEachReportedOnce() {
+    ScriptedRun run = new ScriptedRun("lock[$k]@$x AND lock[$k]@$y");
+    ScriptedProbe[] holders = {run.open("a"), run.open("b"), run.open("c")};
+    int keys = 4_500;
+    for (int round = 0; round < 3; round++) {
+      for (int holder = 0; holder < (round < 2 ? 2 : 3); holder++) {
+        for (long key = 0; key < keys; key++) {
+          holders[holder].probe().keyedFlag("lock").set(key, true);
+          holders[holder].probe().keyedFlag("lock").set(key, false);
+        }
+      }
+      run.ship(holders);
+      run.settle();
+    }
+    assertThat(run.conclude(holders).gaps()).isEmpty();
+    assertThat(run.detections)
+        .map(found -> found.bindings())
+        .doesNotHaveDuplicates()
+        .hasSize(3 * keys);
+  }
+}

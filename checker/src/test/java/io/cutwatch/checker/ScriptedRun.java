@@ -1,0 +1,109 @@
+package io.cutwatch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A checker, the probes of its run, and what it has found. */
+final class ScriptedRun implements Findings {
+  static final long MEMORY_BYTES = 1 << 16;
+
+  final List<Detection> detections = new ArrayList<>();
+  final List<Conclusion> conclusions = new ArrayList<>();
+  final MemoryPageFile scratch = new MemoryPageFile();
+  Checker checker = new Checker(this::read, scratch, MEMORY_BYTES, this);
+
+  private final List<String> names = new ArrayList<>();
+  private final Map<Long, byte[]> stored = new HashMap<>();
+  private long factsVersion;
+  private long nowNanos;
+
+  ScriptedRun(String... conditions) {
+    for (String condition : conditions) {
+      checker.addWatch(new WatchSpec(condition, condition, null));
+    }
+  }
+
+  ScriptedProbe open(String process) {
+    names.add(process);
+    return ScriptedProbe.open("run", process, names.size(), StampKind.DIRECT, 0);
+  }
+
+  static void send(ScriptedProbe from, ScriptedProbe to) {
+    to.probe().accept(from.probe().stamp());
+  }
+
+  void ship(ScriptedProbe... probes) {
+    for (ScriptedProbe probe : probes) {
+      ship(probe.id(), probe.bytes());
+    }
+  }
+
+  void ship(long history, byte[] bytes) {
+    stored.put(history, bytes);
+    checker.historyGrew(history, bytes.length, 0);
+  }
+
+  /** Closes these probes, and finishes the run with them listed. Ships nothing. */
+  void finish(List<RunFacts.Loss> losses, ScriptedProbe... probes) {
+    List<RunFacts.Listed> listed = new ArrayList<>();
+    for (ScriptedProbe probe : probes) {
+      probe.probe().close();
+      listed.add(
+          new RunFacts.Listed(probe.id(), names.get((int) probe.id() - 1), probe.length(), 0));
+    }
+    List<String> roster = names.stream().distinct().toList();
+    checker.factsChanged(new RunFacts(++factsVersion, roster, true, List.of(), listed, losses));
+  }
+
+  Conclusion conclude(ScriptedProbe... probes) {
+    finish(List.of(), probes);
+    ship(probes);
+    settle();
+    assertThat(conclusions).hasSize(1);
+    return conclusions.get(0);
+  }
+
+  /** Steps until the checker has been idle for a simulated second. */
+  void settle() {
+    int idle = 0;
+    for (int steps = 0; idle < 10; steps++) {
+      assertThat(steps).as("steps without going idle").isLessThan(100_000);
+      nowNanos += 100_000_000;
+      idle = checker.step(nowNanos) ? 0 : idle + 1;
+    }
+  }
+
+  void restore(byte[] checkpoint, PageFile file) {
+    checker = Checker.restore(checkpoint, this::read, file, MEMORY_BYTES, this);
+    stored.forEach((history, bytes) -> checker.historyGrew(history, bytes.length, 0));
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    System.arraycopy(stored.get(history), (int) offset, into, 0, length);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    detections.add(detection);
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    conclusions.add(conclusion);
+  }
+}

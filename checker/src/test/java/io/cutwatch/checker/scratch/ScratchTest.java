@@ -1,0 +1,155 @@
+package io.cutwatch.checker.scratch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Each structure against its counterpart in the heap, with only four pages of memory. */
+class ScratchTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final MemoryPageFile file = new MemoryPageFile();
+  private final Scratch scratch = new Scratch(file, 0);
+
+  @Test
+  void allocationsAreZeroedAndNeverOverlap() {
+    Map<Long, Long> expected = new HashMap<>();
+    for (int i = 0; i < 300; i++) {
+      int words = 1 + random.nextInt(i % 5 == 0 ? 3 * Scratch.PAGE_WORDS : 40);
+      long first = scratch.allocate(Arena.values()[random.nextInt(Arena.values().length)], words);
+      assertThat(first).isNotEqualTo(Scratch.NULL);
+      for (long address = first; address < first + words; address++) {
+        assertThat(scratch.get(address)).isZero();
+        expected.put(address, random.nextLong() | 1);
+        scratch.set(address, expected.get(address));
+      }
+    }
+    expected.forEach((address, value) -> assertThat(scratch.get(address)).isEqualTo(value));
+  }
+
+  @Test
+  void aTextEqualsOnlyItself() {
+    List<String> texts =
+        List.of("", "\0", "abc", "abc\0", "abcd", "abcde", "\uffff\ud83d\udd12", "é".repeat(2_500));
+    for (String text : texts) {
+      long address = scratch.allocate(Arena.GROUPS, Scratch.wordsFor(text));
+      scratch.setText(address, text);
+      assertThat(scratch.getText(address)).isEqualTo(text);
+      assertThat(texts).filteredOn(other -> scratch.hasText(address, other)).containsExactly(text);
+      assertThat(new Loader(new Saver().put(text).finish()).nextText()).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void theLastStoredCheckpointSurvivesLaterWritesAndCheckpoints() {
+    long[] words = new long[20 * Scratch.PAGE_WORDS];
+    long first = scratch.allocate(Arena.INDEX, words.length);
+    for (int round = 0; round < 10; round++) {
+      scribble(first, words);
+      byte[] stored = checkpoint();
+      long[] expected = words.clone();
+      scratch.checkpointStored();
+      scribble(first, words);
+      checkpoint();
+      scribble(first, words);
+
+      Scratch restored = new Scratch(file, 0);
+      restored.load(new Loader(stored));
+      for (int i = 0; i < expected.length; i++) {
+        assertThat(restored.get(first + i)).isEqualTo(expected[i]);
+      }
+    }
+  }
+
+  private void scribble(long first, long[] words) {
+    for (int left = 30; left > 0; left--) {
+      int i = random.nextInt(words.length);
+      words[i] = random.nextLong();
+      scratch.set(first + i, words[i]);
+    }
+  }
+
+  private byte[] checkpoint() {
+    Saver out = new Saver();
+    scratch.save(out);
+    return out.finish();
+  }
+
+  @Test
+  void aDamagedPageIsNeverRead() {
+    long address = scratch.allocate(Arena.INDEX, 1);
+    scratch.set(address, 17);
+    Scratch restored = new Scratch(file, 0);
+    restored.load(new Loader(checkpoint()));
+    file.write(0, ByteBuffer.allocate(Scratch.PAGE_WORDS * Long.BYTES));
+    assertThatIllegalStateException()
+        .isThrownBy(() -> restored.get(address))
+        .withMessageContaining("damaged");
+  }
+
+  @Test
+  void aListFindsEveryEntryAtEverySize() {
+    Lists lists = new Lists(scratch, Arena.TRACKS, 3);
+    long list = lists.create();
+    List<Long> values = new ArrayList<>();
+    assertThat(lists.countAtMost(list, 0, Long.MAX_VALUE)).isZero();
+    for (long value = 1; values.size() < 2_000; value += random.nextInt(3)) {
+      scratch.set(lists.append(list, value) + 2, -value);
+      values.add(value);
+      int index = random.nextInt(values.size());
+      long bound = random.nextLong(value + 2);
+      assertThat(lists.size(list)).isEqualTo(values.size());
+      assertThat(lists.get(list, index, 2)).isEqualTo(-values.get(index));
+      assertThat(lists.countAtMost(list, 0, bound))
+          .isEqualTo(values.stream().filter(each -> each <= bound).count());
+    }
+  }
+
+  @Test
+  void aHashIndexTellsApartValuesWithOneHash() {
+    HashIndex index = new HashIndex(scratch);
+    // The highest hash has the last slot, so its values wrap around.
+    long[] hashes = random.longs(1_000).map(hash -> hash % 50 == 0 ? -1 : hash).toArray();
+    for (int i = 0; i < 2 * hashes.length; i++) {
+      long value = i + 1;
+      assertThat(index.find(hashes[i / 2], found -> found == value)).isEqualTo(Scratch.NULL);
+      index.add(hashes[i / 2], value);
+    }
+    for (int i = 0; i < 2 * hashes.length; i++) {
+      long value = i + 1;
+      assertThat(index.find(hashes[i / 2], found -> found == value)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void stacksThatShareCellsKeepTheirOwnValues() {
+    long tops = scratch.allocate(Arena.INDEX, 3);
+    Stacks stacks = new Stacks(scratch, tops + 2);
+    List<Deque<Long>> expected = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    for (long value = 0; value < 5_000; value++) {
+      int which = random.nextInt(2);
+      Deque<Long> stack = expected.get(which);
+      assertThat(stacks.isEmpty(tops + which)).isEqualTo(stack.isEmpty());
+      if (stack.isEmpty() && random.nextBoolean()) {
+        stacks.move(tops + 1 - which, tops + which);
+        stack.addAll(expected.get(1 - which));
+        expected.get(1 - which).clear();
+      } else if (stack.isEmpty() || random.nextBoolean()) {
+        stacks.push(tops + which, value);
+        stack.push(value);
+      } else {
+        assertThat(stacks.pop(tops + which)).isEqualTo(stack.pop());
+      }
+    }
+  }
+}
