@@ -26,6 +26,16 @@ public interface Faults {
     return false;
   }
 
+  /** Whether messages go over ordered connections, on which vector stamps carry differences. */
+  default boolean overChannels() {
+    return false;
+  }
+
+  /** What the store has in place of the rest of a history that was cut off. */
+  default byte[] afterCutOff() {
+    return new byte[0];
+  }
+
   /** The name under which the process opens its probe, which another may share. */
   default String nameOf(String process) {
     return process;

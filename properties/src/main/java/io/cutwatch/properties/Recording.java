@@ -9,6 +9,7 @@ import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import io.cutwatch.properties.Faults.Fault;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -68,6 +70,8 @@ public final class Recording {
   private static final String RUN = "scenario";
 
   private final boolean live;
+  private final Connections connections;
+  private final byte[] afterCutOff;
   private final Map<String, Recorder> recorders = new LinkedHashMap<>();
   private final Map<String, Message> messages = new HashMap<>();
   private final BitSet followsFault = new BitSet();
@@ -80,6 +84,8 @@ public final class Recording {
 
   public Recording(Scenario scenario, StampKind kind, Faults faults) {
     live = faults.live();
+    connections = new Connections(faults.overChannels() ? scenario.steps() : List.of());
+    afterCutOff = faults.afterCutOff();
     Set<String> flagNames = flagNames(scenario);
     for (String process : scenario.roster()) {
       String name = faults.nameOf(process);
@@ -99,7 +105,7 @@ public final class Recording {
     for (int i = 0; i < scenario.steps().size(); i++) {
       Step step = scenario.steps().get(i);
       Recorder recorder = requireNonNull(recorders.get(step.process()));
-      play(step, recorder, faults.before(step));
+      play(i, step, recorder, faults.before(step));
       followsFault.set(i, recorder.followsFault);
       lengths.add(recorder.scripted.length());
     }
@@ -137,7 +143,7 @@ public final class Recording {
     return names;
   }
 
-  private void play(Step step, Recorder recorder, Set<Fault> faults) {
+  private void play(int index, Step step, Recorder recorder, Set<Fault> faults) {
     ScriptedProbe scripted = recorder.scripted;
     Probe probe = scripted.probe();
     inflict(faults, recorder);
@@ -163,16 +169,18 @@ public final class Recording {
             .set(set.flag().key(), set.value(), noteFor(step.wallMicros()));
       }
     } else if (step.op() instanceof Step.Send send) {
+      connections.send(index, probe);
       messages.put(send.message(), new Message(probe.stamp(), recorder.followsFault));
     } else if (step.op() instanceof Step.Receive receive) {
       Message message = requireNonNull(messages.get(receive.message()));
-      byte[] stamp = message.stamp().clone();
+      byte[] stamp =
+          Objects.requireNonNullElse(connections.stampFor(index), message.stamp()).clone();
       if (faults.contains(Fault.BAD_STAMP)) {
         stamp[Math.floorMod(receive.message().hashCode(), stamp.length)] ^= 4;
         recorder.damaged = true;
       }
       recorder.followsFault |= message.followsFault() || recorder.damaged;
-      probe.accept(stamp);
+      connections.accept(index, probe, stamp);
     } else if (step.op() instanceof Step.Restart) {
       scripted.restart();
     } else {
@@ -209,6 +217,13 @@ public final class Recording {
     byte[] all = recorder.scripted.bytes();
     boolean cutOff = recorder.cutOffAt < all.length;
     byte[] stored = cutOff ? Arrays.copyOf(all, (int) recorder.cutOffAt) : all;
+    if (cutOff && stored.length > 0) {
+      stored =
+          ByteBuffer.allocate(stored.length + afterCutOff.length)
+              .put(stored)
+              .put(afterCutOff)
+              .array();
+    }
     histories.add(
         new History(
             recorder.scripted.id(),

@@ -33,6 +33,11 @@ record RandomFaults(long seed, Set<Fault> kinds, int oneStepIn) implements Fault
     return seed % 3 == 0;
   }
 
+  @Override
+  public boolean overChannels() {
+    return seed % 5 % 2 == 1;
+  }
+
   /** The faults of a short scenario, for a failure's message. */
   String in(Scenario scenario) {
     return scenario.steps().stream()
