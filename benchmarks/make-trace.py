@@ -13,14 +13,14 @@ rng = random.Random(int(sys.argv[3]) if len(sys.argv) > 3 else 1)
 now_ms = 0.0
 
 
-def emit(process, op, **fields):
+def emit(process: int, op: str, **fields: object) -> None:
     global now_ms
     now_ms += 0.01
     line = {"p": f"p{process}", "op": op, **fields, "t": round(now_ms, 2)}
     print(json.dumps(line, separators=(",", ":")))
 
 
-def deliver(message, receiver, key):
+def deliver(message: str, receiver: int, key: int | None) -> None:
     emit(receiver, "recv", msg=message)
     if key is not None:
         emit(receiver, "set", flag=f"lock[{key}]", value=True)
@@ -28,14 +28,15 @@ def deliver(message, receiver, key):
 
 
 busy = [False] * processes
-holders = {}  # None while the lock is on its way
-in_flight = []
+holders: dict[int, int | None] = {}  # None while the lock is on its way
+in_flight: list[tuple[str, int, int | None]] = []
 for number in range(messages):
     sender, key = rng.randrange(processes), None
     if rng.random() < 0.3:
         wanted = int(messages / 10 * rng.random() ** 4)
-        if wanted not in holders or holders[wanted] is not None:
-            key, sender = wanted, holders.get(wanted, sender)
+        holder = holders.get(wanted, sender)
+        if holder is not None:
+            key, sender = wanted, holder
             emit(sender, "set", flag=f"lock[{key}]", value=False)
             holders[key] = None
     emit(sender, "send", msg=f"m{number}")

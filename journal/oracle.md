@@ -7,7 +7,7 @@ summaries, barriers, checkpoints) need a second opinion that cannot share their 
 
 ## Choice
 
-- `oracle` depends on the JDK alone and was written from the contract. It has two searches: every
+- `oracle` depends on the JDK alone and was written from the specification of [watches](../docs/watches.md). It has two searches: every
   consistent cut, with no clocks, and elimination by full vector clocks. They agreed on 30,000 tiny
   scenarios. They do share the code that finds intervals and instances; hand-written cases cover it.
 - `properties` plays seeded scenarios through real probes into the checker, under a host that feeds

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The contract leaves some questions about traces open, and a trace can be a pipe of millions of lines.
+The trace format, as first specified, left some questions about traces open, and a trace can be a pipe of millions of lines.
 
 ## One pass, into columns
 
