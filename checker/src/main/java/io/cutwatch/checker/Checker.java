@@ -1,6 +1,9 @@
 package io.cutwatch.checker;
 
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.explain.CutInquiry;
+import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.checker.explain.MissInquiry;
 import io.cutwatch.checker.index.Intake;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.Assignment;
@@ -9,14 +12,17 @@ import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.ConditionParser;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks some watches against one run's histories.
@@ -138,6 +144,22 @@ public final class Checker {
   public WatchProgress progress(String watch) {
     long unread = run.all().stream().mapToLong(timeline -> timeline.supply().unreadBytes()).sum();
     return Objects.requireNonNull(watches.get(watch), watch).progress(unread, gaps());
+  }
+
+  /**
+   * Starts to explain a detection, whichever checker found it.
+   *
+   * @param condition that of its watch, or null if the watch has been removed
+   * @param detailed processes of the cut to show in detail before any others
+   */
+  public Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
+    return new CutInquiry(
+        run, detection, condition == null ? null : ConditionParser.parse(condition), detailed);
+  }
+
+  /** Starts to explain why a watch has not held. */
+  public Inquiry explain(String watch) {
+    return new MissInquiry(run, watches.get(watch));
   }
 
   private List<Gap> gaps() {

@@ -15,6 +15,13 @@ public final class EventCursor {
     block = timeline.blocks().get(0);
   }
 
+  /** Starts after so many events. If the next ones were lost, it starts with the first known. */
+  public EventCursor(Timeline timeline, long position) {
+    this.timeline = timeline;
+    block = timeline.blocks().after(position);
+    event = (int) Math.min(position - block.start.position(), block.eventCount());
+  }
+
   public boolean hasNext() {
     Blocks blocks = timeline.blocks();
     while (event == block.eventCount()) {

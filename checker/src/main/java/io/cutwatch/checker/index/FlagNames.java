@@ -27,6 +27,10 @@ public final class FlagNames {
     return plain != NONE && keyed ? plain + 1 : plain;
   }
 
+  public String name(int flag) {
+    return names.get(flag / 2 - 1);
+  }
+
   public List<String> all() {
     return names;
   }

@@ -107,6 +107,9 @@ final class Decider {
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
 
     Outcome outcome = watch.hasRoom() ? elimination.run(parts, false) : Outcome.INTERRUPTED;
+    if (outcome == Outcome.STARVED && parts.size() > 1) {
+      index.lastMiss().starved(instance, index.newcomer().start());
+    }
     // Another cast of the watch can give the same instance.
     if ((outcome == Outcome.STARVED && needsRise(parts)) || watch.isDetected(instance)) {
       prospects.close(known);

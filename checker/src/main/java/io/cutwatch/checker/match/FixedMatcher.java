@@ -6,6 +6,8 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Elimination.Outcome;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Insight;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -17,7 +19,8 @@ final class FixedMatcher implements Matcher {
   private final WatchContext watch;
   private final RunIndex run;
   private final Instance instance;
-  private final List<StreamedIntervals> parts;
+  private final List<StreamedIntervals> parts = new ArrayList<>();
+  private final Drops drops;
   private final Elimination elimination;
   private boolean done;
   private Outcome outcome = Outcome.INTERRUPTED;
@@ -28,7 +31,11 @@ final class FixedMatcher implements Matcher {
     this.watch = watch;
     run = watch.run();
     instance = new Instance(pattern, new Binding(pattern));
-    parts = instance.parts().stream().map(p -> new StreamedIntervals(p, run.effort())).toList();
+    List<List<Literal>> literals = instance.parts();
+    drops = new Drops(literals.size());
+    for (List<Literal> part : literals) {
+      parts.add(new StreamedIntervals(part, run.effort(), drops, parts.size()));
+    }
     elimination = new Elimination(watch);
     done = !watch.owns(instance.idHigh()) || watch.isDetected(instance);
   }
@@ -87,14 +94,29 @@ final class FixedMatcher implements Matcher {
   }
 
   @Override
+  public List<Holding> recentIntervals() {
+    List<Holding> recent = new ArrayList<>();
+    for (int i = 0; i < parts.size(); i++) {
+      recent.addAll(drops.of(i, parts.get(i)));
+    }
+    return recent;
+  }
+
+  @Override
+  public List<Insight.PartCount> partCounts() {
+    return parts.stream().map(StreamedIntervals::count).toList();
+  }
+
+  @Override
   public void save(Saver out) {
-    out.put(done);
+    drops.save(out.put(done));
     parts.forEach(part -> part.save(out));
   }
 
   @Override
   public void load(Loader in) {
     done = in.nextBoolean();
+    drops.load(in);
     parts.forEach(part -> part.load(in));
   }
 }

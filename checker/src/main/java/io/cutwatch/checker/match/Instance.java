@@ -56,6 +56,10 @@ final class Instance {
 
   /** The local parts, in an order that does not depend on which binding gave the instance. */
   List<List<Literal>> parts() {
+    return partsOf(literals);
+  }
+
+  static List<List<Literal>> partsOf(List<Literal> literals) {
     List<Literal> sorted = new ArrayList<>(literals);
     sorted.sort(Comparator.comparingInt(literal -> literal.process().number()));
     List<List<Literal>> parts = new ArrayList<>();

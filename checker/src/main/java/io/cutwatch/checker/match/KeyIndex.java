@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
 final class KeyIndex {
   private final Groups groups;
   private final Tracks tracks;
+  private final LastMiss lastMiss;
   private final Newcomer newcomer;
   private final Succession succession;
   private final Turns turns;
@@ -28,7 +29,8 @@ final class KeyIndex {
     RunIndex run = watch.run();
     groups = new Groups(run.scratch());
     tracks = new Tracks(run, groups, plan.choosesKeys());
-    newcomer = new Newcomer(watch, tracks);
+    lastMiss = new LastMiss(run, groups, tracks);
+    newcomer = new Newcomer(watch, tracks, lastMiss);
     succession = new Succession(run.scratch(), groups, tracks, newcomer);
     turns = new Turns(run, tracks, succession, newcomer);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
@@ -104,6 +106,10 @@ final class KeyIndex {
     return newcomer;
   }
 
+  LastMiss lastMiss() {
+    return lastMiss;
+  }
+
   Succession succession() {
     return succession;
   }
@@ -116,11 +122,13 @@ final class KeyIndex {
     groups.save(out);
     tracks.save(out);
     turns.save(out);
+    lastMiss.save(out);
   }
 
   void load(Loader in) {
     groups.load(in);
     tracks.load(in);
     turns.load(in);
+    lastMiss.load(in);
   }
 }

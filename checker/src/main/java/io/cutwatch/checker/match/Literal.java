@@ -2,6 +2,9 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.List;
 
 /** A term with no variable left. The key is empty for a flag without one. */
 record Literal(Timeline process, boolean negated, int flag, String flagName, String key) {
@@ -10,5 +13,14 @@ record Literal(Timeline process, boolean negated, int flag, String flagName, Str
     int kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
     long start = Hashes.mix(seed + (process.history() << 2) + kind);
     return Hashes.of(Hashes.of(start, flagName), key);
+  }
+
+  static List<String> spell(List<Literal> literals) {
+    return literals.stream().map(literal -> literal.term().toString()).toList();
+  }
+
+  private Term term() {
+    Name keyName = FlagNames.isKeyed(flag) ? new Name(key) : null;
+    return new Term(negated, flagName, keyName, new Name(process.process()));
   }
 }

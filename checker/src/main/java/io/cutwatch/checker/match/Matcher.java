@@ -3,6 +3,8 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Insight;
+import java.util.List;
 
 /** Finds the earliest matches of one {@link Pattern}. */
 interface Matcher {
@@ -16,6 +18,14 @@ interface Matcher {
   long eventsBehind();
 
   String waitingFor();
+
+  /** A few intervals around its latest near miss. */
+  List<Holding> recentIntervals();
+
+  /** Empty if the pattern has variables, and so no fixed parts. */
+  default List<Insight.PartCount> partCounts() {
+    return List.of();
+  }
 
   void save(Saver out);
 

@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 final class Newcomer {
   private final WallLimits limits;
   private final Tracks tracks;
+  private final LastMiss lastMiss;
 
   private final Handoffs handoffs;
   private @Nullable Timeline process;
   private long start;
   private long wall;
 
-  Newcomer(WatchContext watch, Tracks tracks) {
+  Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss) {
+    this.lastMiss = lastMiss;
     this.tracks = tracks;
     limits = watch.limits();
 
@@ -43,7 +45,13 @@ final class Newcomer {
     if (tracks.count(track) == 0 || tracks.isUp(track)) {
       return tracks.isUp(track);
     }
-    return !isLongAfter(track) && !excludes(tracks.timeline(track), tracks.lastTime(track));
+    Timeline holder = tracks.timeline(track);
+    long end = tracks.lastTime(track);
+    boolean excluded = isLongAfter(track) || excludes(holder, end);
+    if (excluded && holder != process && start > 0) {
+      lastMiss.missed(Objects.requireNonNull(process), start, track, end);
+    }
+    return !excluded;
   }
 
   /** Whether the wall clocks alone keep a track that is down from overlapping it. */
@@ -53,5 +61,9 @@ final class Newcomer {
 
   long wall() {
     return wall;
+  }
+
+  long start() {
+    return start;
   }
 }

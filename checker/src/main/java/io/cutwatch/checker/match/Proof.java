@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes out matching heads with their vector clocks, in positions instead of Lamport times. */
-final class Proof {
+public final class Proof {
   /** A wider cut gets the join of its clocks, since the clocks grow with the square. */
   private static final int MAX_FULL_CLOCKS = 1000;
 
@@ -136,7 +136,7 @@ final class Proof {
   }
 
   /** Null if a time is missing, or if an interval that is still open may yet reach the others. */
-  static @Nullable Boolean overlapOnWallClock(List<CutEntry> cut) {
+  public static @Nullable Boolean overlapOnWallClock(List<CutEntry> cut) {
     long latestStart = Long.MIN_VALUE;
     for (CutEntry entry : cut) {
       Long start = entry.startMicros();

@@ -2,9 +2,11 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Insight;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,6 +18,8 @@ final class StreamedIntervals implements Intervals {
   private final Literal[] literals;
   private final EventCursor cursor;
   private final Effort effort;
+  private final Drops drops;
+  private final int index;
 
   private final boolean[] raised;
   private boolean inGap;
@@ -23,7 +27,9 @@ final class StreamedIntervals implements Intervals {
   private long start = NONE;
   private long end = NONE;
 
-  StreamedIntervals(List<Literal> part, Effort effort) {
+  StreamedIntervals(List<Literal> part, Effort effort, Drops drops, int index) {
+    this.drops = drops;
+    this.index = index;
     this.effort = effort;
     literals = part.toArray(Literal[]::new);
     timeline = literals[0].process();
@@ -82,6 +88,7 @@ final class StreamedIntervals implements Intervals {
 
   @Override
   public void drop() {
+    drops.dropped(index, start, end);
     long ended = end;
     start = NONE;
     end = NONE;
@@ -117,6 +124,26 @@ final class StreamedIntervals implements Intervals {
   @Override
   public long through() {
     return cursor.through();
+  }
+
+  boolean hasHead() {
+    return start != NONE;
+  }
+
+  List<String> terms() {
+    return Literal.spell(List.of(literals));
+  }
+
+  Insight.PartCount count() {
+    Literal only = literals[0];
+    boolean counted =
+        literals.length == 1
+            && !only.negated()
+            && !FlagNames.isKeyed(only.flag())
+            && timeline.breaks().holeCount() == 0;
+    return counted
+        ? new Insight.PartCount(terms(), timeline.changeCount(only.flag(), true), true)
+        : new Insight.PartCount(terms(), number, isSearchedWhole());
   }
 
   void save(Saver out) {

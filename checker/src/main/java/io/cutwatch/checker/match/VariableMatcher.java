@@ -189,6 +189,11 @@ final class VariableMatcher implements Matcher {
   }
 
   @Override
+  public List<Holding> recentIntervals() {
+    return index.lastMiss().intervals(events::through);
+  }
+
+  @Override
   public void save(Saver out) {
     events.save(out.put(processesSeen));
     index.save(out);

@@ -9,12 +9,15 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +119,31 @@ public final class WatchChecker {
       waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
     }
     return new WatchProgress(name(), lag, waitingFor, gaps(runGaps), counts());
+  }
+
+  /** A few intervals around the latest near miss. */
+  public List<Holding> recentIntervals() {
+    return matchers.values().stream()
+        .map(Matcher::recentIntervals)
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
+  }
+
+  public List<Insight.PartCount> partCounts() {
+    return matchers.values().stream().limit(1).flatMap(m -> m.partCounts().stream()).toList();
+  }
+
+  /** Whether the watch's {@code since} rules out an interval that has ended. */
+  public boolean endedBeforeArming(Holding ended) {
+    return context.limits().excludesEnd(ended.timeline(), ended.end(), HistoryFormat.NO_WALL);
+  }
+
+  /** Whether WITHIN keeps apart an interval that has ended since the arming, and another. */
+  public boolean tooFar(Holding ended, Holding started) {
+    WallLimits limits = context.limits();
+    long startWall = limits.wallAt(started.timeline(), started.start());
+    return limits.withinMicros() != null
+        && limits.excludesEnd(ended.timeline(), ended.end(), startWall);
   }
 
   private List<Gap> gaps(List<Gap> runGaps) {

@@ -1,0 +1,38 @@
+package io.cutwatch.api;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A detection in a list, without its proof, which for a wide cut takes megabytes.
+ *
+ * @param processes the first few of the cut's {@code width}
+ * @param micros when the last of its intervals started
+ */
+public record Headline(
+    long sequence,
+    String watch,
+    Map<String, String> bindings,
+    List<String> processes,
+    int width,
+    @Nullable Long micros,
+    @Nullable Boolean overlappedOnWallClock) {
+  private static final int MAX_PROCESSES = 3;
+
+  public static Headline of(Reported reported) {
+    Detection detection = reported.detection();
+    List<CutEntry> cut = detection.cut();
+    return new Headline(
+        reported.sequence(),
+        detection.watch(),
+        detection.bindings(),
+        cut.stream().limit(MAX_PROCESSES).map(CutEntry::process).toList(),
+        cut.size(),
+        cut.stream().map(CutEntry::startMicros).filter(Objects::nonNull).max(Long::compare).orElse(null),
+        detection.overlappedOnWallClock());
+  }
+}

@@ -1,0 +1,267 @@
+package io.cutwatch.checker.explain;
+
+import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.Holding;
+import io.cutwatch.checker.match.Proof;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.Excerpt.Event;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Insight;
+import io.cutwatch.watch.Condition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Explains a detection: how its intervals ended, and what each process had heard of the others. */
+public final class CutInquiry extends Inquiry {
+  /** Shared between the intervals that were open when they were detected. */
+  private static final long EVENTS_SEARCHED_FOR_ENDS = 100_000;
+
+  private static final int EVENTS_PER_TURN = 256;
+
+  /** A wider cut is given with the join of its clocks, since the clocks grow with the square. */
+  private static final int MAX_FULL_CLOCKS = 32;
+
+  /** Of a cut that is too wide to detail whole, unless more are asked for. */
+  private static final int DETAILED_OF_A_WIDE_CUT = 3;
+
+  private record Member(CutEntry entry, Holding holding) {}
+
+  private final RunIndex run;
+  private final Detection detection;
+  private final @Nullable Condition condition;
+  private final List<String> asked;
+  private final Events events;
+  private final Sketch sketch;
+  private final Map<String, Long> join = new LinkedHashMap<>();
+  private final List<Member> members = new ArrayList<>();
+  private boolean started;
+
+  /**
+   * Reads nothing yet.
+   *
+   * @param condition that of the detection's watch, unless it has been removed
+   * @param asked processes of the cut to detail before any others
+   */
+  public CutInquiry(
+      RunIndex run, Detection detection, @Nullable Condition condition, List<String> asked) {
+    super(run.effort());
+    this.run = run;
+    this.detection = detection;
+    this.condition = condition;
+    this.asked = asked;
+    events = new Events(run.flagNames());
+    sketch = new Sketch(run);
+  }
+
+  /** The other checker of the run may have found it, in history that this one has yet to read. */
+  @Override
+  boolean isReady() {
+    if (started) {
+      return true;
+    }
+    Map<Long, Timeline> opened = new HashMap<>();
+    run.opened().forEach(timeline -> opened.put(timeline.history(), timeline));
+    List<Runnable> tasks = new ArrayList<>();
+    for (CutEntry entry : detection.cut()) {
+      Timeline timeline = opened.get(HistoryIds.parse(entry.history()));
+      long needed = entry.open() ? entry.until() - 1 : entry.until();
+      if (timeline == null || timeline.positionAt(timeline.known()) < needed) {
+        return false;
+      }
+      tasks.add(() -> repeat(new EndSearch(entry, timeline)::advance));
+    }
+    tasks.forEach(Runnable::run);
+    once(this::plan);
+    started = true;
+    return true;
+  }
+
+  /** Brings one entry up to date. A live detection seldom waits for its intervals to end. */
+  private final class EndSearch {
+    private final CutEntry entry;
+    private final Timeline timeline;
+    private final Part part;
+    private long eventsLeft = EVENTS_SEARCHED_FOR_ENDS / detection.cut().size() + 1;
+    private @Nullable EventCursor cursor;
+
+    EndSearch(CutEntry entry, Timeline timeline) {
+      this.entry = entry;
+      this.timeline = timeline;
+      // Bindings do not say which of two processes with one name a term is about.
+      part =
+          condition == null || !entry.process().equals(timeline.process())
+              ? new Part(List.of())
+              : Part.of(condition, detection.bindings(), timeline.process());
+    }
+
+    boolean advance() {
+      if (!entry.open() || part.terms().isEmpty()) {
+        return add(entry, entry.open() ? Holding.OPEN : timeline.timeAfter(entry.until() - 1));
+      }
+      if (cursor == null) {
+        cursor = new EventCursor(timeline, entry.until() - 1);
+      }
+      run.effort().spend(8L * EVENTS_PER_TURN);
+      for (int i = 0; i < EVENTS_PER_TURN; i++, cursor.skip()) {
+        if (!cursor.hasNext()) {
+          long until = timeline.positionAt(timeline.known()) + 1;
+          return add(
+              changed(until, true, timeline.hasEnded(), timeline.lastAliveWall()), Holding.OPEN);
+        }
+        long time = cursor.time();
+        if (part.isEndedBy(cursor, run.flagNames())) {
+          boolean exited = timeline.breaks().isRestart(time);
+          return add(
+              changed(timeline.positionAt(time), false, exited, timeline.wallAt(time)), time);
+        }
+        if (--eventsLeft <= 0) {
+          long until = timeline.positionAt(time) + 1;
+          return add(changed(until, true, false, timeline.wallAt(time)), Holding.OPEN);
+        }
+      }
+      return true;
+    }
+
+    private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
+      return with(entry, until, entry.clock(), open, exited, Events.micros(endWall));
+    }
+
+    private boolean add(CutEntry latest, long end) {
+      var holding = new Holding(timeline, part.spelled(), timeOf(timeline, entry.from()), end);
+      members.add(new Member(latest, holding));
+      entry.clock().forEach((process, position) -> join.merge(process, position, Math::max));
+      return false;
+    }
+  }
+
+  private static long timeOf(Timeline timeline, long position) {
+    return position == 0 ? 0 : timeline.timeAfter(position - 1);
+  }
+
+  private static CutEntry with(
+      CutEntry entry,
+      long until,
+      Map<String, Long> clock,
+      boolean open,
+      boolean exited,
+      @Nullable Long endMicros) {
+    return new CutEntry(
+        entry.process(),
+        entry.history(),
+        entry.interval(),
+        entry.from(),
+        until,
+        clock,
+        entry.clockIsBound(),
+        open,
+        exited,
+        entry.startMicros(),
+        endMicros,
+        entry.note(),
+        entry.unstamped());
+  }
+
+  private void plan() {
+    join.putAll(Objects.requireNonNullElse(detection.join(), Map.of()));
+    List<Member> detailed = chooseDetailed();
+    for (Member member : members) {
+      boolean isDetailed = detailed.stream().anyMatch(other -> other.holding() == member.holding());
+      once(() -> addLane(member, isDetailed));
+    }
+    long effortEach = SEARCH_EFFORT / ((long) detailed.size() * detailed.size());
+    once(
+        () -> {
+          for (Member hearer : detailed) {
+            detailed.stream()
+                .filter(about -> about.holding() != hearer.holding())
+                .forEach(about -> seekNews(hearer, about, effortEach));
+          }
+          detailed.forEach(member -> once(() -> sketch.addCause(member.holding())));
+          detailed.forEach(member -> once(() -> sketch.addContext(member.holding())));
+          once(() -> conclude(new Insight(latest(), List.of(), sketch.finish(true))));
+        });
+  }
+
+  private void addLane(Member member, boolean detailed) {
+    CutEntry entry = member.entry();
+    long position = Math.max(entry.from(), join.getOrDefault(entry.process(), 0L));
+    long cut = timeOf(member.holding().timeline(), position);
+    sketch.addInterval(member.holding(), entry.process(), cut, detailed);
+  }
+
+  /** In a wide cut, the last to start and the first to end are those that nearly undid it. */
+  private List<Member> chooseDetailed() {
+    if (members.size() <= Excerpt.MAX_DETAILED) {
+      return members;
+    }
+    List<Member> lastStarted =
+        members.stream()
+            .sorted(Comparator.comparingLong(member -> -member.holding().start()))
+            .toList();
+    Member firstEnded =
+        members.stream().min(Comparator.comparingLong(m -> m.holding().end())).orElseThrow();
+    Set<String> chosen = new LinkedHashSet<>(asked);
+    Stream.concat(Stream.of(lastStarted.get(0), firstEnded), lastStarted.stream())
+        .takeWhile(member -> chosen.size() < DETAILED_OF_A_WIDE_CUT)
+        .forEach(member -> chosen.add(member.entry().process()));
+    return members.stream().filter(member -> chosen.contains(member.entry().process())).toList();
+  }
+
+  /** The proof has the event, unless its clock is only a bound. Then the search must find it. */
+  private void seekNews(Member hearer, Member about, long effort) {
+    Timeline to = hearer.holding().timeline();
+    Timeline from = about.holding().timeline();
+    boolean proved = detection.join() == null && !hearer.entry().clockIsBound();
+    long position =
+        (detection.join() == null ? hearer.entry().clock() : join)
+            .getOrDefault(about.entry().process(), 0L);
+    if (position == 0) {
+      once(() -> sketch.addNews(to, from, null, true, List.of()));
+      return;
+    }
+    long time = timeOf(from, position);
+    long start = hearer.holding().start();
+    var search = new ChainSearch(run, from, proved ? time : 1, time, to, start, effort);
+    repeat(search::advance);
+    once(
+        () -> {
+          List<Hop> chain = search.chain();
+          long heardOf = proved ? time : chain.isEmpty() ? 0 : chain.get(0).sentAt();
+          Event event = events.by(from, Math.min(heardOf, time));
+          boolean exact = proved || (search.isExact() && !to.breaks().isTainted(start));
+          sketch.addNews(to, from, event, exact, event == null ? List.of() : chain);
+        });
+  }
+
+  private Detection latest() {
+    boolean joined = members.size() > MAX_FULL_CLOCKS;
+    List<CutEntry> cut =
+        members.stream()
+            .map(Member::entry)
+            .map(
+                e -> joined ? with(e, e.until(), Map.of(), e.open(), e.exited(), e.endMicros()) : e)
+            .toList();
+    return new Detection(
+        detection.watch(),
+        detection.instance(),
+        detection.bindings(),
+        cut,
+        joined ? join : null,
+        Proof.overlapOnWallClock(cut),
+        detection.afterGaps());
+  }
+}

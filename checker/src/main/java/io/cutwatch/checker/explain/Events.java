@@ -1,0 +1,66 @@
+package io.cutwatch.checker.explain;
+
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Excerpt.Event;
+import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.watch.Names;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads single events of histories, and puts them into words. */
+final class Events {
+  private final FlagNames flags;
+
+  Events(FlagNames flags) {
+    this.flags = flags;
+  }
+
+  /** Null if there is none, or if it was lost. */
+  @Nullable Event atPosition(Timeline timeline, long position) {
+    List<Event> found = between(timeline, position, position);
+    return found.isEmpty() ? null : found.get(0);
+  }
+
+  /** The last one at or before this time. */
+  @Nullable Event by(Timeline timeline, long time) {
+    return atPosition(timeline, timeline.positionAt(time));
+  }
+
+  /** Those from one position to another, both included. */
+  List<Event> between(Timeline timeline, long first, long last) {
+    List<Event> events = new ArrayList<>();
+    var cursor = new EventCursor(timeline, Math.max(0, first - 1));
+    for (; cursor.hasNext() && timeline.positionAt(cursor.time()) <= last; cursor.skip()) {
+      long time = cursor.time();
+      events.add(
+          new Event(
+              time,
+              timeline.positionAt(time),
+              describe(cursor, timeline.breaks().lastDamage(time) == time),
+              micros(timeline.wallAt(time)),
+              timeline.noteAt(time)));
+    }
+    return events;
+  }
+
+  static @Nullable Long micros(long wall) {
+    return wall == HistoryFormat.NO_WALL ? null : wall;
+  }
+
+  private String describe(EventCursor event, boolean damaged) {
+    if (damaged) {
+      return "got an unreadable stamp";
+    }
+    if (event.splits()) {
+      return event.opensGap()
+          ? "ran out of spool space"
+          : event.clearsFlags() ? "restarted" : "resumed recording";
+    }
+    return (event.raises() ? "raised " : "lowered ")
+        + Names.spell(flags.name(event.flag()))
+        + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key()) + "]" : "");
+  }
+}

@@ -1,0 +1,66 @@
+package io.cutwatch.checker.explain;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.model.Insight;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A question to a checker's index. It only reads, and is answered in short slices between the
+ * checker's own steps, so that it delays no detection by more than one slice.
+ */
+public abstract class Inquiry {
+  /** About two milliseconds. */
+  private static final long EFFORT_PER_STEP = 400_000;
+
+  /** For all of one inquiry's searches. What they have not found by then is left out. */
+  static final long SEARCH_EFFORT = 24_000_000;
+
+  private final Effort effort;
+  private final Deque<BooleanSupplier> tasks = new ArrayDeque<>();
+  private @Nullable Insight answer;
+
+  Inquiry(Effort effort) {
+    this.effort = effort;
+  }
+
+  /** Does a slice of work. False if it has its answer, or must wait for history to be read. */
+  public final boolean step() {
+    if (answer != null || !isReady()) {
+      return false;
+    }
+    long limit = effort.total() + EFFORT_PER_STEP;
+    while (!tasks.isEmpty() && effort.total() < limit) {
+      if (!tasks.element().getAsBoolean()) {
+        tasks.remove();
+      }
+    }
+    return !tasks.isEmpty();
+  }
+
+  /** Null until it is known. */
+  public final @Nullable Insight answer() {
+    return answer;
+  }
+
+  abstract boolean isReady();
+
+  /** Adds a task that is called again for as long as it returns true. */
+  final void repeat(BooleanSupplier task) {
+    tasks.add(task);
+  }
+
+  final void once(Runnable task) {
+    repeat(
+        () -> {
+          task.run();
+          return false;
+        });
+  }
+
+  final void conclude(Insight insight) {
+    answer = insight;
+  }
+}

@@ -1,0 +1,115 @@
+package io.cutwatch.checker.explain;
+
+import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.match.Holding;
+import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.Insight;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains why a watch has not held. Among the few intervals that its matchers kept, it seeks the
+ * latest that ended just too soon for another, and shows what kept the two apart.
+ */
+public final class MissInquiry extends Inquiry {
+  private static final int MAX_PAIRS = 12;
+  private static final int PAIRS_PER_END = 2;
+  private static final int MAX_PARTS = 1000;
+
+  private record Pair(Holding ended, Holding started) {}
+
+  private final RunIndex run;
+  private final @Nullable WatchChecker watch;
+  private final Deque<Pair> pairs = new ArrayDeque<>();
+  private List<Insight.PartCount> parts = List.of();
+
+  /** The watch is null if this checker does not have it, and so knows nothing of it. */
+  public MissInquiry(RunIndex run, @Nullable WatchChecker watch) {
+    super(run.effort());
+    this.run = run;
+    this.watch = watch;
+    if (watch != null) {
+      once(() -> gather(watch));
+    }
+    once(this::tryNextPair);
+  }
+
+  @Override
+  boolean isReady() {
+    return true;
+  }
+
+  private void gather(WatchChecker checker) {
+    parts =
+        checker.partCounts().stream()
+            .sorted(Comparator.comparingLong(Insight.PartCount::held))
+            .limit(MAX_PARTS)
+            .toList();
+    List<Holding> byStart =
+        checker.recentIntervals().stream()
+            .sorted(Comparator.comparingLong(Holding::start))
+            .toList();
+    List<Holding> lastEnded =
+        byStart.stream()
+            .filter(holding -> holding.end() != Holding.OPEN)
+            .sorted(Comparator.comparingLong(Holding::end).reversed())
+            .toList();
+    for (int i = 0; i < lastEnded.size() && pairs.size() < MAX_PAIRS; i++) {
+      Holding ended = lastEnded.get(i);
+      if (!checker.endedBeforeArming(ended)) {
+        byStart.stream()
+            .filter(started -> started.timeline() != ended.timeline())
+            .filter(started -> started.start() > ended.end() || checker.tooFar(ended, started))
+            .limit(PAIRS_PER_END)
+            .forEach(started -> pairs.add(new Pair(ended, started)));
+      }
+    }
+  }
+
+  private void tryNextPair() {
+    Pair pair = pairs.poll();
+    if (pair == null || watch == null) {
+      conclude(new Insight(null, parts, null));
+      return;
+    }
+    Holding ended = pair.ended();
+    Holding started = pair.started();
+    boolean tooFar = watch.tooFar(ended, started);
+    var search =
+        new ChainSearch(
+            run,
+            ended.timeline(),
+            ended.end(),
+            ended.end(),
+            started.timeline(),
+            started.start(),
+            SEARCH_EFFORT / 4);
+    repeat(search::advance);
+    once(
+        () -> {
+          if (tooFar || !search.chain().isEmpty()) {
+            conclude(new Insight(null, parts, draw(ended, started, search.chain())));
+          } else {
+            tryNextPair();
+          }
+        });
+  }
+
+  private Excerpt draw(Holding ended, Holding started, List<Hop> chain) {
+    var sketch = new Sketch(run);
+    sketch.addInterval(ended, ended.timeline().process(), 0, true);
+    sketch.addInterval(started, sketch.label(started.timeline()), 0, true);
+    if (!chain.isEmpty()) {
+      Excerpt.Event end = new Events(run.flagNames()).by(ended.timeline(), ended.end());
+      sketch.addNews(started.timeline(), ended.timeline(), end, false, chain);
+    }
+    sketch.addContext(ended);
+    sketch.addContext(started);
+    return sketch.finish(false);
+  }
+}

@@ -1,0 +1,177 @@
+package io.cutwatch.checker.explain;
+
+import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.Holding;
+import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.Excerpt.Event;
+import io.cutwatch.model.Excerpt.Message;
+import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Excerpt} in the making. Intervals go in first, then news, and then their context. */
+final class Sketch {
+  private static final int MAX_DETAILED_LANES = 32;
+  private static final int MAX_LANES_FOR_CONTEXT = 10;
+  private static final int EVENTS_AROUND_AN_END = 2;
+  private static final int RECEIVES_AROUND_AN_END = 2;
+
+  private static final class Lane {
+    final int index;
+    final String label;
+    final TreeMap<Long, Event> events = new TreeMap<>();
+    Excerpt.@Nullable Interval interval;
+    boolean detailed;
+    long cut;
+
+    Lane(int index, String label) {
+      this.index = index;
+      this.label = label;
+    }
+
+    void show(@Nullable Event event) {
+      if (event != null && detailed) {
+        events.put(event.time(), event);
+      }
+    }
+  }
+
+  private final Events events;
+  private final Receives receives;
+  private final Map<Timeline, Lane> lanes = new LinkedHashMap<>();
+  private final Set<Hop> hops = new LinkedHashSet<>();
+  private final List<Excerpt.News> heard = new ArrayList<>();
+  private int detailedLanes;
+
+  Sketch(RunIndex run) {
+    events = new Events(run.flagNames());
+    receives = new Receives(run);
+  }
+
+  /** The cut, if one is drawn, crosses the interval at {@code cut} or later. */
+  void addInterval(Holding holding, String label, long cut, boolean detailed) {
+    Timeline timeline = holding.timeline();
+    var lane = new Lane(lanes.size(), label);
+    lanes.put(timeline, lane);
+    lane.cut = cut;
+    lane.interval =
+        new Excerpt.Interval(
+            holding.terms(),
+            events.by(timeline, holding.start()),
+            holding.end() == Holding.OPEN ? null : events.by(timeline, holding.end()));
+    if (detailed) {
+      detail(timeline);
+    }
+  }
+
+  private Lane detail(Timeline timeline) {
+    Lane lane = lanes.computeIfAbsent(timeline, added -> new Lane(lanes.size(), label(added)));
+    if (!lane.detailed) {
+      lane.detailed = true;
+      detailedLanes++;
+      if (lane.interval != null) {
+        lane.show(lane.interval.start());
+        lane.show(lane.interval.end());
+      }
+    }
+    return lane;
+  }
+
+  /** A name that no lane has yet. */
+  String label(Timeline timeline) {
+    String name = timeline.describe();
+    boolean taken = lanes.values().stream().anyMatch(lane -> lane.label.equals(name));
+    return taken ? name + "#" + HistoryIds.format(timeline.history()) : name;
+  }
+
+  private boolean isDetailed(Timeline timeline) {
+    Lane lane = lanes.get(timeline);
+    return lane != null && lane.detailed;
+  }
+
+  /** Leaves out a chain that would need too many more lanes. */
+  void addNews(
+      Timeline hearer, Timeline about, @Nullable Event event, boolean exact, List<Hop> chain) {
+    long added = chain.stream().map(Hop::to).distinct().filter(to -> !isDetailed(to)).count();
+    List<Hop> shown = detailedLanes + added <= MAX_DETAILED_LANES ? chain : List.of();
+    hops.addAll(shown);
+    detail(about).show(event);
+    List<Message> messages = shown.stream().map(this::message).toList();
+    heard.add(new Excerpt.News(detail(hearer).index, detail(about).index, event, exact, messages));
+  }
+
+  private Message message(Hop hop) {
+    return new Message(
+        detail(hop.from()).index, hop.sentAt(), detail(hop.to()).index, hop.receivedAt());
+  }
+
+  /** Adds the message that came just before an interval, which is mostly what started it. */
+  void addCause(Holding holding) {
+    Timeline timeline = holding.timeline();
+    if (timeline.isDirect() && holding.start() > 0) {
+      for (Hop hop : receives.near(timeline, holding.start(), false, 1, any -> true)) {
+        if (detailedLanes < MAX_LANES_FOR_CONTEXT) {
+          detail(hop.from());
+          hops.add(hop);
+        }
+      }
+    }
+  }
+
+  /** Adds the events next to an interval's ends, and the messages there between shown lanes. */
+  void addContext(Holding holding) {
+    Timeline timeline = holding.timeline();
+    Lane lane = detail(timeline);
+    var ends = new TreeSet<>(List.of(holding.start(), holding.end()));
+    for (long time : ends.headSet(Holding.OPEN)) {
+      long position = timeline.positionAt(time);
+      events
+          .between(timeline, position - EVENTS_AROUND_AN_END, position + EVENTS_AROUND_AN_END)
+          .forEach(lane::show);
+      for (boolean later : new boolean[] {false, true}) {
+        hops.addAll(receives.near(timeline, time, later, RECEIVES_AROUND_AN_END, this::isDetailed));
+      }
+    }
+  }
+
+  Excerpt finish(boolean withCut) {
+    List<Message> messages = hops.stream().map(this::message).toList();
+    closeCut();
+    List<Excerpt.Lane> finished = new ArrayList<>();
+    lanes.forEach(
+        (timeline, lane) ->
+            finished.add(
+                new Excerpt.Lane(
+                    lane.label,
+                    HistoryIds.format(timeline.history()),
+                    lane.interval,
+                    withCut ? lane.cut : null,
+                    lane.detailed,
+                    List.copyOf(lane.events.values()))));
+    boolean direct = lanes.keySet().stream().anyMatch(Timeline::isDirect);
+    return new Excerpt(direct, finished, messages, heard);
+  }
+
+  /** Moves the cut forward until every message received before it was also sent before it. */
+  private void closeCut() {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Hop hop : hops) {
+        Lane sender = detail(hop.from());
+        if (hop.receivedAt() <= detail(hop.to()).cut && hop.sentAt() > sender.cut) {
+          sender.cut = hop.sentAt();
+          moved = true;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Timeline;
+import java.util.List;
+
+/**
+ * An interval that is kept to be explained.
+ *
+ * @param end the time of its ending event, or {@link #OPEN}
+ */
+public record Holding(Timeline timeline, List<String> terms, long start, long end) {
+  public static final long OPEN = Long.MAX_VALUE;
+
+  static Holding ofHead(Intervals part, List<String> terms) {
+    return new Holding(part.timeline(), terms, part.start(), part.isOpen() ? OPEN : part.end());
+  }
+}

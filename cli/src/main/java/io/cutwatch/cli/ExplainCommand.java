@@ -1,0 +1,112 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Reported;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.report.ShivizExport;
+import io.cutwatch.report.TextReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Say in plain words what happened around a detection, or why a watch has not held.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutwatch explain nightly-41 17",
+      "  cutwatch explain nightly-41 --watch split-brain",
+      "  cutwatch explain nightly-41 17 --shiviz cut.log"
+    })
+final class ExplainCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
+  String run;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "DETECTION",
+      description = "Its number. Default: each watch in turn, as with --watch.")
+  @Nullable Long number;
+
+  @Option(
+      names = "--watch",
+      paramLabel = "NAME",
+      converter = NameConverter.class,
+      description = "Its first detection or, if it has none, a recent near miss.")
+  @Nullable String watch;
+
+  @Option(
+      names = "--process",
+      paramLabel = "NAME",
+      converter = NameConverter.class,
+      description = "In a wide cut, show what this process had heard. Up to 6.")
+  List<String> processes = new ArrayList<>();
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean json;
+
+  @Option(names = "--shiviz", paramLabel = "FILE", description = "Also write a log for ShiViz.")
+  @Nullable Path shiviz;
+
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    if (number != null && watch != null) {
+      throw new BadInputException("give a detection's number or --watch, not both");
+    }
+    if (number == null && watch == null && (json || shiviz != null || !processes.isEmpty())) {
+      throw new BadInputException(
+          "--json, --shiviz and --process need a detection's number or --watch");
+    }
+    ReportOptions.requireWritable(shiviz);
+    try (Debugger debugger = cluster.connect()) {
+      if (number != null) {
+        show(debugger.explainDetection(run, number, processes));
+      } else if (watch != null) {
+        show(ofWatch(debugger, run, watch, processes));
+      } else {
+        printEachWatch(debugger, run);
+      }
+    }
+    return ExitStatus.OK;
+  }
+
+  private void show(Explanation explanation) throws IOException {
+    if (json) {
+      Terminal.printJson(explanation);
+    } else {
+      System.out.print(TextReport.of(explanation));
+    }
+    if (shiviz != null) {
+      Files.writeString(shiviz, ShivizExport.of(explanation));
+    }
+  }
+
+  static void printEachWatch(Debugger debugger, String run) {
+    System.out.print(
+        String.join(
+            "\n",
+            debugger.watches(run).stream()
+                .map(spec -> TextReport.of(ofWatch(debugger, run, spec.name(), List.of())))
+                .toList()));
+  }
+
+  /** Its first detection, or else why it has none. */
+  static Explanation ofWatch(Debugger debugger, String run, String watch, List<String> processes) {
+    List<Reported> first = debugger.detections(run, watch, 0, 1);
+    return first.isEmpty()
+        ? debugger.explainWatch(run, watch)
+        : debugger.explainDetection(run, first.get(0).sequence(), processes);
+  }
+}

@@ -1,0 +1,182 @@
+package io.cutwatch.report;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.Excerpt.Event;
+import io.cutwatch.model.Excerpt.Interval;
+import io.cutwatch.model.Excerpt.Lane;
+import io.cutwatch.model.Excerpt.Message;
+import io.cutwatch.model.Excerpt.News;
+import io.cutwatch.model.Insight.PartCount;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What an explanation says: first what a report does, and then who had heard what. */
+final class ExplanationLayout {
+  private static final int MAX_HOPS_NAMED = 8;
+
+  private final Page page;
+  private final int maxRows;
+
+  ExplanationLayout(Page page, int maxRows) {
+    this.page = page;
+    this.maxRows = maxRows;
+  }
+
+  void explanation(Explanation explanation) {
+    Reported detection = explanation.detection();
+    Excerpt excerpt = explanation.excerpt();
+    if (detection != null) {
+      new DetectionLayout(page, maxRows).detection(detection, true);
+      news(requireNonNull(excerpt));
+      return;
+    }
+    WatchReport watch = requireNonNull(explanation.watch());
+    new Layout(page, maxRows).standing(watch);
+    parts(explanation.parts(), watch.terms().size());
+    if (excerpt != null) {
+      nearMiss(excerpt);
+    } else if (watch.detectionCount() == 0) {
+      page.heading("No near miss");
+      page.sentence("No recent interval was found to have ended just too soon for another.");
+    }
+  }
+
+  private void news(Excerpt excerpt) {
+    if (excerpt.heard().isEmpty()) {
+      return;
+    }
+    page.heading("The last that each had heard of the others, as its interval began");
+    var table = new Table("process", "of", "the last event", "at", "by way of");
+    for (News news : excerpt.heard()) {
+      Event event = news.event();
+      table.add(
+          name(excerpt, news.hearer()),
+          name(excerpt, news.about()),
+          lastHeard(news, requireNonNull(excerpt.lanes().get(news.about()).interval())),
+          event == null ? "" : when(event),
+          event == null || !excerpt.direct() ? "" : route(excerpt, news.chain()));
+    }
+    page.table(table);
+    long inCut = excerpt.lanes().stream().filter(lane -> lane.interval() != null).count();
+    long shown = excerpt.heard().stream().map(News::hearer).distinct().count();
+    if (shown < inCut) {
+      page.sentence("That is for " + shown + " of the cut's " + Units.number(inCut) + " processes.");
+    }
+  }
+
+  private static String lastHeard(News news, Interval interval) {
+    Event event = news.event();
+    if (event == null) {
+      return news.exact() ? "none" : "not known";
+    }
+    long from = interval.start() == null ? 0 : interval.start().position();
+    String where =
+        event.position() < from
+            ? "before its interval"
+            : event.position() == from ? "which began its interval" : "in its interval";
+    return (news.exact() ? "" : "at least: ") + what(event) + ", " + where;
+  }
+
+  private static String route(Excerpt excerpt, List<Message> chain) {
+    if (chain.isEmpty()) {
+      return "a chain too long to trace";
+    }
+    return chain.stream()
+            .limit(MAX_HOPS_NAMED)
+            .map(message -> name(excerpt, message.from()) + " -> ")
+            .collect(Collectors.joining())
+        + (chain.size() > MAX_HOPS_NAMED ? "... -> " : "")
+        + name(excerpt, chain.get(chain.size() - 1).to());
+  }
+
+  /** Where each part is one of the watch's terms, the terms' counts have said it all. */
+  private void parts(List<PartCount> parts, int terms) {
+    if (parts.isEmpty()
+        || (parts.size() == terms && parts.stream().allMatch(part -> part.terms().size() == 1))) {
+      return;
+    }
+    page.heading("How often each process's part held, the rarest first");
+    var table = new Table("part", "held");
+    for (PartCount part : parts.subList(0, Math.min(parts.size(), maxRows))) {
+      String times = part.held() == 0 ? "never" : Units.count(part.held(), "time");
+      table.add(
+          String.join(" AND ", part.terms()),
+          part.exact() ? times : part.held() == 0 ? "not so far" : "at least " + times);
+    }
+    page.table(table);
+    Layout.more(page, parts.size() - maxRows);
+  }
+
+  private void nearMiss(Excerpt excerpt) {
+    Lane first = excerpt.lanes().get(0);
+    Lane second = excerpt.lanes().get(1);
+    Interval earlier = requireNonNull(first.interval());
+    Interval later = requireNonNull(second.interval());
+    Event end = requireNonNull(earlier.end());
+    Event start = requireNonNull(later.start());
+    page.heading("A recent near miss");
+    var table = new Table("what held", "from", "to", "note");
+    for (Interval interval : List.of(earlier, later)) {
+      Event began = interval.start();
+      table.add(
+          String.join(" AND ", interval.terms()),
+          began == null ? "the start" : when(began),
+          interval.end() == null ? "open" : when(interval.end()),
+          began == null || began.note() == null ? "" : began.note());
+    }
+    page.table(table);
+    if (excerpt.heard().isEmpty()) {
+      page.sentence("They were too far apart for the watch's WITHIN.");
+    } else {
+      page.sentence(second.process() + " had heard that the first was over before it began its own:");
+      chain(excerpt, end, start);
+    }
+    onWallClock(end.micros(), start.micros());
+  }
+
+  private void chain(Excerpt excerpt, Event end, Event start) {
+    var steps = new Table("step", "what happened");
+    int step = 1;
+    steps.add(step++ + ".", name(excerpt, 0) + " " + what(end));
+    for (Message message : excerpt.heard().get(0).chain()) {
+      String from = name(excerpt, message.from());
+      String to = name(excerpt, message.to());
+      steps.add(
+          step++ + ".",
+          excerpt.direct()
+              ? from + " sent a message, which " + to + " received"
+              : "the news reached " + to + ", by a way that vector stamps do not record");
+    }
+    steps.add(step + ".", name(excerpt, 1) + " " + what(start));
+    page.table(steps);
+  }
+
+  private void onWallClock(@Nullable Long end, @Nullable Long start) {
+    if (end != null && start != null) {
+      page.sentence(
+          start >= end
+              ? "On the wall clock they were " + Units.duration(start - end) + " apart."
+              : "The wall clocks show the second starting "
+                  + Units.duration(end - start)
+                  + " before the first ended, so they differ by at least that much.");
+    }
+  }
+
+  private static String name(Excerpt excerpt, int lane) {
+    return excerpt.lanes().get(lane).process();
+  }
+
+  static String what(Event event) {
+    return event.what() + (event.note() == null ? "" : " (" + event.note() + ")");
+  }
+
+  private static String when(Event event) {
+    return event.micros() == null ? "event " + event.position() : Units.time(event.micros());
+  }
+}
