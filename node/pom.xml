@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-report</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -134,6 +134,17 @@ public final class ClusterClient implements Debugger {
     return delivery;
   }
 
+  @Override
+  public Explanation explainDetection(String run, long sequence, List<String> processes) {
+    return get(
+        Explanation.class, HttpNode.explainTarget("/api/explain", run, null, sequence, processes));
+  }
+
+  @Override
+  public Explanation explainWatch(String run, String watch) {
+    return get(Explanation.class, HttpNode.explainTarget("/api/explain", run, watch, 0, List.of()));
+  }
+
   /** Asks any node that answers, since status matters most when there is no majority. */
   @Override
   public Status status() {

@@ -80,6 +80,16 @@ public interface Debugger extends AutoCloseable {
    */
   Subscription follow(String run, long afterSequence, Consumer<Reported> subscriber);
 
+  /**
+   * What happened around a detection. It reads only that part of the run.
+   *
+   * @param processes in a wide cut, those to show in detail before any others
+   */
+  Explanation explainDetection(String run, long sequence, List<String> processes);
+
+  /** How often each part of a watch held, and what kept them apart in a recent near miss. */
+  Explanation explainWatch(String run, String watch);
+
   Status status();
 
   /** The run's histories, as far as they are confirmed. */

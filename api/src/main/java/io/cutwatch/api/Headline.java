@@ -32,7 +32,11 @@ public record Headline(
         detection.bindings(),
         cut.stream().limit(MAX_PROCESSES).map(CutEntry::process).toList(),
         cut.size(),
-        cut.stream().map(CutEntry::startMicros).filter(Objects::nonNull).max(Long::compare).orElse(null),
+        cut.stream()
+            .map(CutEntry::startMicros)
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElse(null),
         detection.overlappedOnWallClock());
   }
 }

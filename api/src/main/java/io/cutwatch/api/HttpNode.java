@@ -13,6 +13,8 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
@@ -47,6 +49,15 @@ public final class HttpNode {
       }
     }
     return target.toString();
+  }
+
+  /** Asks about a watch or, with none, a detection. */
+  public static String explainTarget(
+      String path, String run, @Nullable String watch, long detection, List<String> processes) {
+    List<Object> query = new ArrayList<>(List.of("run", run));
+    query.addAll(watch == null ? List.of("detection", detection) : List.of("watch", watch));
+    processes.forEach(process -> query.addAll(List.of("process", process)));
+    return target(path, query.toArray());
   }
 
   public <T> T get(Class<T> type, String target, Duration silence) throws IOException {

@@ -48,6 +48,7 @@ final class Commands implements Runnable {
           "watch",
           "abandon",
           "report",
+          "explain",
           "status",
           "verify",
           "clock",
@@ -99,6 +100,7 @@ final class Commands implements Runnable {
       case "watch" -> new WatchCommand();
       case "abandon" -> new AbandonCommand();
       case "report" -> new ReportCommand();
+      case "explain" -> new ExplainCommand();
       case "status" -> new StatusCommand();
       case "verify" -> new VerifyCommand();
       case "clock" -> new ClockCommand();

@@ -2,7 +2,9 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.ShivizExport;
@@ -20,7 +22,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Say in plain words what happened around a detection, or why a watch has not held.",
+    description =
+        "Say in plain words what happened around a detection, or why a watch has not held.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  cutwatch explain nightly-41 17",
@@ -74,9 +77,9 @@ final class ExplainCommand implements Callable<Integer> {
       if (number != null) {
         show(debugger.explainDetection(run, number, processes));
       } else if (watch != null) {
-        show(ofWatch(debugger, run, watch, processes));
+        show(ofWatch(debugger, watch));
       } else {
-        printEachWatch(debugger, run);
+        print(debugger, debugger.report(run, 1));
       }
     }
     return ExitStatus.OK;
@@ -93,20 +96,25 @@ final class ExplainCommand implements Callable<Integer> {
     }
   }
 
-  static void printEachWatch(Debugger debugger, String run) {
-    System.out.print(
-        String.join(
-            "\n",
-            debugger.watches(run).stream()
-                .map(spec -> TextReport.of(ofWatch(debugger, run, spec.name(), List.of())))
-                .toList()));
+  /** Explains each detection that the report holds, and each watch for which it holds none. */
+  static void print(Debugger debugger, Report report) {
+    for (WatchReport watch : report.watches()) {
+      if (watch.detections().isEmpty()) {
+        System.out.println(TextReport.of(debugger.explainWatch(report.run(), watch.name())));
+      }
+      for (Reported found : watch.detections()) {
+        System.out.println(
+            TextReport.of(debugger.explainDetection(report.run(), found.sequence(), List.of())));
+      }
+    }
+    System.out.print(TextReport.verdicts(report));
   }
 
   /** Its first detection, or else why it has none. */
-  static Explanation ofWatch(Debugger debugger, String run, String watch, List<String> processes) {
-    List<Reported> first = debugger.detections(run, watch, 0, 1);
+  private Explanation ofWatch(Debugger debugger, String name) {
+    List<Reported> first = debugger.detections(run, name, 0, 1);
     return first.isEmpty()
-        ? debugger.explainWatch(run, watch)
+        ? debugger.explainWatch(run, name)
         : debugger.explainDetection(run, first.get(0).sequence(), processes);
   }
 }

@@ -3,11 +3,13 @@ package io.cutwatch.cli;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.FullReport;
 import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.HtmlReport;
 import io.cutwatch.report.JunitXmlReport;
+import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
@@ -48,6 +50,17 @@ final class ReportOptions {
   @Option(names = "--stop-at-first", description = "Stop as soon as something is detected.")
   boolean stopAtFirst;
 
+  @Option(
+      names = "--explain",
+      description = "Explain each watch: its first detection, or else a recent near miss.")
+  boolean explain;
+
+  @Option(
+      names = "--shiviz",
+      paramLabel = "FILE",
+      description = "Also write the part around the first detection as a log for ShiViz.")
+  @Nullable Path shiviz;
+
   /** Refuses bad options before the work, whose result they would lose. */
   void validate() {
     if (limit != null && (limit < 0 || limit > Debugger.MAX_PAGE)) {
@@ -56,11 +69,15 @@ final class ReportOptions {
     if (after < 0) {
       throw new BadInputException("--after takes a detection's number");
     }
+    if (explain && json) {
+      throw new BadInputException("--explain prints text, so it cannot go with --json");
+    }
+    requireWritable(shiviz);
     requireWritable(junit);
     requireWritable(html);
   }
 
-  private static void requireWritable(@Nullable Path file) {
+  static void requireWritable(@Nullable Path file) {
     if (file == null) {
       return;
     }
@@ -83,6 +100,9 @@ final class ReportOptions {
     Report report;
     if (json) {
       report = FullReport.write(debugger, run, System.out);
+    } else if (explain) {
+      report = page(debugger, run, onlyWatch, 1);
+      ExplainCommand.print(debugger, report);
     } else {
       report = page(debugger, run, onlyWatch, SHOWN_IN_TEXT);
       System.out.print(TextReport.of(report));
@@ -92,6 +112,16 @@ final class ReportOptions {
   }
 
   void writeFiles(Debugger debugger, String run, @Nullable String onlyWatch) throws IOException {
+    if (shiviz != null) {
+      List<Reported> first = debugger.detections(run, onlyWatch, after, 1);
+      if (first.isEmpty()) {
+        Terminal.tell(shiviz + " is not written, as there is no detection");
+      } else {
+        long number = first.get(0).sequence();
+        Files.writeString(
+            shiviz, ShivizExport.of(debugger.explainDetection(run, number, List.of())));
+      }
+    }
     if (junit == null && html == null) {
       return;
     }

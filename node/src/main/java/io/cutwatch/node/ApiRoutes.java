@@ -13,7 +13,11 @@ import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Settled;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.report.Outline;
+import io.cutwatch.report.ShivizExport;
+import io.cutwatch.report.TextReport;
 import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -23,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 
@@ -74,6 +79,12 @@ final class ApiRoutes implements Routes {
             r ->
                 debugger.detections(
                     run(r), r.queryParam("watch"), number(r, "after", 0), limit(r))));
+    routes.get(
+        "/api/headlines",
+        query(
+            r ->
+                debugger.headlines(run(r), r.queryParam("watch"), number(r, "skip", 0), limit(r))));
+    routes.get("/api/explain", onceServing(this::explain));
     routes.get("/api/settled", query(this::settled));
 
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
@@ -81,6 +92,21 @@ final class ApiRoutes implements Routes {
         "/api/history", onceServing(r -> Routes.answerWithHistory(r, debugger::readHistory)));
     routes.delete(
         "/api/members", change((d, r) -> d.removeMember(Address.parse(text(r, "address")))));
+  }
+
+  private void explain(Context request) {
+    Question question = Question.in(request);
+    switch (Objects.requireNonNullElse(request.queryParam("format"), "json")) {
+      case "json" -> answer(request, debugger.explain(question));
+      case "outline" -> answer(request, Outline.of(debugger.explain(question)));
+      case "text" -> answerWithText(request, TextReport.of(debugger.explain(question)));
+      case "shiviz" -> answerWithText(request, ShivizExport.of(debugger.explain(question)));
+      default -> throw new BadInputException("format is json, outline, text or shiviz");
+    }
+  }
+
+  private static void answerWithText(Context request, String text) {
+    request.contentType("text/plain; charset=utf-8").result(text.getBytes(UTF_8));
   }
 
   private Settled settled(Context request) {

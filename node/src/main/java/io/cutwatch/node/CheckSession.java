@@ -126,6 +126,11 @@ final class CheckSession implements AutoCloseable {
     }
   }
 
+  /** Does a slice of work on the questions, and returns whether there is more to do at once. */
+  boolean answer(Questions questions) {
+    return questions.work(checker);
+  }
+
   boolean findingsCommitted() {
     return outbox.isEmpty();
   }

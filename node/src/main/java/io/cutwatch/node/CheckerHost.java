@@ -48,6 +48,7 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // reconcile() logs its own failures
   void start() {
     setting.ledger().addListener(this);
+    checkers.whenAsked(this::clusterChanged);
     thread.scheduleWithFixedDelay(this::reconcile, 0, RECONCILE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -76,10 +77,7 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
       }
       newestVersion = version;
       Set<String> wanted =
-          runs.stream()
-              .filter(run -> Placement.needsChecking(run) && placedHere.test(run))
-              .map(Run::name)
-              .collect(Collectors.toSet());
+          runs.stream().filter(this::isWanted).map(Run::name).collect(Collectors.toSet());
       checkers.runs().stream().filter(run -> !wanted.contains(run)).forEach(this::stopChecking);
       ending.values().removeIf(RunChecker::hasEnded);
       wanted.removeAll(checkers.runs());
@@ -94,6 +92,14 @@ final class CheckerHost implements LedgerListener, AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.log(Level.ERROR, "Cannot start or stop a checker", e);
     }
+  }
+
+  private boolean isWanted(Run run) {
+    // With no checkpoint to open again, explaining the run later would mean reading all of it.
+    boolean irreplaceable = !setting.checkpoints() && checkers.find(run.name()) != null;
+    return (Placement.needsChecking(run) && placedHere.test(run))
+        || checkers.isKeptOpen(run.name())
+        || irreplaceable;
   }
 
   private void startChecking(String run) {

@@ -9,12 +9,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The checkers that are at work on this node, by run. It passes them the store's news. */
 final class Checkers implements GrowthListener {
   private static final Duration PROGRESS_PATIENCE = Duration.ofMillis(500);
 
+  /** One question mostly leads to another. */
+  private static final long KEEP_OPEN_NANOS = Duration.ofMinutes(2).toNanos();
+
   private final Map<String, RunChecker> byRun = new ConcurrentHashMap<>();
+  private final Map<String, Long> askedNanos = new ConcurrentHashMap<>();
+  private volatile Runnable whenAsked = () -> {};
 
   @Override
   public void historyGrew(String run, long history, long length, long aliveMicros) {
@@ -29,6 +35,25 @@ final class Checkers implements GrowthListener {
     if (checker != null) {
       checker.runIsNow(run);
     }
+  }
+
+  /** Has the run's checker kept, or started, for the sake of questions. */
+  void keepOpen(String run) {
+    askedNanos.put(run, System.nanoTime());
+    whenAsked.run();
+  }
+
+  boolean isKeptOpen(String run) {
+    askedNanos.values().removeIf(asked -> System.nanoTime() - asked > KEEP_OPEN_NANOS);
+    return askedNanos.containsKey(run);
+  }
+
+  void whenAsked(Runnable action) {
+    whenAsked = action;
+  }
+
+  @Nullable RunChecker find(String run) {
+    return byRun.get(run);
   }
 
   Set<String> runs() {

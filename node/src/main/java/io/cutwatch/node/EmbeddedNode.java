@@ -114,7 +114,11 @@ public final class EmbeddedNode extends LocalDebugger {
     ledger.addListener(changes);
     var local =
         new LocalPeer(
-            data.root(), histories, checkers, () -> new NodeHealth.Quorum(true, true, ""));
+            data.root(),
+            histories,
+            checkers,
+            new Insights(ledger, checkers, data.checkers()),
+            () -> new NodeHealth.Quorum(true, true, ""));
     Consumer<Address> noMembers =
         node -> {
           throw new BadInputException("an embedded node is not part of a cluster");

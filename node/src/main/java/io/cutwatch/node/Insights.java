@@ -100,7 +100,9 @@ final class Insights {
 
   private Detection detection(Question question) {
     LedgerView view = ledger.view();
-    if (view.findRun(question.run()).filter(r -> r.detections() >= question.detection()).isEmpty()) {
+    if (view.findRun(question.run())
+        .filter(r -> r.detections() >= question.detection())
+        .isEmpty()) {
       throw new UnavailableException("its ledger has yet to get that detection");
     }
     return view.detections(question.run(), question.detection() - 1, 1).get(0).detection();
@@ -112,7 +114,8 @@ final class Insights {
     for (Watch watch : view.run(question.run()).watches()) {
       if (watch.name().equals(name)
           && watch.detections() > 0
-          && view.detections(question.run(), name, 0, 1).get(0).sequence() <= question.detection()) {
+          && view.detections(question.run(), name, 0, 1).get(0).sequence()
+              <= question.detection()) {
         return watch.spec().condition();
       }
     }

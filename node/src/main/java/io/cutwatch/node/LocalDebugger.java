@@ -3,6 +3,8 @@ package io.cutwatch.node;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Headline;
 import io.cutwatch.api.OrderedDelivery;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
@@ -219,6 +221,28 @@ class LocalDebugger implements Debugger {
     return parts.changes().await(() -> view.run(run).detections() > afterSequence, timeout)
         ? reports.page(run, null, afterSequence, STREAM_PAGE)
         : List.of();
+  }
+
+  @Override
+  public Explanation explainDetection(String run, long sequence, List<String> processes) {
+    return explain(new Question(run, null, sequence, processes));
+  }
+
+  @Override
+  public Explanation explainWatch(String run, String watch) {
+    return explain(new Question(run, watch, 0, List.of()));
+  }
+
+  Explanation explain(Question question) {
+    return new Explanations(peers, reports).of(caughtUp().run(question.run()), question);
+  }
+
+  /** The detections of a run or of one watch, after the first so many. */
+  List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
+    checkRange("the limit", limit, 1, MAX_PAGE);
+    checkRange("skip", skip, 0, Long.MAX_VALUE);
+    caughtUp();
+    return reports.headlines(run, watch == null ? null : watchName(watch), skip, limit);
   }
 
   @Override

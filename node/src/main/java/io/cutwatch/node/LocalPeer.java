@@ -2,6 +2,7 @@ package io.cutwatch.node;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -14,10 +15,16 @@ final class LocalPeer implements Peer {
   private final Path directory;
   private final Histories histories;
   private final Checkers checkers;
+  private final Insights insights;
   private final Supplier<NodeHealth.Quorum> quorum;
 
   LocalPeer(
-      Path directory, Histories histories, Checkers checkers, Supplier<NodeHealth.Quorum> quorum) {
+      Path directory,
+      Histories histories,
+      Checkers checkers,
+      Insights insights,
+      Supplier<NodeHealth.Quorum> quorum) {
+    this.insights = insights;
     this.directory = directory;
     this.histories = histories;
     this.checkers = checkers;
@@ -33,6 +40,16 @@ final class LocalPeer implements Peer {
         jvm.totalMemory() - jvm.freeMemory(),
         histories.status(),
         checkers.health());
+  }
+
+  @Override
+  public Index index(String run) {
+    return insights.index(run);
+  }
+
+  @Override
+  public Insight explain(Question question) {
+    return insights.answer(question);
   }
 
   @Override

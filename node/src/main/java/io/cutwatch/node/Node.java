@@ -52,7 +52,9 @@ public final class Node implements AutoCloseable {
         new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
-    var local = new LocalPeer(data.root(), store, checkers, () -> quorum(ledger.status()));
+    var insights = new Insights(ledger, checkers, data.checkers());
+    var local =
+        new LocalPeer(data.root(), store, checkers, insights, () -> quorum(ledger.status()));
     Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     standby =
@@ -76,6 +78,7 @@ public final class Node implements AutoCloseable {
                 new ApiRoutes(debugger, serving::get),
                 new DetectionStream(debugger, () -> quorum(ledger.status()).inTouch()),
                 new PeerRoutes(local),
+                new LivePage(),
                 new Metrics(debugger))));
     resources.add(changes);
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.node;
 
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import java.util.List;
 
@@ -8,7 +9,20 @@ interface Peer {
   /** A history as far as this node has it. */
   record Held(long history, String process, long length, long aliveMicros) {}
 
+  /** What it has of a run's index, from the most to the least ready for a question. */
+  enum Index {
+    OPEN,
+    BEHIND,
+    SAVED,
+    NONE
+  }
+
   NodeHealth health();
+
+  Index index(String run);
+
+  /** Opens the run's checker if it must: from its checkpoint or, with none, from nothing. */
+  Insight explain(Question question);
 
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);

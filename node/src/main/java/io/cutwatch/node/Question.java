@@ -32,7 +32,10 @@ record Question(String run, @Nullable String watch, long detection, List<String>
       throw new BadInputException("give one of the query parameters \"detection\" and \"watch\"");
     }
     return new Question(
-        text(request, "run"), watch, number(request, "detection", 0), request.queryParams("process"));
+        text(request, "run"),
+        watch,
+        number(request, "detection", 0),
+        request.queryParams("process"));
   }
 
   String target(String path) {

@@ -1,6 +1,7 @@
 package io.cutwatch.node;
 
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,16 @@ final class RemotePeer implements Peer {
   }
 
   @Override
+  public Index index(String run) {
+    return get(Index.class, HttpNode.target("/peer/index", "run", run));
+  }
+
+  @Override
+  public Insight explain(Question question) {
+    return get(Insight.class, question.target("/peer/explain"), Insights.PATIENCE.plus(SILENCE));
+  }
+
+  @Override
   public List<WatchProgress> progress(String run) {
     return List.of(get(WatchProgress[].class, HttpNode.target("/peer/progress", "run", run)));
   }
@@ -42,8 +53,12 @@ final class RemotePeer implements Peer {
   }
 
   private <T> T get(Class<T> type, String target) {
+    return get(type, target, SILENCE);
+  }
+
+  private <T> T get(Class<T> type, String target, Duration silence) {
     try {
-      return node.get(type, target, SILENCE);
+      return node.get(type, target, silence);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,7 @@
 package io.cutwatch.node;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Headline;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
@@ -89,6 +90,14 @@ final class Reports {
         watch == null
             ? ledger.detections(run, afterSequence, limit)
             : ledger.detections(run, watch, countUpTo(run, watch, afterSequence), limit));
+  }
+
+  List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
+    List<RecordedDetection> page =
+        watch == null
+            ? ledger.detections(run, skip, limit)
+            : ledger.detections(run, watch, skip, limit);
+    return reported(page).stream().map(Headline::of).toList();
   }
 
   /** How many of a watch's detections have at most this sequence number. */

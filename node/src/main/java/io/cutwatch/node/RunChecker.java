@@ -1,7 +1,10 @@
 package io.cutwatch.node;
 
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.store.GrowthListener;
@@ -59,6 +62,7 @@ final class RunChecker implements GrowthListener {
   private final Setting setting;
   private final Workspace workspace;
   private final Inbox inbox = new Inbox();
+  private final Questions questions = new Questions();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
       new AtomicReference<>();
   private final CountDownLatch stop = new CountDownLatch(1);
@@ -100,6 +104,14 @@ final class RunChecker implements GrowthListener {
         .copy()
         .completeOnTimeout(lastProgress, patience.toNanos(), TimeUnit.NANOSECONDS)
         .join();
+  }
+
+  /** Has the checker's thread work the inquiry out, between its steps. */
+  CompletableFuture<Insight> ask(Function<Checker, Inquiry> inquiry) {
+    CompletableFuture<Insight> answer = questions.ask(inquiry);
+    inbox.wake();
+    ensureThread();
+    return answer;
   }
 
   NodeHealth.Checking health() {
@@ -154,10 +166,11 @@ final class RunChecker implements GrowthListener {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
+      questions.rewind();
       setting.memory().giveBack(memoryBytes);
       thread = null;
       // Input that came as the thread was ending found it still there.
-      if (inbox.hasInput()) {
+      if (inbox.hasInput() || questions.hasAny()) {
         startThread();
       }
     }
@@ -166,6 +179,7 @@ final class RunChecker implements GrowthListener {
   /** Returns false if the session failed. No failure ever becomes a verdict. */
   private boolean runSession(long memoryBytes) throws InterruptedException {
     try (var session = new CheckSession(run, setting, inbox, workspace, memoryBytes)) {
+      questions.rewind();
       check(session);
       return true;
     } catch (CheckSession.HistoryUnreadable e) {
@@ -192,6 +206,7 @@ final class RunChecker implements GrowthListener {
     long checkpointNanos = nextCheckpoint();
     while (!stopped()) {
       boolean more = session.work();
+      more |= session.answer(questions);
       answerProgress(session);
       if (setting.checkpoints() && System.nanoTime() - checkpointNanos >= 0) {
         session.checkpoint();
@@ -202,7 +217,7 @@ final class RunChecker implements GrowthListener {
       }
       if (session.findingsCommitted()) {
         caughtUp();
-        if (setting.checkpoints() && inbox.quietNanos() > REST_NANOS) {
+        if (setting.checkpoints() && inbox.quietNanos() > REST_NANOS && !questions.hasAny()) {
           break;
         }
       }

@@ -39,6 +39,10 @@ final class Workspace {
     return new DiskPageFile(directory.resolve("pages"));
   }
 
+  boolean hasCheckpoint() {
+    return Files.exists(checkpointFile);
+  }
+
   /** Returns null if there is none, and throws if it is damaged. */
   @Nullable Checkpoint load() throws IOException {
     if (!Files.exists(checkpointFile)) {

@@ -2,6 +2,9 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Insight;
+import io.cutwatch.checker.explain.Inquiry;
+import java.util.function.Function;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.model.Conclusion;
@@ -108,6 +111,16 @@ final class Host implements Findings {
         upset();
       }
     }
+  }
+
+  /** Works an inquiry out between steps, as a node does. */
+  Insight inquire(Function<Checker, Inquiry> begin) {
+    Inquiry inquiry = begin.apply(checker);
+    while (inquiry.step()) {
+      step();
+    }
+    assertThat(inquiry.answer()).as("the inquiry's answer").isNotNull();
+    return inquiry.answer();
   }
 
   void tell(RunFacts changed) {

@@ -66,7 +66,8 @@ final class ExplanationLayout {
     long inCut = excerpt.lanes().stream().filter(lane -> lane.interval() != null).count();
     long shown = excerpt.heard().stream().map(News::hearer).distinct().count();
     if (shown < inCut) {
-      page.sentence("That is for " + shown + " of the cut's " + Units.number(inCut) + " processes.");
+      page.sentence(
+          "That is for " + shown + " of the cut's " + Units.number(inCut) + " processes.");
     }
   }
 
@@ -134,7 +135,8 @@ final class ExplanationLayout {
     if (excerpt.heard().isEmpty()) {
       page.sentence("They were too far apart for the watch's WITHIN.");
     } else {
-      page.sentence(second.process() + " had heard that the first was over before it began its own:");
+      page.sentence(
+          second.process() + " had heard that the first was over before it began its own:");
       chain(excerpt, end, start);
     }
     onWallClock(end.micros(), start.micros());

@@ -41,15 +41,26 @@ final class Layout {
   }
 
   void watch(WatchReport watch) {
+    title(watch);
+    detections(watch);
+    gaps(watch.gaps());
+    terms(watch.terms());
+  }
+
+  /** All but its detections. */
+  void standing(WatchReport watch) {
+    title(watch);
+    gaps(watch.gaps());
+    terms(watch.terms());
+  }
+
+  private void title(WatchReport watch) {
     Long since = watch.sinceMicros();
     page.watch(
         watch.name(),
         watch.verdict(),
         watch.condition().replaceAll("\\s*\\R\\s*", " ")
             + (since == null ? "" : "  (since " + Units.time(since) + ")"));
-    detections(watch);
-    gaps(watch.gaps());
-    terms(watch.terms());
   }
 
   private void detections(WatchReport watch) {

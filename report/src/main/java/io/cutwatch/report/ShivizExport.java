@@ -90,7 +90,9 @@ public final class ShivizExport {
         Stream.concat(lane.events().stream(), Stream.of(start, end)).distinct().toList()) {
       if (event != null) {
         String mark =
-            event.equals(start) ? " [interval starts]" : event.equals(end) ? " [interval ends]" : "";
+            event.equals(start)
+                ? " [interval starts]"
+                : event.equals(end) ? " [interval ends]" : "";
         String when = event.micros() == null ? "" : " at " + Units.time(event.micros());
         String text = ExplanationLayout.what(event) + mark + ", event " + event.position() + when;
         steps.add(new Step(event.time(), Kind.EVENT, index, text, null));

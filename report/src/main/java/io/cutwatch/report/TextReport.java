@@ -1,5 +1,6 @@
 package io.cutwatch.report;
 
+import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
@@ -29,6 +30,12 @@ public final class TextReport {
   public static String of(Reported detection) {
     TextPage page = new TextPage("");
     new DetectionLayout(page, MAX_ROWS).detection(detection, true);
+    return page.text.toString();
+  }
+
+  public static String of(Explanation explanation) {
+    TextPage page = new TextPage(explanation.detection() == null ? "  " : "");
+    new ExplanationLayout(page, MAX_ROWS).explanation(explanation);
     return page.text.toString();
   }
 

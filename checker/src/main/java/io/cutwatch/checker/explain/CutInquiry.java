@@ -178,16 +178,19 @@ public final class CutInquiry extends Inquiry {
   private void plan() {
     join.putAll(Objects.requireNonNullElse(detection.join(), Map.of()));
     List<Member> detailed = chooseDetailed();
+    // The join of upper bounds need not be a consistent cut.
+    boolean bound = members.stream().anyMatch(member -> member.entry().clockIsBound());
     for (Member member : members) {
-      boolean isDetailed = detailed.stream().anyMatch(other -> other.holding() == member.holding());
-      once(() -> addLane(member, isDetailed));
+      boolean isDetailed =
+          detailed.stream().anyMatch(other -> other.holding().equals(member.holding()));
+      once(() -> addLane(member, bound ? Map.of() : join, isDetailed));
     }
     long effortEach = SEARCH_EFFORT / ((long) detailed.size() * detailed.size());
     once(
         () -> {
           for (Member hearer : detailed) {
             detailed.stream()
-                .filter(about -> about.holding() != hearer.holding())
+                .filter(about -> !about.holding().equals(hearer.holding()))
                 .forEach(about -> seekNews(hearer, about, effortEach));
           }
           detailed.forEach(member -> once(() -> sketch.addCause(member.holding())));
@@ -196,9 +199,9 @@ public final class CutInquiry extends Inquiry {
         });
   }
 
-  private void addLane(Member member, boolean detailed) {
+  private void addLane(Member member, Map<String, Long> heard, boolean detailed) {
     CutEntry entry = member.entry();
-    long position = Math.max(entry.from(), join.getOrDefault(entry.process(), 0L));
+    long position = Math.max(entry.from(), heard.getOrDefault(entry.process(), 0L));
     long cut = timeOf(member.holding().timeline(), position);
     sketch.addInterval(member.holding(), entry.process(), cut, detailed);
   }

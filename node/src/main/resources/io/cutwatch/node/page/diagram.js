@@ -1,0 +1,180 @@
+// The space-time diagram of an excerpt. Messages have no wall time, so across is causal order:
+// each point stands as far left as its causes allow.
+
+import { html, svg } from "./dom.js";
+import { count, shorten, time } from "./units.js";
+
+const LANE_HEIGHT = 64;
+const GO_BETWEEN_HEIGHT = 38;
+const MARGIN = 30;
+const NAMES_WIDTH = 130;
+const LEAST_WIDTH = 840;
+const LEAST_COLUMN = 26;
+const BAR_HEIGHT = 20;
+const LETTER_WIDTH = 6.4;
+const LABEL_LETTERS = 36;
+
+// The order of things that share a lane and a Lamport time.
+const RANK = { receive: 0, event: 1, send: 2 };
+
+export function diagram(excerpt) {
+  const rows = arrangeRows(excerpt);
+  const messages = excerpt.messages.map((message) => ({
+    send: pointAt(rows.get(message.from), "send", message.sent_at),
+    receive: pointAt(rows.get(message.to), "receive", message.received_at),
+    onChain: excerpt.heard.some((news) =>
+      news.chain.some((hop) => JSON.stringify(hop) === JSON.stringify(message))),
+  }));
+  const lanes = [...rows.values()];
+  const width = spread(lanes, messages);
+  const height = lanes.at(-1).y + MARGIN + 8;
+  const hasCut = lanes[0].lane.cut !== undefined;
+  return html("figure", { class: "diagram" },
+    html("div", { class: "frame" },
+      svg("svg", { width: NAMES_WIDTH, height, class: "names" }, lanes.map(name)),
+      html("div", { class: "scroll" },
+        svg("svg", { width, height, role: "img", "aria-label": "Space-time diagram" },
+          svg("defs", {}, arrowhead("message"), arrowhead("chain")),
+          lanes.map((row) => drawLane(row, width)),
+          messages.map((message) => drawMessage(message, excerpt.direct, hasCut)),
+          hasCut && drawCut(lanes, height),
+          lanes.map((row) => drawEvents(row, width))))),
+    html("figcaption", {},
+      key("interval", "the part holds"),
+      hasCut && key("cut", "a cut at which all hold"),
+      key("chain", hasCut ? "the last news of each other" : "what kept them apart"),
+      key("message", excerpt.direct ? "other messages nearby" : "other clock entries nearby"),
+      html("span", {}, "Across is causal order, not time.")));
+}
+
+const key = (kind, text) => html("span", { class: `key ${kind}` }, text);
+
+// Go-betweens stand after the first interval's lane, since their messages mostly cross there.
+function arrangeRows({ lanes }) {
+  const detailed = [...lanes.entries()].filter(([, lane]) => lane.detailed);
+  const [first, ...others] = detailed.filter(([, lane]) => lane.interval);
+  const rows = new Map();
+  let top = 6;
+  for (const [index, lane] of [first, ...detailed.filter(([, each]) => !each.interval), ...others]) {
+    const height = lane.interval ? LANE_HEIGHT : GO_BETWEEN_HEIGHT;
+    const row = { lane, y: top + height / 2 + 6, points: new Map() };
+    lane.events.forEach((event) => (pointAt(row, "event", event.time).event = event));
+    rows.set(index, row);
+    top += height;
+  }
+  return rows;
+}
+
+function pointAt(row, kind, at) {
+  const id = `${kind} ${at}`;
+  if (!row.points.has(id)) {
+    row.points.set(id, { row, kind, at });
+  }
+  return row.points.get(id);
+}
+
+// Gives each point its x, and returns the width. All that is before the cut goes to its left.
+function spread(rows, messages) {
+  const isAfterCut = (point) => point.at > (point.row.lane.cut ?? Infinity);
+  const points = rows
+    .flatMap((row) => [...row.points.values()])
+    .sort((a, b) => isAfterCut(a) - isAfterCut(b) || a.at - b.at || RANK[a.kind] - RANK[b.kind]);
+  let last = 0;
+  let cut;
+  for (const point of points) {
+    if (isAfterCut(point)) {
+      cut ??= ++last;
+    }
+    const causes = messages.filter((message) => message.receive === point);
+    point.column = Math.max(point.row.column ?? 0, cut ?? 0, ...causes.map((m) => m.send.column)) + 1;
+    point.row.column = point.column;
+    last = Math.max(last, point.column);
+  }
+  cut ??= ++last;
+  const step = Math.max(LEAST_COLUMN, LEAST_WIDTH / (last + 1));
+  points.forEach((point) => (point.x = point.column * step));
+  rows.forEach((row) => (row.cutX = cut * step));
+  return step * (last + 1);
+}
+
+const name = ({ lane, y }) =>
+  svg("text", { x: NAMES_WIDTH - 10, y: y + 4, class: lane.interval ? "member" : "" },
+    shorten(lane.process, 17), svg("title", {}, lane.process));
+
+const arrowhead = (kind) =>
+  svg("marker", {
+    id: `${kind}-head`, class: kind, viewBox: "0 0 10 10", refX: 10, refY: 5, orient: "auto",
+    markerWidth: 9, markerHeight: 9, markerUnits: "userSpaceOnUse",
+  }, svg("path", { d: "M0 1 10 5 0 9z" }));
+
+const xOf = (row, event) => pointAt(row, "event", event.time).x;
+
+function drawLane(row, width) {
+  const { interval } = row.lane;
+  const line = svg("line", { class: "lane", x1: 0, x2: width, y1: row.y, y2: row.y });
+  if (!interval) {
+    return line;
+  }
+  const left = interval.start ? xOf(row, interval.start) : -BAR_HEIGHT;
+  const right = interval.end ? xOf(row, interval.end) : width + BAR_HEIGHT;
+  return [
+    line,
+    svg("rect", {
+      class: "interval", x: left, y: row.y - BAR_HEIGHT / 2, width: right - left,
+      height: BAR_HEIGHT, rx: 4,
+    }, svg("title", {}, interval.terms.join(" AND "))),
+  ];
+}
+
+function drawMessage({ send, receive, onChain }, direct, hasCut) {
+  const kind = onChain ? "chain" : "message";
+  return svg("line", {
+    class: [kind, !direct && "entry", onChain && !hasCut && "focus"].filter(Boolean).join(" "),
+    x1: send.x, y1: send.row.y, x2: receive.x, y2: receive.row.y,
+    "marker-end": `url(#${kind}-head)`,
+  }, svg("title", {}, `${send.row.lane.process} to ${receive.row.lane.process}`));
+}
+
+function drawCut([{ cutX }], height) {
+  return [
+    svg("line", { class: "cut focus", x1: cutX, x2: cutX, y1: 16, y2: height - 4 }),
+    svg("text", { class: "cut", x: cutX, y: 11 }, "cut"),
+  ];
+}
+
+const describe = (event) => event.what + (event.note === undefined ? "" : ` (${event.note})`);
+
+// An interval's ends are always named. Other events are named where there is room.
+function drawEvents(row, width) {
+  const { events, interval } = row.lane;
+  const taken = { above: [], below: [] };
+  const label = (event, sides, kind) => {
+    const text = shorten(describe(event), LABEL_LETTERS);
+    const half = ([...text].length * LETTER_WIDTH) / 2 + 5;
+    const x = Math.min(width - half, Math.max(half, xOf(row, event)));
+    const side = sides.find((each) => taken[each].every(([a, b]) => x + half < a || x - half > b));
+    taken[side]?.push([x - half, x + half]);
+    return side && svg("text", { class: kind, x, y: row.y + (side === "above" ? -16 : 24) }, text);
+  };
+  const ends = [interval?.start, interval?.end].filter(Boolean);
+  const isEnd = (event) => ends.some((end) => end.time === event.time);
+  return [
+    ends.map((event) => label(event, ["above", "below"], "label end")),
+    events.filter((event) => !isEnd(event)).map((event) => label(event, ["below", "above"], "label")),
+    events.map((event, i) => [
+      i > 0 && drawSkipped(row, events[i - 1], event),
+      svg("circle", {
+        class: isEnd(event) ? "event end" : "event", cx: xOf(row, event), cy: row.y,
+        r: isEnd(event) ? 5 : 3.5,
+      }, svg("title", {}, `${describe(event)}\nevent ${event.position}`,
+        event.micros !== undefined && ` at ${time(event.micros)}`)),
+    ]),
+  ];
+}
+
+function drawSkipped(row, before, after) {
+  const skipped = after.position - before.position - 1;
+  const x = (xOf(row, before) + xOf(row, after)) / 2;
+  return skipped > 0 && svg("text", { class: "skipped", x, y: row.y + 4 }, "//",
+    svg("title", {}, `${count(skipped, "event")} left out`));
+}

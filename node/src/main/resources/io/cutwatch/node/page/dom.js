@@ -1,0 +1,57 @@
+// Builds elements. Text only ever becomes text nodes and attribute values, never markup.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== undefined && value !== false) {
+      element.setAttribute(name, value);
+    }
+  }
+  element.append(...present(children));
+  return element;
+}
+
+const present = (children) =>
+  children.flat(Infinity).filter((child) => child !== undefined && child !== false && child !== "");
+
+export const html = (tag, attributes = {}, ...children) =>
+  fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const table = ([headings, ...rows]) =>
+  html("div", { class: "scroll" },
+    html("table", {},
+      html("thead", {}, html("tr", {}, headings.map((cell) => html("th", {}, cell)))),
+      html("tbody", {}, rows.map((row) => html("tr", {}, row.map((cell) => html("td", {}, cell)))))));
+
+export const badge = (kind, text) => html("span", { class: `badge ${kind}` }, text);
+
+// Changes only what differs, so that a refresh loses no focus, selection or half-made click.
+export function update(id, ...children) {
+  patchChildren(document.getElementById(id), html("div", {}, children));
+}
+
+function patchChildren(shown, wanted) {
+  const children = [...wanted.childNodes];
+  while (shown.childNodes.length > children.length) {
+    shown.lastChild.remove();
+  }
+  children.forEach((child, i) =>
+    i < shown.childNodes.length ? patch(shown.childNodes[i], child) : shown.append(child));
+}
+
+function patch(shown, wanted) {
+  if (shown.isEqualNode(wanted)) {
+    return;
+  }
+  if (shown.nodeName !== wanted.nodeName || !(shown instanceof HTMLElement)) {
+    shown.replaceWith(wanted);
+    return;
+  }
+  shown.getAttributeNames()
+    .filter((name) => !wanted.hasAttribute(name))
+    .forEach((name) => shown.removeAttribute(name));
+  wanted.getAttributeNames().forEach((name) => shown.setAttribute(name, wanted.getAttribute(name)));
+  patchChildren(shown, wanted);
+}

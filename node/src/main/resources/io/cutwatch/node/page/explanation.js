@@ -1,0 +1,72 @@
+// The chosen detection, or a near miss of the chosen watch: its pictures and the node's words.
+
+import { address, get } from "./api.js";
+import { diagram } from "./diagram.js";
+import { html, table, update } from "./dom.js";
+import { overview } from "./overview.js";
+
+let shownKey;
+
+export function forgetExplanation() {
+  shownKey = undefined;
+}
+
+// It is fetched once, and then holds still while the user reads.
+export async function showExplanation(report, here) {
+  const watch = report.watches.find((each) => each.name === here.watch);
+  const detected = watch ? watch.detection_count > 0 : report.last_sequence > 0;
+  const key = JSON.stringify([
+    report.run,
+    here.detection ?? [watch?.name, detected, report.settled],
+    here.process,
+  ]);
+  if (key === shownKey) {
+    return;
+  }
+  shownKey = key;
+  const card = document.getElementById("explanation");
+  card.setAttribute("aria-busy", true);
+  const content = await explain(report.run, watch, detected, here).catch((error) => [
+    html("p", { class: "error", role: "alert" }, error.message),
+    html("button", { "data-action": "refresh" }, "Try again"),
+  ]);
+  if (key === shownKey) {
+    update("explanation", content);
+    card.setAttribute("aria-busy", false);
+    card.querySelector(".diagram .focus")?.scrollIntoView({ block: "nearest", inline: "center" });
+  }
+}
+
+async function explain(run, watch, detected, here) {
+  let { detection } = here;
+  if (detection === undefined && detected) {
+    detection = (await get("headlines", { run, watch: watch?.name, limit: 1 }))[0].sequence;
+  }
+  if (detection === undefined && !watch) {
+    return html("p", { class: "empty" }, "Choose a watch to see how close it has come to holding.");
+  }
+  const subject =
+    detection === undefined ? { run, watch: watch.name } : { run, detection, process: here.process };
+  const { words, excerpt } = await get("explain", { ...subject, format: "outline" });
+  const [title, ...rest] = words;
+  return [
+    html("div", { class: "line" },
+      html("h2", { class: "title" }, title.heading),
+      html("div", { class: "tools" },
+        html("button", { "data-action": "refresh" }, "Refresh"),
+        excerpt && html("a", {
+          class: "button",
+          href: address("explain", { ...subject, format: "shiviz" }),
+          download: "cutwatch-shiviz.log",
+        }, "ShiViz log"))),
+    excerpt && [overview(excerpt, detection), diagram(excerpt)],
+    html("div", { class: "words" }, rest.map(block)),
+  ];
+}
+
+function block(words) {
+  if (words.table) {
+    return table(words.table);
+  }
+  return words.heading ? html("h3", {}, words.heading) : html("p", {}, words.sentence);
+}

@@ -1,0 +1,60 @@
+// The runs, and one run's watches with their verdicts.
+
+import { badge, html, update } from "./dom.js";
+import { linkTo } from "./place.js";
+import { bytes, count, time } from "./units.js";
+
+const MAX_GAPS = 3;
+
+export function showRuns(runs, here) {
+  const row = (run) =>
+    html("a", { class: "row", href: linkTo({ run: run.name }), "aria-current": run.name === here.run },
+      html("div", { class: "line" },
+        html("bdi", { class: "name" }, run.name),
+        run.finished ? badge("quiet", "finished") : badge("live", "live")),
+      html("div", { class: "muted" }, [
+        count(run.watches, "watch", "watches"),
+        count(run.detections, "detection"),
+        run.roster && count(run.roster.length, "process", "processes"),
+      ].filter(Boolean).join(" · ")));
+  update("runs", runs.length > 0
+    ? runs.toReversed().map(row)
+    : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."));
+}
+
+export function showWatches(report, status, here) {
+  const checked = status?.runs.find((run) => run.name === report.run)?.watches ?? [];
+  const rows = report.watches.map((watch) =>
+    watchRow(report, watch, checked.find((each) => each.name === watch.name), here));
+  update("watches", rows.length > 0 ? rows : html("p", { class: "empty" }, "No watch yet."));
+}
+
+function watchRow(report, watch, progress, here) {
+  const chosen = watch.name === here.watch;
+  // That a live run has not finished is no news.
+  const gaps = watch.gaps.filter((gap) => report.finished || gap.reason !== "run not finished");
+  const facts = [
+    watch.detection_count > 0 && count(watch.detection_count, "detection"),
+    watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,
+    !report.settled && progress && `lag ${bytes(progress.lag_bytes)}`,
+    !chosen && gaps.length > 0 && count(gaps.length, "gap"),
+    chosen && !report.settled && progress?.waiting_for && `waits for ${progress.waiting_for}`,
+  ];
+  const isWatching = watch.verdict === "incomplete" && !report.finished && gaps.length === 0;
+  return html("div", { class: "row watch", "aria-current": chosen },
+    html("a", { href: linkTo({ run: report.run, watch: watch.name }) },
+      html("div", { class: "line" },
+        html("bdi", { class: "name" }, watch.name),
+        isWatching ? badge("quiet", "not so far") : badge(watch.verdict, watch.verdict)),
+      html("code", { title: watch.condition }, watch.condition),
+      html("div", { class: "muted" }, facts.filter(Boolean).join(" · "))),
+    chosen && gaps.slice(0, MAX_GAPS).map((gap) =>
+      html("div", { class: "gap" }, gap.process === "*" ? "" : `${gap.process}: `, gap.reason)),
+    chosen && gaps.length > MAX_GAPS
+      && html("div", { class: "gap" }, `and ${count(gaps.length - MAX_GAPS, "more gap")}`),
+    chosen && !report.finished && html("button", {
+      "data-action": "rearm",
+      "data-watch": watch.name,
+      title: "Check afresh, for intervals that have not ended by now. Earlier detections stay.",
+    }, "Re-arm from now"));
+}
