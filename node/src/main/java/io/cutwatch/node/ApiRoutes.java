@@ -95,7 +95,7 @@ final class ApiRoutes implements Routes {
   }
 
   private void explain(Context request) {
-    Question question = Question.in(request);
+    Question question = Routes.question(request);
     switch (Objects.requireNonNullElse(request.queryParam("format"), "json")) {
       case "json" -> answer(request, debugger.explain(question));
       case "outline" -> answer(request, Outline.of(debugger.explain(question)));

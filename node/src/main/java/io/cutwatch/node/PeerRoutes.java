@@ -17,7 +17,8 @@ final class PeerRoutes implements Routes {
   public void addTo(RoutesConfig routes) {
     routes.get("/peer/health", request -> answer(request, local.health()));
     routes.get("/peer/index", request -> answer(request, local.index(text(request, "run"))));
-    routes.get("/peer/explain", request -> answer(request, local.explain(Question.in(request))));
+    routes.get(
+        "/peer/explain", request -> answer(request, local.explain(Routes.question(request))));
     routes.get("/peer/progress", request -> answer(request, local.progress(text(request, "run"))));
     routes.get(
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));

@@ -1,13 +1,9 @@
 package io.cutwatch.node;
 
-import static io.cutwatch.node.Routes.number;
-import static io.cutwatch.node.Routes.text;
-
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.watch.Names;
-import io.javalin.http.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,18 +20,6 @@ record Question(String run, @Nullable String watch, long detection, List<String>
     }
     watch = watch == null ? null : Names.normalize(watch, "a watch's name");
     processes = processes.stream().map(name -> Names.normalize(name, "a process name")).toList();
-  }
-
-  static Question in(Context request) {
-    String watch = request.queryParam("watch");
-    if ((watch == null) == (request.queryParam("detection") == null)) {
-      throw new BadInputException("give one of the query parameters \"detection\" and \"watch\"");
-    }
-    return new Question(
-        text(request, "run"),
-        watch,
-        number(request, "detection", 0),
-        request.queryParams("process"));
   }
 
   String target(String path) {

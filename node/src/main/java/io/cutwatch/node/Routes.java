@@ -45,6 +45,18 @@ interface Routes {
     return (int) value;
   }
 
+  static Question question(Context request) {
+    String watch = request.queryParam("watch");
+    if ((watch == null) == (request.queryParam("detection") == null)) {
+      throw new BadInputException("give one of the query parameters \"detection\" and \"watch\"");
+    }
+    return new Question(
+        text(request, "run"),
+        watch,
+        number(request, "detection", 0),
+        request.queryParams("process"));
+  }
+
   static <T> T body(Context request, Class<T> type) throws IOException {
     T value;
     try {

@@ -134,13 +134,16 @@ class ExplanationTest {
         Excerpt.Interval interval = lanes.get(i).interval();
         assertThat(interval.start() == null ? 0 : interval.start().position())
             .isEqualTo(detection.cut().get(i).from());
-        assertThat(lanes.get(i).cut()).as("the cut of %s in %s", detection, excerpt)
+        assertThat(lanes.get(i).cut())
+            .as("the cut of %s in %s", detection, excerpt)
             .isGreaterThanOrEqualTo(interval.start() == null ? 0 : interval.start().time())
             .isLessThan(interval.end() == null ? Long.MAX_VALUE : interval.end().time());
       }
       assertThat(excerpt.messages())
           .noneMatch(
-              m -> m.receivedAt() <= lanes.get(m.to()).cut() && m.sentAt() > lanes.get(m.from()).cut());
+              m ->
+                  m.receivedAt() <= lanes.get(m.to()).cut()
+                      && m.sentAt() > lanes.get(m.from()).cut());
       for (News news : excerpt.heard()) {
         CutEntry hearer = detection.cut().get(news.hearer());
         if (whole && !hearer.clockIsBound()) {
@@ -173,7 +176,8 @@ class ExplanationTest {
         if (type == HistoryFormat.PEER) {
           peers.add(record.id());
         } else if (type == HistoryDecoder.HEARD) {
-          receives.add(List.of(peers.get((int) record.argument()), record.sentAt(), record.heardAt()));
+          receives.add(
+              List.of(peers.get((int) record.argument()), record.sentAt(), record.heardAt()));
         }
       }
       return receives;

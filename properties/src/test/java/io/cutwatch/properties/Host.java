@@ -2,13 +2,12 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.model.Insight;
-import io.cutwatch.checker.explain.Inquiry;
-import java.util.function.Function;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.properties.Recording.History;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * An awkward but lawful host for one checker. Bytes, facts and watches come in any order and at any
