@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A question to a checker's index. It only reads, and is answered in short slices between the
- * checker's own steps, so that it delays no detection by more than one slice.
+ * A question to a checker's index. It changes no answer, and is answered in short slices between
+ * the checker's own steps, so that it delays no detection by more than one slice.
  */
 public abstract class Inquiry {
   /** About two milliseconds. */

@@ -29,7 +29,7 @@ final class KeyIndex {
     RunIndex run = watch.run();
     groups = new Groups(run.scratch());
     tracks = new Tracks(run, groups, plan.choosesKeys());
-    lastMiss = new LastMiss(run, groups, tracks);
+    lastMiss = new LastMiss(run, groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
     succession = new Succession(run.scratch(), groups, tracks, newcomer);
     turns = new Turns(run, tracks, succession, newcomer);

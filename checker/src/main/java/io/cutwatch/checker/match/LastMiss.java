@@ -21,49 +21,50 @@ final class LastMiss {
 
   private final RunIndex run;
   private final Groups groups;
-  private final Tracks tracks;
 
   /** The newcomer's timeline and time. */
   private int riser;
 
   private long riseTime;
 
-  /** What it missed: one track, or else the other parts of an instance. */
-  private long track = NULL;
+  /** What it missed: one holder of a group's key, or else the other parts of an instance. */
+  private long group = NULL;
 
-  private long trackEnd;
+  private int holder;
+  private long holderEnd;
   private List<Literal> literals = List.of();
 
-  LastMiss(RunIndex run, Groups groups, Tracks tracks) {
+  LastMiss(RunIndex run, Groups groups) {
     this.run = run;
     this.groups = groups;
-    this.tracks = tracks;
   }
 
-  /** A rise came too late for a track. Of several tracks, the last to go down came closest. */
-  void missed(Timeline process, long time, long missedTrack, long end) {
-    if (end > trackEnd || time != riseTime || process.number() != riser) {
-      riser = process.number();
+  /** A rise came too late for a holder. Of several holders, the last to let go came closest. */
+  void missed(int process, long time, long missedGroup, int missedHolder, long end) {
+    if (missedHolder != process && (end > holderEnd || time != riseTime || process != riser)) {
+      riser = process;
       riseTime = time;
-      track = missedTrack;
-      trackEnd = end;
+      group = missedGroup;
+      holder = missedHolder;
+      holderEnd = end;
     }
   }
 
   /** An instance that a rise proposed ran out of intervals. */
   void starved(Instance instance, long time) {
     riseTime = time;
-    track = NULL;
+    group = NULL;
     literals = instance.literals();
   }
 
   /** A few intervals of each part around the miss. */
-  List<Holding> intervals(ToLongFunction<Timeline> indexedThrough) {
+  List<Holding> intervals(KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
     List<Holding> found = new ArrayList<>();
-    for (List<Literal> part : Instance.partsOf(track == NULL ? literals : trackAndRise())) {
+    for (List<Literal> part : Instance.partsOf(group == NULL ? literals : holderAndRise())) {
       Timeline process = part.get(0).process();
-      var intervals = new TrackedIntervals(part, tracks, indexedThrough.applyAsLong(process));
-      intervals.moveTo(part.stream().mapToLong(this::shortlyBefore).max().orElseThrow());
+      var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
+      intervals.moveTo(
+          part.stream().mapToLong(literal -> shortlyBefore(index, literal)).max().orElseThrow());
       for (int left = INTERVALS_PER_PART; left > 0 && intervals.findHead(); left--) {
         found.add(Holding.ofHead(intervals, Literal.spell(part)));
         if (intervals.isOpen()) {
@@ -75,12 +76,11 @@ final class LastMiss {
     return found;
   }
 
-  private List<Literal> trackAndRise() {
+  private List<Literal> holderAndRise() {
     Timeline process = run.numbered(riser);
     var rise = new EventCursor(process, process.positionAt(riseTime) - 1);
-    long group = tracks.group(track);
     return List.of(
-        literal(tracks.timeline(track), false, groups.flag(group), groups.key(group)),
+        literal(run.numbered(holder), false, groups.flag(group), groups.key(group)),
         literal(process, false, rise.flag(), rise.key()));
   }
 
@@ -88,14 +88,15 @@ final class LastMiss {
     return new Literal(process, negated, flag, run.flagNames().name(flag), key);
   }
 
-  private long shortlyBefore(Literal literal) {
-    long own = tracks.find(literal.process(), literal.flag(), literal.key());
+  private long shortlyBefore(KeyIndex index, Literal literal) {
+    Tracks tracks = index.tracks();
+    long own = index.track(literal.process(), literal.flag(), literal.key());
     long changes = tracks.countWhile(own, time -> time <= riseTime);
     return changes < CHANGES_BACK ? 0 : tracks.time(own, changes - CHANGES_BACK);
   }
 
   void save(Saver out) {
-    out.put(riser).put(riseTime).put(track).put(trackEnd).put(literals.size());
+    out.put(riser).put(riseTime).put(group).put(holder).put(holderEnd).put(literals.size());
     for (Literal literal : literals) {
       out.put(literal.process().number()).put(literal.negated());
       out.put(literal.flag()).put(literal.key());
@@ -105,8 +106,9 @@ final class LastMiss {
   void load(Loader in) {
     riser = in.nextInt();
     riseTime = in.nextLong();
-    track = in.nextLong();
-    trackEnd = in.nextLong();
+    group = in.nextLong();
+    holder = in.nextInt();
+    holderEnd = in.nextLong();
     literals = new ArrayList<>();
     for (int left = in.nextInt(); left > 0; left--) {
       literals.add(

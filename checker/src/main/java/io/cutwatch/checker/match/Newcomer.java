@@ -48,10 +48,17 @@ final class Newcomer {
     Timeline holder = tracks.timeline(track);
     long end = tracks.lastTime(track);
     boolean excluded = isLongAfter(track) || excludes(holder, end);
-    if (excluded && holder != process && start > 0) {
-      lastMiss.missed(Objects.requireNonNull(process), start, track, end);
+    if (excluded) {
+      missed(tracks.group(track), holder.number(), end);
     }
     return !excluded;
+  }
+
+  /** It came too late for this holder of a group's key, which let go at that time. */
+  void missed(long group, int holder, long end) {
+    if (start > 0) {
+      lastMiss.missed(Objects.requireNonNull(process).number(), start, group, holder, end);
+    }
   }
 
   /** Whether the wall clocks alone keep a track that is down from overlapping it. */

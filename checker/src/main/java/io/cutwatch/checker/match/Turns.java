@@ -68,6 +68,10 @@ final class Turns {
     if (!follows || open.size() == MAX_OPEN) {
       return false;
     }
+    if (count > 0) {
+      long before = turn(group, count - 1);
+      newcomer.missed(group, Heard.timeline(scratch.get(before)), scratch.get(before + 1));
+    }
     if (count > 0 && count % PER_CHUNK == 0) {
       moveToChunk(group);
     }

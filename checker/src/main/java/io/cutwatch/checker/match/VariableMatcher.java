@@ -190,7 +190,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public List<Holding> recentIntervals() {
-    return index.lastMiss().intervals(events::through);
+    return index.lastMiss().intervals(index, events::through);
   }
 
   @Override
