@@ -6,7 +6,6 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.TermCount;
-import io.cutwatch.watch.Names;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -118,7 +117,7 @@ final class Layout {
       table.add(
           term.term(),
           term.held() == 0 ? "never" : Units.count(term.held(), "time"),
-          term.suggestion() == null ? "" : "did you mean " + Names.spell(term.suggestion()) + "?");
+          term.suggestion() == null ? "" : "did you mean " + term.suggestion() + "?");
     }
     page.table(table);
     more(page, terms.size() - maxRows);

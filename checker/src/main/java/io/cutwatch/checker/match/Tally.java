@@ -9,6 +9,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
@@ -74,14 +75,16 @@ final class Tally {
       return null;
     }
     if (wasRaised(name, !keyed)) {
-      return keyed ? name : name + "[KEY]";
+      return Names.spell(name) + (keyed ? "" : "[KEY]");
     }
     List<String> declared = run.flagNames().all().stream().sorted().toList();
     String raised =
         NearestName.of(
             name,
             declared.stream().filter(n -> wasRaised(n, false) || wasRaised(n, true)).toList());
-    return raised != null || flag() != FlagNames.NONE ? raised : NearestName.of(name, declared);
+    String nearest =
+        raised != null || flag() != FlagNames.NONE ? raised : NearestName.of(name, declared);
+    return nearest == null ? null : Names.spell(nearest);
   }
 
   private boolean wasRaised(String name, boolean keyed) {
