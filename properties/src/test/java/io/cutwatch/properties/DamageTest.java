@@ -69,12 +69,17 @@ class DamageTest {
         (scenario, seed) -> {
           RandomFaults faults =
               new RandomFaults(seed, kinds, shape.steps() / (2 + 3 * (int) (seed % 2)));
-          try {
-            new Trial(scenario, kind, faults).run(seed);
-          } catch (AssertionError | RuntimeException e) {
-            throw new AssertionError(shape + faults.in(scenario), e);
-          }
+          survives(scenario, kind, faults, seed);
         });
+  }
+
+  /** The scenario must be {@link Timed}. */
+  static void survives(Scenario scenario, StampKind kind, RandomFaults faults, long seed) {
+    try {
+      new Trial(scenario, kind, faults).run(seed);
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("faults:" + faults.in(scenario), e);
+    }
   }
 
   private static final class Trial {

@@ -23,7 +23,10 @@ final class Timed {
   private Timed() {}
 
   static Scenario generate(long seed, Shape shape) {
-    Scenario scenario = Scenarios.generate(seed, shape);
+    return of(Scenarios.generate(seed, shape));
+  }
+
+  static Scenario of(Scenario scenario) {
     List<Step> steps = new ArrayList<>();
     for (Step step : scenario.steps()) {
       steps.add(new Step(step.process(), step.op(), 1_000_000 + 10L * steps.size()));

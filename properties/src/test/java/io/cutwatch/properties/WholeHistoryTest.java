@@ -62,73 +62,6 @@ class WholeHistoryTest {
     agreesWithOracle(scenario, kind, 1);
   }
 
-  /** Locks overlap only now and then, so a watch long waits for that before it joins the rest. */
-  @ParameterizedTest
-  @EnumSource
-  void termsThatShareNoVariable(StampKind kind) {
-    List<Watch> watches =
-        List.of(
-            watch(
-                "gated",
-                term("lock", "$k", "$a"),
-                term("lock", "$k", "$b"),
-                term("busy", null, "$c")),
-            watch(
-                "named",
-                term("lock", "$k", "$a"),
-                term("lock", "$k", "$b"),
-                term("busy", null, "p0")));
-    Seeds.check(
-        30,
-        seed -> new Scenario(lockTraffic(10, 3, 600, Seeds.random(seed)), watches),
-        (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
-  }
-
-  /** The same pairs overlap again and again, and are passed over once they have been reported. */
-  @ParameterizedTest
-  @EnumSource
-  void pairsAmongManyHolders(StampKind kind) {
-    List<Watch> watches =
-        List.of(
-            watch("busy", term("busy", null, "$a"), term("busy", null, "$b")),
-            watch("locks", term("lock", "$k", "$a"), term("lock", "$k", "$b")),
-            watch("mixed", term("lock", "0", "$a"), term("busy", null, "$b")));
-    Seeds.check(
-        3,
-        seed -> new Scenario(lockTraffic(70, 2, 5_000, Seeds.random(seed)), watches),
-        (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
-  }
-
-  /** Each lock is handed on by a message, but for one time in a hundred. */
-  private static List<Step> lockTraffic(int processes, int keys, int turns, Random random) {
-    List<Step> steps = new ArrayList<>();
-    int[] holders = new int[keys];
-    for (int turn = 0; turn < turns; turn++) {
-      int key = random.nextInt(keys);
-      String from = "p" + holders[key];
-      holders[key] = random.nextInt(processes);
-      String to = "p" + holders[key];
-      FlagId lock = new FlagId("lock", Integer.toString(key));
-      steps.add(new Step(from, new Step.SetFlag(lock, false), null));
-      steps.add(new Step(from, new Step.Send("m" + turn), null));
-      if (random.nextInt(100) > 0) {
-        steps.add(new Step(to, new Step.Receive("m" + turn), null));
-      }
-      steps.add(new Step(to, new Step.SetFlag(lock, true), null));
-      Step.Op busy = new Step.SetFlag(new FlagId("busy", null), random.nextInt(8) == 0);
-      steps.add(new Step(random.nextBoolean() ? from : to, busy, null));
-    }
-    return steps;
-  }
-
-  private static Watch watch(String name, Watch.Term... terms) {
-    return new Watch(name, List.of(terms), null, null);
-  }
-
-  private static Watch.Term term(String flag, String key, String process) {
-    return new Watch.Term(false, false, flag, key, process);
-  }
-
   /** Each process waits three times, and tells a random other when a wait is over. */
   private static Scenario everyoneWaits(int processes, Random random) {
     FlagId waiting = new FlagId("waiting", null);
@@ -148,7 +81,7 @@ class WholeHistoryTest {
     return new Scenario(steps, List.of(new Watch("all", List.of(all), null, null)));
   }
 
-  private static void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
+  static void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
     new Trial(scenario, kind, seed).run();
   }
 
