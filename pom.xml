@@ -47,6 +47,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <agrona.version>1.23.1</agrona.version>
     <jackson.version>2.23.0</jackson.version>
+    <!-- Tests end before the optimizing compiler pays for itself. .ci/run turns it back on. -->
+    <test.jvm.flags>-XX:TieredStopAtLevel=1</test.jvm.flags>
   </properties>
 
   <dependencyManagement>
@@ -139,6 +141,12 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
+          <configuration>
+            <argLine>${test.jvm.flags}</argLine>
+            <environmentVariables>
+              <CUTWATCH_JAVA_OPTS>${test.jvm.flags}</CUTWATCH_JAVA_OPTS>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>

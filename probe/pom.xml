@@ -8,4 +8,9 @@
   </parent>
   <artifactId>cutwatch-probe</artifactId>
   <description>The client library: stamps messages, keeps flags and spools its process's history.</description>
+
+  <properties>
+    <!-- Its races, and its promise to allocate nothing, must be tested on optimized code. -->
+    <test.jvm.flags>-XX:TieredStopAtLevel=4</test.jvm.flags>
+  </properties>
 </project>

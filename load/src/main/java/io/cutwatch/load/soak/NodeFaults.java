@@ -80,7 +80,9 @@ final class NodeFaults {
   private List<Spell> inflictUntilStopped() throws IOException, InterruptedException {
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     List<Integer> victims = new ArrayList<>(IntStream.range(0, nodes).boxed().toList());
-    while (!stopping.await(CALM.toMillis(), TimeUnit.MILLISECONDS)) {
+    // At least one, even if a busy machine lets the window close before it is due.
+    Thread.sleep(CALM.toMillis());
+    do {
       int turn = spells.size() % faults.size();
       if (turn == 0) {
         Collections.shuffle(faults, random);
@@ -97,7 +99,7 @@ final class NodeFaults {
               faults.get(turn).name().toLowerCase(Locale.ROOT),
               victims.get(turn) + 1,
               (to - from) / 1e6));
-    }
+    } while (!stopping.await(CALM.toMillis(), TimeUnit.MILLISECONDS));
     return spells;
   }
 }
