@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExamples:%n",
     footer = {
       "  cutwatch check trace.jsonl --watches watches.yaml",
-      "  cutwatch check trace.jsonl --watches watches.yaml --json --stamps direct",
+      "  cutwatch check trace.jsonl --watches watches.yaml --json --stamps vector",
       "  cutwatch check *-Log.txt --flags flags.yaml --watches watches.yaml",
       "  zcat trace.jsonl.gz | cutwatch check - --watches watches.yaml --junit out.xml"
     })
