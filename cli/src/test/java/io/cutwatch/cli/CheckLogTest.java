@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class CheckLogTest {
@@ -32,6 +34,33 @@ class CheckLogTest {
     assertThat(outcome.json().at("/watches/0/gaps/0/reason").asText())
         .isEqualTo("the log lacks events");
     assertThat(outcome.err()).contains("b-Log.txt:1: this clock shows that the log lacks event 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"vector", "direct"})
+  void anExportedDetectionReadsBackAsOne(String stamps) throws IOException {
+    Path export = directory.resolve("cut.log");
+    Outcome.of(
+            "check",
+            file("trace.jsonl", CheckCommandTest.HANDOVER),
+            "--watches=" + file("leaders.yaml", "w: leader[17]@b AND leader[17]@c"),
+            "--stamps=" + stamps,
+            "--shiviz=" + export)
+        .expect(1);
+
+    Outcome back =
+        Outcome.of(
+                "check",
+                export,
+                "--flags="
+                    + file("flags.yaml", "in: {raise: interval starts, lower: interval ends}"),
+                "--watches=" + file("watches.yaml", "w: in@b AND in@c"),
+                "--json")
+            .expect(1);
+
+    assertThat(back.json().at("/watches/0/gaps")).isEmpty();
+    assertThat(back.json().at("/watches/0/detections/0/cut/0/note").asText())
+        .contains("leader[17]");
   }
 
   private Outcome check(String logOfB) throws IOException {
