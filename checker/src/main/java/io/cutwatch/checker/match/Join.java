@@ -45,6 +45,9 @@ final class Join {
   private final BitSet nobody = new BitSet();
   private long newcomerKey;
   private boolean lastWasDone;
+  private final Exhausted exhausted = new Exhausted();
+  private long doneCount;
+  private boolean allDone;
 
   Join(RunIndex run, Pattern pattern, JoinPlan plan, KeyIndex index, Proposals proposals) {
     this.run = run;
@@ -60,9 +63,22 @@ final class Join {
   void propose(Atom trigger, Timeline process, String key, long track) {
     newcomerKey = track << TERM_BITS | trigger.term();
     if (binding.bind(trigger, process, key)) {
-      extend(plan.after(trigger), 0);
+      Atom[] others = plan.after(trigger);
+      doneCount = 0;
+      allDone = true;
+      if (!exhausted.isStill(newcomerKey, others)) {
+        extend(others, 0);
+      }
+      if (allDone && doneCount >= Exhausted.MIN_PROPOSALS && track != NULL) {
+        exhausted.add(newcomerKey, others);
+      }
     }
     binding.undo(0);
+  }
+
+  /** Call for every rise, proposed or not. */
+  void countRise(int flag) {
+    exhausted.countRise(flag);
   }
 
   private void extend(Atom[] order, int from) {
@@ -85,6 +101,8 @@ final class Join {
       }
     }
     lastWasDone = proposals.take(binding);
+    allDone &= lastWasDone;
+    doneCount++;
   }
 
   private void chooseProcess(Atom[] order, int at) {

@@ -17,6 +17,7 @@ final class KeyIndex {
   private final Newcomer newcomer;
   private final Succession succession;
   private final Turns turns;
+  private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
@@ -96,6 +97,10 @@ final class KeyIndex {
     long group = groups.find(flag, key);
     turns.enterInTracks(group);
     return group;
+  }
+
+  Numbering numbering() {
+    return numbering;
   }
 
   Tracks tracks() {

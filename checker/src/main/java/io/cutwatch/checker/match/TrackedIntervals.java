@@ -158,11 +158,6 @@ final class TrackedIntervals implements Intervals {
     if (trackOf.length == 1 && !literals.get(0).negated() && breaks.firstHole() > start) {
       return (tracks.countWhile(trackOf[0], time -> time <= start) + 1) / 2;
     }
-    TrackedIntervals earlier = new TrackedIntervals(literals, index, through);
-    long number = 1;
-    for (; earlier.findHead() && earlier.start < start; earlier.drop()) {
-      number++;
-    }
-    return number;
+    return index.numbering().of(literals, start, new TrackedIntervals(literals, index, through));
   }
 }

@@ -88,6 +88,7 @@ final class VariableMatcher implements Matcher {
     events.poll(ripeness);
     while (processesSeen < run.opened().size()) {
       Timeline process = run.opened().get(processesSeen++);
+      join.countRise(Atom.EXISTS);
       index.newcomer().arrive(process, 0);
       proposeAs(Atom.EXISTS, process, "", NULL);
     }
@@ -137,6 +138,7 @@ final class VariableMatcher implements Matcher {
   }
 
   private void raise(Timeline process, int flag, String key, long time, long wall) {
+    join.countRise(flag);
     long track = index.raise(process, flag, key, time, wall);
     if (track != NULL) {
       proposeAs(flag, process, key, track);
