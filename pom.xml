@@ -32,6 +32,7 @@
     <module>oracle</module>
     <module>properties</module>
     <module>system-tests</module>
+    <module>audit</module>
     <module>benchmarks</module>
     <module>adapters/junit</module>
     <module>adapters/harness</module>

@@ -1,0 +1,169 @@
+package io.cutwatch.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.launch.FreePorts;
+import io.cutwatch.launch.Launcher;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The nodes under test, and the requests and commands that the audit sends them. */
+final class Cluster {
+  private static final int FOUNDERS = 3;
+  private static final int SPARES = 2;
+
+  private final Path directory;
+  private final Http http;
+  private final Recorder recorder;
+  private final List<String> access = new ArrayList<>();
+  private final List<Server> all = new ArrayList<>();
+  private final List<Server> members = new ArrayList<>();
+
+  /** The credential's options are empty for plain links. */
+  Cluster(Path directory, Http http, Recorder recorder, List<String> credential) {
+    this.directory = directory;
+    this.http = http;
+    this.recorder = recorder;
+    access.addAll(credential);
+    for (Object address : FreePorts.forNodes(FOUNDERS + SPARES)) {
+      Path data = directory.resolve("node-" + all.size());
+      List<String> arguments = new ArrayList<>(List.of("node", "--dir", data.toString()));
+      arguments.addAll(List.of("--listen", address.toString()));
+      arguments.addAll(credential);
+      all.add(new Server(address.toString(), data, arguments));
+    }
+    members.addAll(all.subList(0, FOUNDERS));
+  }
+
+  List<Server> members() {
+    return List.copyOf(members);
+  }
+
+  List<Server> everyNode() {
+    return all;
+  }
+
+  /** The options by which a command finds the cluster. */
+  List<String> options() {
+    List<String> options = new ArrayList<>(List.of("--cluster", addresses()));
+    options.addAll(access);
+    return options;
+  }
+
+  void start(Server node, String how) throws IOException {
+    node.start(how, "--peers", addresses());
+  }
+
+  void join(int spare) throws Exception {
+    Server node = all.get(FOUNDERS + spare);
+    start(node, "--join");
+    members.add(node);
+    recorder.follow(node);
+    awaitHealth();
+  }
+
+  void leave(Server node) throws Exception {
+    members.remove(node);
+    if (command("cluster", "leave", node.name()) != 0) {
+      throw new AssertionError(node.name() + " could not leave");
+    }
+    awaitHealth();
+  }
+
+  Server leader() throws Exception {
+    List<Server> leaders = new ArrayList<>();
+    await(
+        "a node leads",
+        "status",
+        status -> {
+          for (JsonNode node : status.path("nodes")) {
+            members.stream()
+                .filter(member -> member.name().equals(node.path("address").asText()))
+                .filter(member -> node.path("leader").asBoolean())
+                .forEach(leaders::add);
+          }
+          return !leaders.isEmpty();
+        });
+    return leaders.get(0);
+  }
+
+  void awaitReady() throws Exception {
+    for (Server node : members) {
+      Time.await(node.name() + " is ready", () -> isReady(node));
+    }
+  }
+
+  /** Waits until every member serves, and every history has all its copies. */
+  void awaitHealth() throws Exception {
+    awaitReady();
+    Predicate<JsonNode> healthy =
+        node -> node.path("up").asBoolean() && node.path("missing_copies").asLong() == 0;
+    await(
+        "no copy is missing",
+        "status",
+        status -> status.path("nodes").valueStream().filter(healthy).count() == members.size());
+  }
+
+  void await(String what, String path, Predicate<JsonNode> condition) throws Exception {
+    Time.await(
+        what,
+        () ->
+            members.stream()
+                .filter(Server::isAlive)
+                .anyMatch(node -> http.get(node, path).filter(condition).isPresent()));
+  }
+
+  /** Repeats the change, on one node after another, until one says that it is durable. */
+  void change(String what, Object body) throws Exception {
+    String key = UUID.randomUUID().toString();
+    String path = what + "?run=" + Stage.RUN;
+    long asked = Time.micros();
+    Time.await(path, () -> members.stream().anyMatch(node -> http.post(node, path, key, body)));
+    recorder.write("change", "", asked, List.of(path, body));
+  }
+
+  /** Records one node's report and all of its detections. */
+  void recordAll(Server node) throws Exception {
+    record(node, "report", "report?limit=2");
+    for (long after = 0; ; ) {
+      JsonNode page = record(node, "final", "detections?limit=10000&after=" + after);
+      if (page.isEmpty()) {
+        return;
+      }
+      after = page.path(page.size() - 1).path("sequence").asLong();
+    }
+  }
+
+  int command(String... words) throws IOException, InterruptedException {
+    ProcessBuilder command = Launcher.command(words);
+    command.command().addAll(options());
+    command.redirectOutput(Redirect.appendTo(directory.resolve("commands.log").toFile()));
+    return command.redirectErrorStream(true).start().waitFor();
+  }
+
+  private JsonNode record(Server node, String kind, String path) throws Exception {
+    long asked = Time.micros();
+    List<JsonNode> answers = new ArrayList<>();
+    Time.await(
+        node.name() + " answers " + path,
+        () -> http.get(node, path + "&run=" + Stage.RUN).map(answers::add).isPresent());
+    recorder.write(kind, node.name(), asked, answers.get(0));
+    return answers.get(0);
+  }
+
+  private boolean isReady(Server node) {
+    if (node.hasCrashed()) {
+      throw new AssertionError(node.directory().getFileName() + " has exited");
+    }
+    return http.get(node, "ready").isPresent();
+  }
+
+  private String addresses() {
+    return members.stream().map(Server::name).collect(Collectors.joining(","));
+  }
+}

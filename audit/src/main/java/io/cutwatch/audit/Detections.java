@@ -1,0 +1,208 @@
+package io.cutwatch.audit;
+
+import static io.cutwatch.audit.Findings.Promise.EACH_ONCE;
+import static io.cutwatch.audit.Findings.Promise.EARLIEST_CUT;
+import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
+import static io.cutwatch.audit.Findings.Promise.NO_FALSE_ALARM;
+import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.audit.Expectations.Stretch;
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.Claim;
+import io.cutwatch.oracle.Interval;
+import io.cutwatch.oracle.Match;
+import io.cutwatch.oracle.Watch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Holds each detection to the truth, and then looks for the matches that were not detected. */
+final class Detections {
+  private final Truth truth;
+  private final Expectations expected;
+  private final Findings findings;
+  private final Set<Match> found = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final BitSet floodKeys = new BitSet();
+  private final List<Long> delaysMicros = new ArrayList<>();
+
+  Detections(Truth truth, Expectations expected, Findings findings) {
+    this.truth = truth;
+    this.expected = expected;
+    this.findings = findings;
+  }
+
+  void judge(JsonNode detection, long arrivedMicros) {
+    for (JsonNode ending : detection.path("cut")) {
+      for (JsonNode starting : detection.path("cut")) {
+        long heard = starting.path("clock").path(ending.path("process").asText()).asLong();
+        findings.require(heard < ending.path("until").asLong(), PROOF_HOLDS, detection);
+      }
+    }
+    if (detection.path("watch").asText().equals(Flood.WATCH)) {
+      int key = detection.path("bindings").path("k").asInt();
+      findings.require(key < expected.floodKeys, NO_FALSE_ALARM, detection);
+      findings.require(!floodKeys.get(key), EACH_ONCE, detection);
+      floodKeys.set(key);
+      return;
+    }
+    try {
+      compare(detection, arrivedMicros);
+    } catch (AssertionError noMatch) {
+      findings.require(false, NO_FALSE_ALARM, noMatch, detection);
+    }
+  }
+
+  /** Returns how many matches were not reported, because lost history may hide them. */
+  int requireAllFound() {
+    int floods = floodKeys.cardinality();
+    findings.require(floods == expected.floodKeys, NEVER_DROPPED, Flood.WATCH, floods);
+    int hidden = 0;
+    for (Map.Entry<String, List<Answer>> watch : truth.answers().entrySet()) {
+      for (Match match : watch.getValue().stream().flatMap(a -> a.matches().stream()).toList()) {
+        if (!found.contains(match)) {
+          hidden++;
+          boolean excused =
+              touches(expected.hidden, match)
+                  || (expected.storesLostHistory && isLate(watch.getKey()));
+          findings.require(excused, NEVER_DROPPED, watch.getKey(), match);
+        }
+      }
+    }
+    return hidden;
+  }
+
+  int count() {
+    return found.size() + floodKeys.cardinality();
+  }
+
+  /** Of the detections that no fault excuses, shortest first. */
+  long[] delaysMicros() {
+    return delaysMicros.stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  private void compare(JsonNode detection, long arrivedMicros) {
+    Map<String, String> identities = new LinkedHashMap<>();
+    for (JsonNode entry : detection.path("cut")) {
+      String shown = entry.path("process").asText();
+      identities.put(shown, entry.has("note") ? truth.identityOf(entry.path("note").asText()) : shown);
+    }
+    String watch = detection.path("watch").asText();
+    Answer answer = answerAbout(watch, identities.values());
+    Map<String, String> bindings = bindings(detection, identities.values());
+    Match match = answer.matchOf(bindings);
+    findings.require(found.add(match), EACH_ONCE, detection);
+    requireConcurrent(detection, identities, answer, match);
+    if (detection.path("after_gaps").isEmpty()) {
+      requireEarliest(detection, identities, answer, bindings);
+    } else {
+      findings.require(!expected.gaps.isEmpty(), EARLIEST_CUT, "nothing was lost", detection);
+    }
+    boolean excused = touches(expected.delayed, match) || touches(expected.hidden, match);
+    if (!excused && !isLate(watch)) {
+      delaysMicros.add(arrivedMicros - starts(match).getMax());
+    }
+  }
+
+  /** Finds the intervals by their notes, which holds even where a gap has upset their numbers. */
+  private void requireConcurrent(
+      JsonNode detection, Map<String, String> identities, Answer answer, Match match) {
+    List<Interval> cut = new ArrayList<>();
+    for (JsonNode entry : detection.path("cut")) {
+      String identity = identities.getOrDefault(entry.path("process").asText(), "");
+      if (entry.has("note")) {
+        int start = truth.stepOf(entry.path("note").asText());
+        cut.add(
+            answer.execution().intervals(match.part(identity)).stream()
+                .filter(interval -> interval.startStep() == start)
+                .findAny()
+                .orElseThrow(() -> new AssertionError("no interval starts at that note")));
+      }
+    }
+    for (Interval first : cut) {
+      for (Interval second : cut) {
+        boolean ordered = answer.execution().precedes(first, second, answer.watch());
+        findings.require(!ordered, NO_FALSE_ALARM, first, second, detection);
+      }
+    }
+  }
+
+  private void requireEarliest(
+      JsonNode detection,
+      Map<String, String> identities,
+      Answer answer,
+      Map<String, String> bindings) {
+    List<Claim> claims = new ArrayList<>();
+    for (JsonNode entry : detection.path("cut")) {
+      Map<String, Long> clock = new HashMap<>();
+      entry
+          .path("clock")
+          .forEachEntry((name, at) -> clock.put(identities.getOrDefault(name, name), at.asLong()));
+      claims.add(
+          new Claim(
+              identities.getOrDefault(entry.path("process").asText(), ""),
+              entry.path("interval").asLong(),
+              entry.path("until").asLong(),
+              entry.path("open").asBoolean(),
+              clock,
+              entry.path("clock_is_bound").asBoolean()));
+    }
+    try {
+      answer.confirm(bindings, claims);
+    } catch (AssertionError wrong) {
+      findings.require(false, EARLIEST_CUT, wrong, detection);
+    }
+  }
+
+  private Answer answerAbout(String watch, Collection<String> identities) {
+    return truth.answers().getOrDefault(watch, List.of()).stream()
+        .filter(
+            variant ->
+                variant.watch().terms().stream()
+                    .map(Watch.Term::process)
+                    .allMatch(process -> process.startsWith("$") || identities.contains(process)))
+        .findAny()
+        .orElseThrow(() -> new AssertionError("the watch is not about these processes"));
+  }
+
+  /** Bindings give bare names; the oracle wants identities. */
+  private static Map<String, String> bindings(JsonNode detection, Collection<String> identities) {
+    List<String> unbound = new ArrayList<>(identities);
+    Map<String, String> bindings = new HashMap<>();
+    for (Map.Entry<String, JsonNode> binding : detection.path("bindings").properties()) {
+      String value = binding.getValue().asText();
+      String bound =
+          unbound.stream().filter(each -> Life.nameOf(each).equals(value)).findAny().orElse(value);
+      unbound.remove(bound);
+      bindings.put(binding.getKey(), bound);
+    }
+    return bindings;
+  }
+
+  private static boolean touches(List<Stretch> stretches, Match match) {
+    LongSummaryStatistics starts = starts(match);
+    return stretches.stream()
+        .anyMatch(stretch -> stretch.touches(match.cut().keySet(), starts.getMin(), starts.getMax()));
+  }
+
+  private static LongSummaryStatistics starts(Match match) {
+    return match.cut().values().stream()
+        .map(Interval::startMicros)
+        .filter(Objects::nonNull)
+        .collect(Collectors.summarizingLong(Long::longValue));
+  }
+
+  private static boolean isLate(String watch) {
+    return Watches.LATE.stream().anyMatch(late -> late.name().equals(watch));
+  }
+}

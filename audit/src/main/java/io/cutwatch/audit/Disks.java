@@ -1,0 +1,89 @@
+package io.cutwatch.audit;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What can go wrong with a server's directory. */
+final class Disks {
+  private static final int FLIPS_PER_FILE = 5;
+
+  private Disks() {}
+
+  /** Gives the server a disk of its own, which can be filled. */
+  static void mountSmall(Stage stage, Server server) throws Exception {
+    mount(stage, server, "-t", "tmpfs", "-o", "size=192m,mode=700", "audit");
+  }
+
+  /** Gives the server a disk of its own, which can be frozen. */
+  static void mountFreezable(Stage stage, Server server) throws Exception {
+    String image = server.directory() + ".image";
+    Shell.run("mkfs.ext4", "-q", image, "512M");
+    mount(stage, server, "-o", "loop", image);
+  }
+
+  /** Returns the file that takes up all the room. */
+  static Path fill(Server server) throws IOException {
+    Path filler = server.directory().resolve("filler");
+    try (OutputStream out = Files.newOutputStream(filler)) {
+      while (Files.getFileStore(filler).getUsableSpace() > 0) {
+        out.write(new byte[1 << 16]);
+      }
+    } catch (IOException full) {
+      if (Files.getFileStore(filler).getUsableSpace() > 1 << 16) {
+        throw full;
+      }
+    }
+    return filler;
+  }
+
+  /** No write or sync returns for this long. */
+  static void freeze(Server server, double seconds) throws Exception {
+    Shell.run("fsfreeze", "--freeze", server.directory());
+    try {
+      Time.pass(seconds);
+    } finally {
+      Shell.run("fsfreeze", "--unfreeze", server.directory());
+    }
+  }
+
+  /** The files with content whose path below the server's directory matches the expression. */
+  static List<Path> files(Server server, String regex) throws IOException {
+    Path root = server.directory();
+    try (Stream<Path> files = Files.walk(root)) {
+      return files
+          .filter(file -> root.relativize(file).toString().matches(regex))
+          .filter(file -> file.toFile().isFile() && file.toFile().length() > 0)
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Flips a few bits of each file, though none in the zeros that fill unused space. */
+  static void corrupt(List<Path> files, Random random) throws IOException {
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      int[] used = IntStream.range(0, bytes.length).filter(i -> bytes[i] != 0).toArray();
+      int flips = used.length == 0 ? 0 : FLIPS_PER_FILE + used.length / 2000;
+      for (int i = 0; i < flips; i++) {
+        bytes[used[random.nextInt(used.length)]] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      }
+      Files.write(file, bytes);
+    }
+  }
+
+  private static void mount(Stage stage, Server server, String... what) throws Exception {
+    Path point = Files.createDirectories(server.directory());
+    Shell.run(Stream.of(List.of("mount"), List.of(what), List.of(point)).flatMap(List::stream).toArray());
+    stage.afterwards(
+        () -> {
+          Shell.run("umount", "--lazy", point);
+          return point;
+        });
+  }
+}

@@ -1,0 +1,46 @@
+package io.cutwatch.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** What a scenario's faults excuse. With none of this set, every answer must be exact and prompt. */
+final class Expectations {
+  /** A stretch of wall time in which these processes are affected; none means all of them. */
+  record Stretch(long fromMicros, long toMicros, Set<String> identities) {
+    /** Starts a second before the fault, which also catches whatever was then on its way. */
+    static Stretch of(long faultMicros, long toMicros, Set<String> identities) {
+      return new Stretch(faultMicros - 1_000_000, toMicros, identities);
+    }
+
+    boolean touches(Set<String> cut, long from, long to) {
+      return from <= toMicros
+          && to >= fromMicros
+          && (identities.isEmpty() || cut.stream().anyMatch(identities::contains));
+    }
+  }
+
+  /**
+   * A gap that every final verdict must list.
+   *
+   * @param cause a regular expression for its reason
+   * @param atMicros a moment that its stretch must cover, or 0
+   */
+  record Gap(String process, String cause, boolean lost, long atMicros) {}
+
+  /** Matches in these may come late. */
+  final List<Stretch> delayed = new ArrayList<>();
+
+  /** Matches in these may never come. */
+  final List<Stretch> hidden = new ArrayList<>();
+
+  final List<Gap> gaps = new ArrayList<>();
+
+  /** Until then, the cluster cannot have had the whole history. */
+  long wholeFromMicros = Long.MAX_VALUE;
+
+  /** Whether stored history was destroyed, so that a late watch cannot find all that there was. */
+  boolean storesLostHistory;
+
+  int floodKeys;
+}

@@ -1,0 +1,44 @@
+package io.cutwatch.audit;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The promises that a record breaks, each with its first breach and a count. */
+final class Findings {
+  enum Promise {
+    NO_FALSE_ALARM,
+    PROOF_HOLDS,
+    EARLIEST_CUT,
+    EACH_ONCE,
+    NEVER_CHANGED_OR_RETRACTED,
+    NO_STALE_ANSWER,
+    NEVER_DROPPED,
+    NEVER_HELD_ONLY_IF_WHOLE,
+    RIGHT_VERDICT,
+    GAPS_NAMED,
+    STAYS_UP,
+    STRANGERS_REFUSED,
+    BOUNDED_MEMORY,
+    CALLS_NEVER_BLOCK,
+    PROMPT
+  }
+
+  private final Map<Promise, String> firsts = new EnumMap<>(Promise.class);
+  private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);
+
+  void require(boolean kept, Promise promise, Object... evidence) {
+    if (!kept) {
+      firsts.computeIfAbsent(promise, first -> List.of(evidence).toString());
+      counts.merge(promise, 1, Integer::sum);
+    }
+  }
+
+  /** The breaches, with or without those that a slow machine could cause. */
+  List<String> breaches(boolean timed) {
+    return firsts.keySet().stream()
+        .filter(each -> timed || (each != Promise.PROMPT && each != Promise.CALLS_NEVER_BLOCK))
+        .map(each -> each + " x" + counts.get(each) + ": " + firsts.get(each))
+        .toList();
+  }
+}

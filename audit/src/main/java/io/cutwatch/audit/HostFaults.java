@@ -1,0 +1,202 @@
+package io.cutwatch.audit;
+
+import io.cutwatch.audit.Expectations.Gap;
+import io.cutwatch.audit.Expectations.Stretch;
+import io.cutwatch.launch.Directories;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+
+/** Scenarios in which the application's processes, shippers and hosts fail. */
+final class HostFaults {
+  private static final Set<String> VICTIMS = Set.of("app-e", "app-f");
+  private static final Set<String> EVERYONE = Set.of();
+  private static final long FOR_EVER = Long.MAX_VALUE;
+
+  private final Stage stage;
+  private final Expectations expected;
+  private final Host host;
+
+  HostFaults(Stage stage) {
+    this.stage = stage;
+    expected = stage.expected;
+    host = stage.hosts.get(2);
+  }
+
+  /** None of this excuses a gap or a delay. */
+  void killProcesses() throws Exception {
+    stage.begin();
+    Life sleeper = stage.life("app-a");
+    sleeper.pause();
+    restart("app-e", 0);
+    restart("app-d", 2);
+    Life leaver = stage.life("app-c");
+    leaver.order("exit");
+    leaver.process().waitFor();
+    stage.start("app-c", leaver.host());
+    stage.pass(2);
+    sleeper.resume();
+    restart("app-e", 0);
+    stage.life("app-f").kill();
+    stage.pass(2);
+  }
+
+  void restart(String identity, double downSeconds) throws Exception {
+    Life life = stage.life(identity);
+    stage.act("kill " + identity);
+    life.kill();
+    Time.pass(downSeconds);
+    stage.start(identity, life.host());
+    stage.pass(1);
+  }
+
+  /**
+   * The host's processes run on and then pause. From then on their missing records can affect no
+   * match among the others, so those must come on time with either kind of stamp.
+   */
+  void stopShipper(boolean killed) throws Exception {
+    stage.begin();
+    long from = stage.act("stop the shipper");
+    if (killed) {
+      host.shipper().kill();
+    } else {
+      Firewall.silence(host.shipper());
+    }
+    restart("app-e", 0);
+    stage.pass(2);
+    for (String victim : VICTIMS) {
+      stage.life(victim).pause();
+    }
+    Time.pass(0.5);
+    long silent = stage.act("its processes are silent");
+    if (stage.stamps.equals("direct")) {
+      expected.delayed.add(Stretch.of(from, silent, EVERYONE));
+    }
+    stage.pass(8);
+    if (killed) {
+      host.startShipper();
+    } else {
+      Firewall.heal(host.shipper());
+    }
+    Time.pass(8);
+    expected.delayed.add(Stretch.of(from, stage.act("it is back"), VICTIMS));
+    for (String victim : VICTIMS) {
+      stage.life(victim).resume();
+    }
+    stage.pass(2);
+  }
+
+  void loseHost() throws Exception {
+    stage.begin();
+    long lastWords = cutPower();
+    Directories.deleteTree(host.shipper().directory());
+    stage.pass(5);
+    expected.delayed.add(Stretch.of(Time.micros(), FOR_EVER, EVERYONE));
+    stage.finish();
+    stage.pass(4);
+    stage.cluster.change("abandon", Map.of("kind", "host", "name", host.shipper().name()));
+    expected.gaps.add(new Gap("*", host.shipper().name(), true, 0));
+    for (String victim : VICTIMS) {
+      stage.cluster.change("abandon", Map.of("kind", "process", "name", victim));
+      expected.gaps.add(new Gap(victim, "abandoned", true, lastWords));
+    }
+  }
+
+  void reboot() throws Exception {
+    stage.begin();
+    long lastWords = cutPower();
+    stage.pass(2);
+    host.reboot();
+    host.startShipper();
+    Time.pass(5);
+    for (String victim : VICTIMS) {
+      stage.start(victim + "~2", host);
+      expected.gaps.add(new Gap(victim, "host restarted", true, lastWords));
+    }
+    stage.pass(4);
+  }
+
+  void exhaustSpoolLimit() throws Exception {
+    host.limitSpools("64K");
+    stage.begin();
+    long from = stage.act("kill the shipper");
+    host.shipper().kill();
+    stage.pass(15);
+    resumeAfterGap(from, Time.micros());
+  }
+
+  void fillSpoolDisk() throws Exception {
+    Disks.mountSmall(stage, host.shipper());
+    stage.begin();
+    long from = stage.act("kill the shipper, and fill its disk");
+    host.shipper().kill();
+    Path filler = Disks.fill(host.shipper());
+    stage.pass(45);
+    long inGap = Time.micros();
+    Files.delete(filler);
+    resumeAfterGap(from, inGap);
+  }
+
+  void neverAppear() throws Exception {
+    stage.roster.add("ghost");
+    expected.gaps.add(new Gap("ghost", "not appeared", false, 0));
+    stage.begin();
+    stage.pass(3);
+  }
+
+  /** The second move is to a host that is heard from only after the finish. */
+  void restartElsewhere() throws Exception {
+    stage.begin();
+    stage.life("app-e").kill();
+    stage.start("app-e~2", stage.hosts.get(0));
+    stage.pass(3);
+    expected.delayed.add(Stretch.of(stage.act("kill the shipper"), FOR_EVER, EVERYONE));
+    host.shipper().kill();
+    stage.life("app-c").kill();
+    stage.start("app-c~2", host);
+    stage.pass(3);
+    stage.finish();
+    stage.pass(5);
+    expected.wholeFromMicros = stage.act("the shipper returns");
+    host.startShipper();
+  }
+
+  void shareNames() throws Exception {
+    stage.begin();
+    stage.start("app-a~2", stage.hosts.get(0));
+    stage.start("app-c~2", host);
+    stage.pass(5);
+  }
+
+  /** The host's last second of history never leaves it. Returns a moment of that second. */
+  private long cutPower() throws Exception {
+    long from = stage.act("cut the power");
+    host.shipper().kill();
+    Time.pass(1);
+    long lastWords = Time.micros();
+    for (String victim : VICTIMS) {
+      stage.life(victim).kill();
+    }
+    Time.pass(0.5);
+    expected.hidden.add(Stretch.of(from, FOR_EVER, VICTIMS));
+    hideFromOthers(from);
+    return lastWords;
+  }
+
+  private void resumeAfterGap(long from, long inGap) throws Exception {
+    host.startShipper();
+    Time.pass(8);
+    expected.hidden.add(Stretch.of(from, stage.act("the gap is over"), VICTIMS));
+    hideFromOthers(from);
+    VICTIMS.forEach(victim -> expected.gaps.add(new Gap(victim, "space ran out", true, inGap)));
+    stage.pass(4);
+  }
+
+  /** With direct stamps, lost receives may have ordered other processes' intervals until now. */
+  private void hideFromOthers(long from) {
+    if (stage.stamps.equals("direct")) {
+      expected.hidden.add(Stretch.of(from, Time.micros(), EVERYONE));
+    }
+  }
+}

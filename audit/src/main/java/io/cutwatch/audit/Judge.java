@@ -1,0 +1,99 @@
+package io.cutwatch.audit;
+
+import static io.cutwatch.audit.Findings.Promise.CALLS_NEVER_BLOCK;
+import static io.cutwatch.audit.Findings.Promise.GAPS_NAMED;
+import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
+import static io.cutwatch.audit.Findings.Promise.PROMPT;
+import static io.cutwatch.audit.Findings.Promise.RIGHT_VERDICT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import io.cutwatch.audit.Recorder.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Checks a finished record against every promise. */
+final class Judge {
+  private static final long DELAY_P99_MICROS = 1_000_000;
+  private static final long CALL_P999_NANOS = 1_000_000;
+
+  /** Far above the scheduler's hiccups, and far below any outage that a call could wait out. */
+  private static final long LONGEST_CALL_NANOS = 1_000_000_000;
+
+  private final Truth truth;
+  private final Expectations expected;
+  private final Findings findings;
+
+  Judge(Truth truth, Expectations expected, Findings findings) {
+    this.truth = truth;
+    this.expected = expected;
+    this.findings = findings;
+  }
+
+  /** Returns the run's figures. The nodes are those that were up at its end. */
+  String judge(Path record, List<String> nodes) throws IOException {
+    Detections detections = new Detections(truth, expected, findings);
+    long wholeFrom = expected.gaps.isEmpty() ? expected.wholeFromMicros : Long.MAX_VALUE;
+    Consistency consistency = new Consistency(findings, wholeFrom, detections::judge);
+    try (MappingIterator<Entry> entries =
+        Http.JSON.readerFor(Entry.class).readValues(record.toFile())) {
+      entries.forEachRemaining(consistency::accept);
+    }
+    int hidden = detections.requireAllFound();
+    findings.require(detections.count() > 0, NEVER_DROPPED, "the run showed nothing");
+    nodes.forEach(node -> checkVerdicts(consistency.lastReportOf(node)));
+
+    long[] delays = detections.delaysMicros();
+    long[] calls = truth.callNanos();
+    findings.require(quantile(delays, 0.99) <= DELAY_P99_MICROS, PROMPT, "p99 is over 1 s");
+    findings.require(
+        quantile(calls, 0.999) <= CALL_P999_NANOS && quantile(calls, 1) <= LONGEST_CALL_NANOS,
+        CALLS_NEVER_BLOCK,
+        "p99.9 is over 1 ms, or a call took over 1 s");
+    return ("%,d messages, %,d detections, %,d hidden by gaps; delay of %,d p50 %,d p99 %,d max %,d"
+            + " ms; calls p99.9 %,d us, max %,d ms")
+        .formatted(
+            truth.messages(),
+            detections.count(),
+            hidden,
+            delays.length,
+            quantile(delays, 0.5) / 1000,
+            quantile(delays, 0.99) / 1000,
+            quantile(delays, 1) / 1000,
+            quantile(calls, 0.999) / 1000,
+            quantile(calls, 1) / 1_000_000);
+  }
+
+  private void checkVerdicts(JsonNode report) {
+    int watches = truth.answers().size() + (expected.floodKeys > 0 ? 1 : 0);
+    findings.require(report.path("watches").size() == watches, RIGHT_VERDICT, "watches", report);
+    for (JsonNode watch : report.path("watches")) {
+      // The detections themselves have been held to the truth.
+      String right =
+          watch.path("detection_count").asLong() > 0
+              ? "detected"
+              : expected.gaps.isEmpty() ? "never-held" : "incomplete";
+      findings.require(watch.path("verdict").asText().equals(right), RIGHT_VERDICT, watch);
+      JsonNode gaps = watch.path("gaps");
+      findings.require(gaps.isEmpty() == expected.gaps.isEmpty(), GAPS_NAMED, gaps);
+      for (Expectations.Gap gap : expected.gaps) {
+        boolean named = gaps.valueStream().anyMatch(listed -> names(listed, gap));
+        findings.require(named, GAPS_NAMED, gap, watch.path("name"), gaps);
+      }
+    }
+  }
+
+  private static boolean names(JsonNode listed, Expectations.Gap gap) {
+    return listed.path("process").asText().equals(gap.process())
+        && listed.path("reason").asText().matches(".*(" + gap.cause() + ").*")
+        && listed.path("lost").asBoolean() == gap.lost()
+        && (gap.atMicros() == 0
+            || (listed.path("from_micros").asLong(Long.MAX_VALUE) <= gap.atMicros()
+                && listed.path("to_micros").asLong(Long.MAX_VALUE) >= gap.atMicros()));
+  }
+
+  private static long quantile(long[] sorted, double fraction) {
+    return sorted.length == 0 ? 0 : sorted[(int) Math.ceil(fraction * sorted.length) - 1];
+  }
+}

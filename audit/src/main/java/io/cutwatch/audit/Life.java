@@ -1,0 +1,55 @@
+package io.cutwatch.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * One start of an {@link Application}.
+ *
+ * @param identity the name, with a suffix if it is a separate process that shares the name. Lives
+ *     that inherit each other's clock have one identity
+ */
+record Life(String identity, String id, Host host, Path diary, Process process, int port) {
+  static String nameOf(String identity) {
+    return identity.replaceFirst("~.*", "");
+  }
+
+  void order(String order) throws IOException {
+    process.getOutputStream().write((order + "\n").getBytes(UTF_8));
+    process.getOutputStream().flush();
+  }
+
+  /** Stops it between two probe calls, so that the diary tells exactly what the probe was told. */
+  void pause() throws Exception {
+    while (true) {
+      Shell.signal(process, "STOP");
+      Path stat = Path.of("/proc/" + process.pid() + "/stat");
+      Time.await(identity + " stops", () -> Files.readString(stat).contains(") T "));
+      Time.pass(0.05);
+      if (diaryEndsWithWholeLine()) {
+        return;
+      }
+      resume();
+    }
+  }
+
+  void resume() throws IOException, InterruptedException {
+    Shell.signal(process, "CONT");
+  }
+
+  void kill() throws Exception {
+    pause();
+    process.destroyForcibly().waitFor();
+  }
+
+  private boolean diaryEndsWithWholeLine() throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(diary.toFile(), "r")) {
+      file.seek(Math.max(0, file.length() - 1));
+      return file.length() == 0 || file.read() == '\n';
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.cutwatch.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Follows the stream of every node, polls every node, and writes down all that goes either way. */
+final class Recorder {
+  private static final double POLL_SECONDS = 0.25;
+
+  /**
+   * A request and its answer, or something that the audit did.
+   *
+   * @param kind {@code stream}, {@code report}, {@code page}, {@code final}, {@code change} or
+   *     {@code act}
+   */
+  record Entry(String kind, String node, long askedMicros, long answeredMicros, JsonNode body) {}
+
+  private final Http http;
+  private final Writer file;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<String> refusals = new ArrayList<>();
+  private volatile boolean stopped;
+
+  Recorder(Http http, Path record) throws IOException {
+    this.http = http;
+    file = Files.newBufferedWriter(record);
+  }
+
+  void follow(Server node) {
+    threads.execute(() -> stream(node));
+    threads.execute(() -> poll(node));
+  }
+
+  synchronized void write(String kind, String node, long askedMicros, Object body) {
+    if (stopped) {
+      return;
+    }
+    try {
+      Entry entry = new Entry(kind, node, askedMicros, Time.micros(), Http.JSON.valueToTree(body));
+      file.write(Http.JSON.writeValueAsString(entry) + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the answers that blamed a proper request or owned to a failure. */
+  synchronized List<String> stop() throws IOException {
+    stopped = true;
+    threads.shutdownNow();
+    file.close();
+    return List.copyOf(refusals);
+  }
+
+  private void stream(Server node) {
+    long last = 0;
+    do {
+      long asked = Time.micros();
+      String path = "stream?run=" + Stage.RUN + "&after=" + last;
+      try (BufferedReader events =
+          new BufferedReader(
+              new InputStreamReader(http.open(node, path).getInputStream(), UTF_8))) {
+        for (String line; !stopped && (line = events.readLine()) != null; ) {
+          if (line.startsWith("data:")) {
+            JsonNode detection = Http.JSON.readTree(line.substring("data:".length()));
+            write("stream", node.name(), asked, detection);
+            last = detection.path("sequence").asLong();
+          }
+        }
+      } catch (IOException down) {
+        // Resume after the last event, as the API's page says.
+      }
+    } while (rest());
+  }
+
+  private void poll(Server node) {
+    long last = 0;
+    do {
+      try {
+        long asked = Time.micros();
+        JsonNode report = http.get(node, "report?limit=2&run=" + Stage.RUN).orElse(null);
+        if (report != null) {
+          write("report", node.name(), asked, report);
+          // Mostly the newest detections, which a fault is likeliest to undo.
+          String page = "detections?limit=10&run=" + Stage.RUN + "&after=" + Math.max(0, last - 5);
+          http.get(node, page).ifPresent(body -> write("page", node.name(), asked, body));
+          last = report.path("last_sequence").asLong();
+        }
+      } catch (AssertionError refusal) {
+        synchronized (this) {
+          refusals.add(refusal.toString());
+        }
+      }
+    } while (rest());
+  }
+
+  private boolean rest() {
+    try {
+      Time.pass(POLL_SECONDS);
+      return !stopped;
+    } catch (InterruptedException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.cutwatch.audit;
+
+import java.util.List;
+import java.util.Map;
+
+/** One story of faults, played on a {@link Stage} of its own. */
+record Scenario(String name, Kind kind, Script script) {
+  enum Kind {
+    PLAIN,
+    ENCRYPTED,
+    /** It drops packets or mounts disks, so it needs root and namespaces of its own. */
+    ISOLATED,
+    /** It runs only when it is named. */
+    LONG
+  }
+
+  interface Script {
+    void play(Stage stage) throws Exception;
+  }
+
+  private static final int FLOOD_KEYS = 1_000_000;
+
+  static final List<Scenario> ALL =
+      List.of(
+          plain("flood", Scenario::flood),
+          plain("corrupt-histories", s -> new NodeFaults(s).corruptHistories()),
+          plain("corrupt-log", s -> new NodeFaults(s).corruptFiles("store/log-.*")),
+          plain("corrupt-ledger", s -> new NodeFaults(s).corruptFiles("ledger/.*")),
+          plain("corrupt-ledger-log", s -> new NodeFaults(s).corruptFiles("ledger/.*/log_.*")),
+          plain("corrupt-checkpoint", s -> new NodeFaults(s).corruptCheckers("checkpoint")),
+          plain("corrupt-scratch", s -> new NodeFaults(s).corruptCheckers("pages")),
+          plain("node-killed", s -> new NodeFaults(s).kill()),
+          plain("node-paused", s -> new NodeFaults(s).pause()),
+          isolated("node-cut-off", s -> new NodeFaults(s).cutOff(true, true)),
+          isolated("node-unreachable", s -> new NodeFaults(s).cutOff(true, false)),
+          isolated("node-cannot-call", s -> new NodeFaults(s).cutOff(false, true)),
+          isolated("link-broken", s -> new NodeFaults(s).breakLink()),
+          plain("node-wiped", s -> new NodeFaults(s).wipe()),
+          plain("node-rolled-back", s -> new NodeFaults(s).rollBack()),
+          plain("wiped-majority", s -> new NodeFaults(s).forgetfulMajority(true)),
+          plain("rolled-back-majority", s -> new NodeFaults(s).forgetfulMajority(false)),
+          isolated("disk-full", s -> new NodeFaults(s).fillDisk()),
+          isolated("disk-stalled", s -> new NodeFaults(s).stallDisk()),
+          plain("all-killed", s -> new NodeFaults(s).killAll(20)),
+          new Scenario("ten-minutes-down", Kind.LONG, s -> new NodeFaults(s).killAll(600)),
+          plain("every-copy-gone", s -> new NodeFaults(s).loseEveryCopy()),
+          plain("members-change", s -> new NodeFaults(s).changeMembers()),
+          plain("process-killed", s -> new HostFaults(s).killProcesses()),
+          plain("shipper-killed", s -> new HostFaults(s).stopShipper(true)),
+          isolated("shipper-cut-off", s -> new HostFaults(s).stopShipper(false)),
+          plain("host-lost", s -> new HostFaults(s).loseHost()),
+          isolated("host-rebooted", s -> new HostFaults(s).reboot()),
+          plain("spool-limit", s -> new HostFaults(s).exhaustSpoolLimit()),
+          isolated("spool-disk-full", s -> new HostFaults(s).fillSpoolDisk()),
+          plain("never-appears", s -> new HostFaults(s).neverAppear()),
+          plain("restart-elsewhere", s -> new HostFaults(s).restartElsewhere()),
+          plain("shared-name", s -> new HostFaults(s).shareNames()),
+          plain("garbage", Scenario::garbage),
+          new Scenario("strangers", Kind.ENCRYPTED, Scenario::strangers),
+          plain("medley", Scenario::medley));
+
+  static Scenario named(String name) {
+    return ALL.stream()
+        .filter(scenario -> scenario.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("no scenario is called " + name));
+  }
+
+  private static void flood(Stage stage) throws Exception {
+    stage.roster.addAll(Flood.PROCESSES);
+    stage.expected.floodKeys = FLOOD_KEYS;
+    stage.begin();
+    stage.cluster.change(
+        "watches", List.of(Map.of("name", Flood.WATCH, "condition", Flood.CONDITION)));
+    stage.hosts.get(0).run(Flood.class, List.of(Integer.toString(FLOOD_KEYS))).waitFor();
+    for (int tenth = 1; tenth <= 10; tenth++) {
+      int count = FLOOD_KEYS / 10 * tenth;
+      stage.cluster.await(
+          count + " detections", "runs", runs -> runs.path(0).path("detections").asLong() >= count);
+    }
+  }
+
+  private static void garbage(Stage stage) throws Exception {
+    stage.begin();
+    Strangers.sendGarbage(stage);
+  }
+
+  private static void strangers(Stage stage) throws Exception {
+    garbage(stage);
+    Strangers.knock(stage);
+    new NodeFaults(stage).wipe(stage.cluster.leader());
+  }
+
+  /** A little of everything, short enough for every build. */
+  private static void medley(Stage stage) throws Exception {
+    stage.begin();
+    NodeFaults nodes = new NodeFaults(stage);
+    nodes.wipe(stage.cluster.leader());
+    new HostFaults(stage).restart("app-e", 0);
+    stage.start("app-c~2", stage.hosts.get(2));
+    stage.cluster.awaitHealth();
+    nodes.outage(() -> stage.pass(1));
+  }
+
+  private static Scenario plain(String name, Script script) {
+    return new Scenario(name, Kind.PLAIN, script);
+  }
+
+  private static Scenario isolated(String name, Script script) {
+    return new Scenario(name, Kind.ISOLATED, script);
+  }
+}

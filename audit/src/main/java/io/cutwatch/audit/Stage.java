@@ -1,0 +1,197 @@
+package io.cutwatch.audit;
+
+import static io.cutwatch.audit.Findings.Promise.BOUNDED_MEMORY;
+import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
+import static io.cutwatch.audit.Findings.Promise.STAYS_UP;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.launch.Launcher;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+
+/** One run: three nodes, three hosts with two processes each, and the record of it all. */
+final class Stage {
+  static final String RUN = "audit";
+  private static final List<String> NAMES =
+      List.of("app-a", "app-b", "app-c", "app-d", "app-e", "app-f");
+  private static final long NODE_RESIDENT_KIB = 1536 << 10;
+  private static final long SHIPPER_RESIDENT_KIB = 128 << 10;
+
+  final Expectations expected = new Expectations();
+  final List<String> roster = new ArrayList<>(NAMES);
+  final List<Host> hosts = new ArrayList<>();
+  final Path directory;
+  final String stamps;
+  final Random random;
+  final Cluster cluster;
+  final Findings findings = new Findings();
+
+  private final Recorder recorder;
+  private final List<Life> lives = new ArrayList<>();
+  private final List<Callable<?>> cleanUps = new ArrayList<>();
+  private boolean finished;
+
+  Stage(Path directory, long seed, String stamps, boolean encrypted) throws Exception {
+    this.directory = directory;
+    this.stamps = stamps;
+    random = new Random(seed);
+    Http http = encrypted ? Http.showing(createCredential("cluster.p12")) : new Http(null);
+    recorder = new Recorder(http, record());
+    List<String> credential = List.of("--credential", directory.resolve("cluster.p12").toString());
+    cluster = new Cluster(directory, http, recorder, encrypted ? credential : List.of());
+    for (int i = 0; i < NAMES.size() / 2; i++) {
+      Path spool = directory.resolve("host-" + i);
+      List<String> ship = new ArrayList<>(List.of("ship", "--host", "host-" + i));
+      ship.addAll(List.of("--spool", spool.toString()));
+      ship.addAll(cluster.options());
+      hosts.add(new Host(new Server("host-" + i, spool, ship), stamps));
+    }
+  }
+
+  Path createCredential(String name) throws IOException, InterruptedException {
+    Path file = directory.resolve(name);
+    Shell.run(Launcher.command("credential", file.toString()).command().toArray());
+    return file;
+  }
+
+  /** Starts everything, and returns once the application is under way. */
+  void begin() throws Exception {
+    for (Server node : cluster.members()) {
+      cluster.start(node, "--init");
+    }
+    cluster.awaitReady();
+    for (Host host : hosts) {
+      host.startShipper();
+    }
+    cluster.await("the shippers register", "status", s -> s.path("hosts").size() == hosts.size());
+    cluster.change("runs", Map.of("roster", roster, "watches", Watches.request(Watches.LIVE)));
+    cluster.members().forEach(recorder::follow);
+    for (int i = 0; i < NAMES.size(); i++) {
+      start(NAMES.get(i), hosts.get(i / 2));
+    }
+    Time.pass(0.5);
+    life("app-a").order("baton");
+    pass(2);
+  }
+
+  void start(String identity, Host host) throws IOException {
+    String id = "L" + lives.size();
+    Path diary = directory.resolve(id + "-" + identity + ".diary");
+    List<String> arguments = new ArrayList<>(List.of(Life.nameOf(identity), id, diary.toString()));
+    arguments.add(Long.toString(random.nextLong()));
+    alive().forEach(peer -> arguments.add(Integer.toString(peer.port())));
+    Process process = host.run(Application.class, arguments);
+    int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
+    lives.add(new Life(identity, id, host, diary, process, port));
+  }
+
+  Life life(String identity) {
+    return alive().filter(life -> life.identity().equals(identity)).findAny().orElseThrow();
+  }
+
+  /** Notes in the record what the audit does next, and returns the time. */
+  long act(String what) {
+    long now = Time.micros();
+    recorder.write("act", "", now, what);
+    return now;
+  }
+
+  /** Lets at least this long pass, and up to half a second more, as the seed says. */
+  void pass(double seconds) throws InterruptedException {
+    Time.pass(seconds + random.nextDouble() / 2);
+  }
+
+  /** Plants the split brains, ends the application and finishes the run. */
+  void finish() throws Exception {
+    finished = true;
+    act("usurp");
+    for (Life life : alive().toList()) {
+      life.order("usurp");
+    }
+    Time.pass(1);
+    for (Life life : alive().toList()) {
+      life.order("exit");
+      findings.require(life.process().waitFor() == 0, STAYS_UP, life.identity());
+    }
+    expected.wholeFromMicros = act("finish");
+    cluster.change("finish", Map.of());
+  }
+
+  /** Takes the final answers of every node, and judges the record. Returns the run's figures. */
+  String conclude() throws Exception {
+    if (!finished) {
+      finish();
+    }
+    awaitVerdicts();
+    cluster.change("watches", Watches.request(Watches.LATE));
+    awaitVerdicts();
+    if (!expected.storesLostHistory) {
+      cluster.awaitHealth();
+    }
+    for (Server node : cluster.members()) {
+      cluster.recordAll(node);
+    }
+    List<String> refusals = recorder.stop();
+    findings.require(refusals.isEmpty(), STAYS_UP, refusals);
+    if (expected.floodKeys == 0) {
+      int status = cluster.command("verify", RUN);
+      boolean proved = status == 0 || (status == 3 && !expected.gaps.isEmpty());
+      findings.require(proved, PROOF_HOLDS, "verify exited with", status);
+    }
+    long nodeKib = checkServers(cluster.members(), NODE_RESIDENT_KIB);
+    long shipperKib = checkServers(shippers(), SHIPPER_RESIDENT_KIB);
+    stopEverything();
+    List<String> nodes = cluster.members().stream().map(Server::name).toList();
+    return new Judge(new Truth(lives), expected, findings).judge(record(), nodes)
+        + "; node %,d MiB, shipper %d MiB".formatted(nodeKib >> 10, shipperKib >> 10);
+  }
+
+  /** The action runs after every process has been stopped. */
+  void afterwards(Callable<?> cleanUp) {
+    cleanUps.add(cleanUp);
+  }
+
+  void stopEverything() throws Exception {
+    recorder.stop();
+    lives.forEach(life -> life.process().destroyForcibly());
+    for (Server server : Stream.concat(shippers().stream(), cluster.everyNode().stream()).toList()) {
+      server.kill();
+    }
+    while (!cleanUps.isEmpty()) {
+      cleanUps.remove(0).call();
+    }
+  }
+
+  private long checkServers(List<Server> servers, long limitKib) {
+    for (Server server : servers) {
+      findings.require(!server.hasCrashed(), STAYS_UP, server.directory());
+      long peak = server.peakResidentKib();
+      findings.require(peak <= limitKib, BOUNDED_MEMORY, server.directory(), peak + " KiB");
+    }
+    return servers.stream().mapToLong(Server::peakResidentKib).max().orElseThrow();
+  }
+
+  private void awaitVerdicts() throws Exception {
+    String path = "settled?wait_ms=2000&run=" + RUN;
+    cluster.await("the verdicts are final", path, answer -> answer.path("settled").asBoolean());
+    act("settled");
+  }
+
+  private List<Server> shippers() {
+    return hosts.stream().map(Host::shipper).toList();
+  }
+
+  private Stream<Life> alive() {
+    return lives.stream().filter(life -> life.process().isAlive());
+  }
+
+  private Path record() {
+    return directory.resolve("record.jsonl");
+  }
+}

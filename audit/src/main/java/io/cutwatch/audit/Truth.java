@@ -1,0 +1,120 @@
+package io.cutwatch.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.FlagId;
+import io.cutwatch.oracle.Oracle;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** What really happened, from the application's diaries, and the oracle's answers about it. */
+final class Truth {
+  private record Line(String note, Step step) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final Map<String, Integer> stepByNote = new HashMap<>();
+  private final Map<String, List<Answer>> answers = new LinkedHashMap<>();
+  private final LongStream.Builder calls = LongStream.builder();
+  private final long[] callNanos;
+
+  Truth(List<Life> lives) throws IOException {
+    Map<String, Queue<Line>> histories = new LinkedHashMap<>();
+    for (Life life : lives) {
+      read(life, histories.computeIfAbsent(life.identity(), first -> new ArrayDeque<>()));
+    }
+    callNanos = calls.build().sorted().toArray();
+    interleave(histories);
+    List<String> identities = List.copyOf(histories.keySet());
+    List<Watch> variants =
+        Stream.concat(Watches.LIVE.stream(), Watches.LATE.stream())
+            .flatMap(watch -> Watches.variants(watch, identities).stream())
+            .toList();
+    Oracle.answers(new Scenario(steps, variants))
+        .forEach(
+            (variant, answer) ->
+                answers.computeIfAbsent(Life.nameOf(variant), w -> new ArrayList<>()).add(answer));
+  }
+
+  /** By watch, an answer for each of its {@link Watches#variants}. */
+  Map<String, List<Answer>> answers() {
+    return answers;
+  }
+
+  int stepOf(String note) {
+    return requireNonNull(stepByNote.get(note), () -> "no event has the note " + note);
+  }
+
+  String identityOf(String note) {
+    return steps.get(stepOf(note)).process();
+  }
+
+  long messages() {
+    return steps.stream().filter(step -> step.op() instanceof Step.Receive).count();
+  }
+
+  /** How long each probe call took, shortest first. */
+  long[] callNanos() {
+    return callNanos;
+  }
+
+  private void read(Life life, Queue<Line> history) throws IOException {
+    int number = 0;
+    for (String line : Files.readAllLines(life.diary())) {
+      String[] words = line.split(" ", -1);
+      long micros = Long.parseLong(words[0]);
+      if (number == 0 && !history.isEmpty()) {
+        history.add(new Line("", new Step(life.identity(), new Step.Restart(), micros)));
+      }
+      Step.Op op =
+          switch (words[1]) {
+            case "send" -> new Step.Send(words[2]);
+            case "recv" -> new Step.Receive(words[2]);
+            default ->
+                new Step.SetFlag(
+                    new FlagId(words[2], words[3].equals("-") ? null : words[3]),
+                    Boolean.parseBoolean(words[4]));
+          };
+      history.add(new Line(life.id() + ":" + number++, new Step(life.identity(), op, micros)));
+      calls.add(Long.parseLong(words[words.length - 1]));
+    }
+  }
+
+  /** Orders the steps by their messages alone, since wall clocks prove nothing. */
+  private void interleave(Map<String, Queue<Line>> histories) {
+    Set<String> sent = new HashSet<>();
+    while (histories.values().stream().anyMatch(history -> !history.isEmpty())) {
+      int before = steps.size();
+      for (Queue<Line> history : histories.values()) {
+        while (!history.isEmpty()
+            && !(history.element().step().op() instanceof Step.Receive receive
+                && !sent.contains(receive.message()))) {
+          Line line = history.remove();
+          if (line.step().op() instanceof Step.Send send) {
+            sent.add(send.message());
+          } else {
+            stepByNote.put(line.note(), steps.size());
+          }
+          steps.add(line.step());
+        }
+      }
+      if (steps.size() == before) {
+        throw new IllegalStateException("a diary has a receive with no send");
+      }
+    }
+  }
+}
