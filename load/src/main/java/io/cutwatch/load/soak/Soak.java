@@ -1,5 +1,6 @@
 package io.cutwatch.load.soak;
 
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.tidewater.Counter;
 import io.cutwatch.load.tidewater.Workload;
@@ -101,10 +102,19 @@ public final class Soak {
       }
     }
 
+    /** Null while every node is down, which the run must outlive. */
+    private @Nullable Long diskBytes() {
+      try {
+        return Trial.diskBytes(rig.debugger().status());
+      } catch (DebuggerException e) {
+        return null;
+      }
+    }
+
     @Override
     public void progressed(Window period, List<Delay> delays) throws IOException {
       if (series != null) {
-        series.add(openMicros, period, delays, Trial.diskBytes(rig.debugger().status()));
+        series.add(openMicros, period, delays, diskBytes());
       }
       log.accept(
           String.format(

@@ -32,7 +32,8 @@ public final class TimeSeries implements AutoCloseable {
     out.write(HEADINGS + "\n");
   }
 
-  void add(long openMicros, Window period, List<Delay> all, long diskBytes) throws IOException {
+  void add(long openMicros, Window period, List<Delay> all, @Nullable Long diskBytes)
+      throws IOException {
     long from = period.from().service().micros();
     long to = period.to().service().micros();
     List<Delay> delays =
