@@ -1,7 +1,7 @@
 package io.cutwatch.audit;
 
 import io.cutwatch.audit.Scenario.Kind;
-import io.cutwatch.launch.Directories;
+import io.cutwatch.os.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

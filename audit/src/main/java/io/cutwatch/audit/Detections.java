@@ -95,7 +95,8 @@ final class Detections {
     Map<String, String> identities = new LinkedHashMap<>();
     for (JsonNode entry : detection.path("cut")) {
       String shown = entry.path("process").asText();
-      identities.put(shown, entry.has("note") ? truth.identityOf(entry.path("note").asText()) : shown);
+      identities.put(
+          shown, entry.has("note") ? truth.identityOf(entry.path("note").asText()) : shown);
     }
     String watch = detection.path("watch").asText();
     Answer answer = answerAbout(watch, identities.values());
@@ -192,7 +193,8 @@ final class Detections {
   private static boolean touches(List<Stretch> stretches, Match match) {
     LongSummaryStatistics starts = starts(match);
     return stretches.stream()
-        .anyMatch(stretch -> stretch.touches(match.cut().keySet(), starts.getMin(), starts.getMax()));
+        .anyMatch(
+            stretch -> stretch.touches(match.cut().keySet(), starts.getMin(), starts.getMax()));
   }
 
   private static LongSummaryStatistics starts(Match match) {

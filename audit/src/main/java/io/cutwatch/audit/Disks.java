@@ -79,7 +79,8 @@ final class Disks {
 
   private static void mount(Stage stage, Server server, String... what) throws Exception {
     Path point = Files.createDirectories(server.directory());
-    Shell.run(Stream.of(List.of("mount"), List.of(what), List.of(point)).flatMap(List::stream).toArray());
+    Shell.run(
+        Stream.of(List.of("mount"), List.of(what), List.of(point)).flatMap(List::stream).toArray());
     stage.afterwards(
         () -> {
           Shell.run("umount", "--lazy", point);

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** What a scenario's faults excuse. With none of this set, every answer must be exact and prompt. */
+/**
+ * What a scenario's faults excuse. With none of this set, every answer must be exact and prompt.
+ */
 final class Expectations {
   /** A stretch of wall time in which these processes are affected; none means all of them. */
   record Stretch(long fromMicros, long toMicros, Set<String> identities) {

@@ -2,7 +2,7 @@ package io.cutwatch.audit;
 
 import io.cutwatch.audit.Expectations.Gap;
 import io.cutwatch.audit.Expectations.Stretch;
-import io.cutwatch.launch.Directories;
+import io.cutwatch.os.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -140,7 +140,7 @@ final class Stage {
     List<String> refusals = recorder.stop();
     findings.require(refusals.isEmpty(), STAYS_UP, refusals);
     if (expected.floodKeys == 0) {
-      int status = cluster.command("verify", RUN);
+      int status = cluster.command("verify", RUN, "--watch", "split-brain");
       boolean proved = status == 0 || (status == 3 && !expected.gaps.isEmpty());
       findings.require(proved, PROOF_HOLDS, "verify exited with", status);
     }
@@ -160,7 +160,8 @@ final class Stage {
   void stopEverything() throws Exception {
     recorder.stop();
     lives.forEach(life -> life.process().destroyForcibly());
-    for (Server server : Stream.concat(shippers().stream(), cluster.everyNode().stream()).toList()) {
+    for (Server server :
+        Stream.concat(shippers().stream(), cluster.everyNode().stream()).toList()) {
       server.kill();
     }
     while (!cleanUps.isEmpty()) {

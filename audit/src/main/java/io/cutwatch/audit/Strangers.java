@@ -56,7 +56,8 @@ final class Strangers {
     for (ProcessBuilder command :
         List.of(
             Launcher.command("ship", "--cluster", known, "--spool", directory + "-spool"),
-            Launcher.command("node", "--join", "--peers", known, "--listen", spare, "--dir", directory))) {
+            Launcher.command(
+                "node", "--join", "--peers", known, "--listen", spare, "--dir", directory))) {
       command.command().addAll(List.of("--credential", other.toString()));
       command.redirectOutput(ProcessBuilder.Redirect.DISCARD).redirectErrorStream(true);
       strangers.add(command.start());

@@ -71,7 +71,10 @@ final class Watches {
 
   private static Watch pair(String name, String flag) {
     return watch(
-        name, null, new Term(false, false, flag, "$k", "$a"), new Term(false, false, flag, "$k", "$b"));
+        name,
+        null,
+        new Term(false, false, flag, "$k", "$a"),
+        new Term(false, false, flag, "$k", "$b"));
   }
 
   private static Watch watch(String name, @Nullable Long withinMicros, Term... terms) {
