@@ -34,6 +34,9 @@ final class RunChecker implements GrowthListener {
   /** Input comes in many small pieces, and each round has a fixed cost. */
   private static final long MIN_ROUND_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** The store tells of a sync history by history. The first news wakes us, and the rest follow. */
+  private static final long GATHER_NANOS = 300_000;
+
   private static final long IDLE_STEP_MILLIS = 10;
   private static final long CHECKPOINT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
@@ -223,7 +226,10 @@ final class RunChecker implements GrowthListener {
       }
       LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
       inbox.await(IDLE_STEP_MILLIS);
-      roundNanos = System.nanoTime();
+      if (inbox.hasInput()) {
+        roundNanos = System.nanoTime();
+        LockSupport.parkNanos(GATHER_NANOS);
+      }
     }
     lastProgress = session.progress();
     if (setting.checkpoints() && setting.ledger().view().findRun(run).isPresent()) {

@@ -22,8 +22,11 @@ final class Standby implements Predicate<Run> {
   /** Only so many are asked. If all of those are down, every other node steps in. */
   private static final int MAX_ASKED = 8;
 
-  /** A racer that has only just started is behind for a moment, and its partner covers for it. */
+  /** A racer's partner covers for it meanwhile. */
   private static final long STEP_IN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Racers in cold JVMs start slowly, and a newcomer would be no faster. */
+  private static final long STEP_IN_FOR_LAG_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** Stepping in again would mean catching up again. */
   private static final long STEP_OUT_NANOS = Duration.ofSeconds(15).toNanos();
@@ -76,11 +79,13 @@ final class Standby implements Predicate<Run> {
     Map<String, Decision> revised = new HashMap<>();
     aheadByRun.forEach(
         (run, ahead) -> {
-          boolean needed =
-              Placement.mustCheck(
-                  ahead.stream().map(node -> standing(health.get(node), run)).toList());
+          List<Placement.Standing> standings =
+              ahead.stream().map(node -> standing(health.get(node), run)).toList();
+          boolean needed = Placement.mustCheck(standings);
           Decision last = decisions.getOrDefault(run, new Decision(false, nowNanos));
-          long delayNanos = needed ? STEP_IN_NANOS : STEP_OUT_NANOS;
+          long stepInNanos =
+              standings.contains(Placement.Standing.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+          long delayNanos = needed ? stepInNanos : STEP_OUT_NANOS;
           boolean adopt = needed == last.check() || nowNanos - last.agreedNanos() >= delayNanos;
           revised.put(run, adopt ? new Decision(needed, nowNanos) : last);
         });

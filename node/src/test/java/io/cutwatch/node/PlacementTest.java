@@ -56,6 +56,12 @@ class PlacementTest {
   }
 
   @Test
+  void racersThatStartSlowlyAreGivenTime() {
+    NODES.forEach(node -> health.put(node, health(true)));
+    assertThat(checkersAfter(10)).containsExactly(0, 1);
+  }
+
+  @Test
   void aRunTooHeavyForAnyNodeDoesNotSpreadToAll() {
     NODES.forEach(node -> health.put(node, health(true)));
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);

@@ -119,7 +119,7 @@ final class Shipment {
 
   void confirm(long upTo) {
     // A store can know of more than was here at the last look, from an earlier shipper.
-    confirmed = Math.max(confirmed, Math.min(upTo, spool.length()));
+    confirmed = Math.max(confirmed, upTo <= length ? upTo : Math.min(upTo, spool.length()));
   }
 
   long confirmed() {

@@ -6,7 +6,6 @@ import io.cutwatch.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,6 +207,8 @@ final class WriteAheadLog {
   }
 
   private String fileName() {
-    return String.format(Locale.ROOT, "%s%012d", FILE_PREFIX, segment);
+    // Not String.format, which took a tenth of the store's thread at one call for each sync.
+    String number = Long.toString(segment);
+    return FILE_PREFIX + "0".repeat(12 - number.length()) + number;
   }
 }
