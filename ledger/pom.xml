@@ -11,6 +11,8 @@
 
   <properties>
     <ratis.version>3.2.2</ratis.version>
+    <!-- On two cores, the optimising compiler would take the time that the tests' elections need. -->
+    <argLine>-XX:TieredStopAtLevel=1</argLine>
   </properties>
 
   <dependencies>

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** Commits a list of detections one piece at a time, so that other commands get in between. */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 final class DetectionFeed {
-  private static final int PIECE_BYTES = 128 << 10;
+  private static final int PIECE_BYTES = 48 << 10;
 
   private final Ledger ledger;
   private final String run;
@@ -27,7 +27,7 @@ final class DetectionFeed {
     this.run = run;
     this.watchId = watchId;
     for (Detection detection : detections) {
-      waiting.add(new Encoded(detection.instance(), Codec.encodeCompactly(detection)));
+      waiting.add(new Encoded(detection.instance(), DetectionCodec.encode(detection)));
     }
   }
 
@@ -61,8 +61,9 @@ final class DetectionFeed {
     int bytes = 0;
     while (bytes < PIECE_BYTES && !waiting.isEmpty()) {
       Encoded detection = waiting.remove();
-      // The loser of a race need not send what the winner has committed.
-      if (!ledger.view().isSettled(run, watchId, detection.instance())) {
+      // The loser of a race need not send what the winner has committed. Both go in much the same
+      // order, so look-ups end at the first that is new. The ledger drops any later repeat.
+      if (!next.isEmpty() || !ledger.view().isSettled(run, watchId, detection.instance())) {
         next.add(detection);
         bytes += detection.bytes().length;
       }

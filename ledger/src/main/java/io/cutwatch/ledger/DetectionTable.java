@@ -3,29 +3,31 @@ package io.cutwatch.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
-import io.cutwatch.model.Detection;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lays detections out in a table. Numbers are 64 bits, big-endian.
+ * Lays detections out in a table, in blocks: a few that one command added, and that therefore
+ * follow each other both in the run and in their watch. Numbers in keys are 64 bits, big-endian.
  *
  * <pre>
- * run 'S' sequence          -> watch id, detection
- * run 'W' series ordinal    -> sequence             (a series is a watch with its re-armings)
- * run 'I' watch id instance -> sequence
+ * run 'S' 0 last sequence      -> first sequence, count, watch id, (instance, detection)...
+ * run 'W' series last ordinal  -> first ordinal, first sequence, count
+ * run 'I' watch id instance    -> sequence
  * </pre>
+ *
+ * A series is a watch with its re-armings.
  */
 final class DetectionTable {
   private static final byte BY_SEQUENCE = 'S';
   private static final byte BY_WATCH = 'W';
   private static final byte BY_INSTANCE = 'I';
-  private static final byte[] NOTHING = {};
+  private static final int BLOCK_BYTES = 16 << 10;
 
   private final Table table;
 
@@ -35,30 +37,43 @@ final class DetectionTable {
 
   /** Adds the detections of instances that have none, and counts them in the run and the watch. */
   boolean add(RunRecord run, WatchRecord watch, List<Encoded> detections) {
+    List<byte[]> keys =
+        detections.stream()
+            .map(found -> instanceKey(run.id, watch.id(), found.instance()))
+            .toList();
+    boolean[] known = table.containsEach(keys);
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+    List<Encoded> fresh = new ArrayList<>();
     Set<String> seen = new HashSet<>();
-    long added = 0;
-    for (Encoded detection : detections) {
-      byte[] instanceKey = instanceKey(run.id, watch.id(), detection.instance());
-      if (!seen.add(detection.instance()) || table.get(instanceKey) != null) {
-        continue;
+    for (int i = 0; i < known.length; i++) {
+      if (!known[i] && seen.add(detections.get(i).instance())) {
+        fresh.add(detections.get(i));
+        entries.add(Map.entry(keys.get(i), bytes(run.detections + fresh.size())));
       }
-      added++;
-      long sequence = run.detections + added;
-      byte[] value =
-          ByteBuffer.allocate(Long.BYTES + detection.bytes().length)
-              .putLong(watch.id())
-              .put(detection.bytes())
-              .array();
-      byte[] ordinalKey = key(run.id, BY_WATCH, watch.series(), bytes(watch.detections + added));
-      entries.add(Map.entry(key(run.id, BY_SEQUENCE, sequence, NOTHING), value));
-      entries.add(Map.entry(ordinalKey, bytes(sequence)));
-      entries.add(Map.entry(instanceKey, bytes(sequence)));
+    }
+    var out = new Packer();
+    for (int from = 0, to; from < fresh.size(); from = to) {
+      to = endOfBlock(fresh, from);
+      long sequence = run.detections + from + 1;
+      out.number(sequence).number(to - from).number(watch.id());
+      fresh.subList(from, to).forEach(found -> out.text(found.instance()).bytes(found.bytes()));
+      entries.add(Map.entry(key(run.id, BY_SEQUENCE, 0, bytes(run.detections + to)), out.take()));
+      out.number(watch.detections + from + 1).number(sequence).number(to - from);
+      byte[] ordinalKey = key(run.id, BY_WATCH, watch.series(), bytes(watch.detections + to));
+      entries.add(Map.entry(ordinalKey, out.take()));
     }
     table.putAll(entries);
-    run.detections += added;
-    watch.detections += added;
-    return added > 0;
+    run.detections += fresh.size();
+    watch.detections += fresh.size();
+    return !fresh.isEmpty();
+  }
+
+  private static int endOfBlock(List<Encoded> detections, int from) {
+    int to = from;
+    for (int bytes = 0; to < detections.size() && bytes < BLOCK_BYTES; to++) {
+      bytes += detections.get(to).bytes().length;
+    }
+    return to;
   }
 
   void deleteRun(long run) {
@@ -67,37 +82,79 @@ final class DetectionTable {
 
   /** Returns the sequence number of the instance's detection, or 0. */
   long sequenceOfInstance(long run, long watchId, String instance) {
-    return number(instanceKey(run, watchId, instance));
+    byte[] value = table.get(instanceKey(run, watchId, instance));
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
-  long sequenceOfOrdinal(long run, long series, long ordinal) {
-    return number(key(run, BY_WATCH, series, bytes(ordinal)));
+  /** Reads a run's detections with the sequence numbers after {@code after}, up to {@code last}. */
+  List<RecordedDetection> pageOfRun(long run, long after, long last, int limit) {
+    var page = new Page(run, limit);
+    page.read(Math.max(0, Math.min(after, last)) + 1, last);
+    return page.found;
   }
 
-  /** Reads the detections at the places after {@code after}, up to {@code last}. */
-  List<RecordedDetection> page(
-      long run, long after, long last, int limit, LongUnaryOperator sequenceOfPlace) {
-    List<RecordedDetection> page = new ArrayList<>();
-    long bytes = 0;
-    for (long place = Math.max(0, after); place < last; place++) {
-      if (page.size() >= limit || bytes >= LedgerView.PAGE_BYTES) {
+  /** Reads a watch's detections with the ordinals after {@code after}, up to {@code last}. */
+  List<RecordedDetection> pageOfWatch(long run, long series, long after, long last, int limit) {
+    var page = new Page(run, limit);
+    long ordinal = Math.max(0, Math.min(after, last)) + 1;
+    while (ordinal <= last && page.hasRoom()) {
+      Unpacker block = blockWith(run, BY_WATCH, series, ordinal);
+      if (block == null) {
         break;
       }
-      long sequence = sequenceOfPlace.applyAsLong(place + 1);
-      byte[] value = table.get(key(run, BY_SEQUENCE, sequence, NOTHING));
-      if (value == null) {
-        break; // The run has just been deleted.
-      }
-      Detection detection = Codec.decode(value, Long.BYTES, Detection.class);
-      page.add(new RecordedDetection(sequence, ByteBuffer.wrap(value).getLong(), detection));
-      bytes += value.length;
+      long passed = ordinal - block.number();
+      long sequence = block.number() + passed;
+      long count = Math.min(block.number() - passed, last - ordinal + 1);
+      page.read(sequence, sequence + count - 1);
+      ordinal += count;
     }
-    return page;
+    return page.found;
   }
 
-  private long number(byte[] key) {
-    byte[] value = table.get(key);
-    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  /** Null if the run has just been deleted. */
+  private @Nullable Unpacker blockWith(long run, byte kind, long group, long place) {
+    byte[] block =
+        table.first(
+            key(run, kind, group, bytes(place)), key(run, kind, group, bytes(Long.MAX_VALUE)));
+    return block == null ? null : new Unpacker(block);
+  }
+
+  private final class Page {
+    final List<RecordedDetection> found = new ArrayList<>();
+    private final long run;
+    private final int limit;
+    private long bytes;
+
+    Page(long run, int limit) {
+      this.run = run;
+      this.limit = limit;
+    }
+
+    boolean hasRoom() {
+      return found.size() < limit && bytes < LedgerView.PAGE_BYTES;
+    }
+
+    void read(long first, long last) {
+      long next = first;
+      while (next <= last && hasRoom()) {
+        Unpacker block = blockWith(run, BY_SEQUENCE, 0, next);
+        if (block == null) {
+          return;
+        }
+        long start = block.number();
+        long end = Math.min(last + 1, start + block.number());
+        long watchId = block.number();
+        for (long passed = start; passed < next; passed++) {
+          block.skip();
+          block.skip();
+        }
+        for (; next < end && hasRoom(); next++) {
+          String instance = block.text();
+          bytes += block.count();
+          found.add(new RecordedDetection(next, watchId, DetectionCodec.decode(instance, block)));
+        }
+      }
+    }
   }
 
   private static byte[] instanceKey(long run, long watchId, String instance) {

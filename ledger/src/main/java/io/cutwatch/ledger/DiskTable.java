@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,11 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -69,6 +73,9 @@ public final class DiskTable implements Table {
             .setAvoidFlushDuringShutdown(true)
             .setAllowFAllocate(false)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            // Nearly every instance that is looked up is new.
+            .setMemtablePrefixBloomSizeRatio(0.05)
+            .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
@@ -82,6 +89,32 @@ public final class DiskTable implements Table {
   @Override
   public byte @Nullable [] get(byte[] key) {
     return this.<byte @Nullable []>use(db -> db.get(key));
+  }
+
+  @Override
+  public boolean[] containsEach(List<byte[]> keys) {
+    List<byte[]> values = keys.isEmpty() ? List.of() : use(db -> db.multiGetAsList(keys));
+    boolean[] found = new boolean[keys.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = values.get(i) != null;
+    }
+    return found;
+  }
+
+  @Override
+  public byte @Nullable [] first(byte[] from, byte[] to) {
+    Optional<byte[]> value =
+        use(
+            db -> {
+              try (var end = new Slice(to);
+                  var range = new ReadOptions();
+                  RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
+                cursor.seek(from);
+                cursor.status();
+                return cursor.isValid() ? Optional.of(cursor.value()) : Optional.empty();
+              }
+            });
+    return value.orElse(null);
   }
 
   @Override

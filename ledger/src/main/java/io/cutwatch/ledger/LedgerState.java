@@ -236,7 +236,7 @@ public final class LedgerState implements LedgerView {
       runId = record.id;
       last = record.detections;
     }
-    return detections.page(runId, after, last, limit, sequence -> sequence);
+    return detections.pageOfRun(runId, after, last, limit);
   }
 
   @Override
@@ -250,8 +250,7 @@ public final class LedgerState implements LedgerView {
       series = record.watch(watch).series();
       last = record.watch(watch).detections;
     }
-    return detections.page(
-        runId, skip, last, limit, ordinal -> detections.sequenceOfOrdinal(runId, series, ordinal));
+    return detections.pageOfWatch(runId, series, skip, last, limit);
   }
 
   @Override

@@ -18,6 +18,21 @@ final class MemoryTable implements Table {
   }
 
   @Override
+  public boolean[] containsEach(List<byte[]> keys) {
+    boolean[] found = new boolean[keys.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = values.containsKey(keys.get(i));
+    }
+    return found;
+  }
+
+  @Override
+  public byte @Nullable [] first(byte[] from, byte[] to) {
+    Map.Entry<byte[], byte[]> entry = values.subMap(from, true, to, false).firstEntry();
+    return entry == null ? null : entry.getValue();
+  }
+
+  @Override
   public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
     entries.forEach(entry -> values.put(entry.getKey(), entry.getValue()));
   }

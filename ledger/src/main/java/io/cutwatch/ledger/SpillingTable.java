@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A table that starts in the heap, so that a short check never pays for opening one on disk. */
 final class SpillingTable implements Table {
-  private static final long HEAP_BYTES = 16 << 20;
+  private static final long HEAP_BYTES = 8 << 20;
+  private static final long ENTRY_OVERHEAD_BYTES = 80;
 
   private final Path directory;
   private volatile Table current = new MemoryTable();
@@ -23,13 +24,24 @@ final class SpillingTable implements Table {
   }
 
   @Override
+  public boolean[] containsEach(List<byte[]> keys) {
+    return current.containsEach(keys);
+  }
+
+  @Override
+  public byte @Nullable [] first(byte[] from, byte[] to) {
+    return current.first(from, to);
+  }
+
+  @Override
   public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
     if (bytes > HEAP_BYTES && current instanceof MemoryTable heap) {
       Table disk = new DiskTable(directory);
       disk.putAll(heap.entries());
       current = disk;
     }
-    entries.forEach(entry -> bytes += entry.getKey().length + entry.getValue().length);
+    entries.forEach(
+        entry -> bytes += ENTRY_OVERHEAD_BYTES + entry.getKey().length + entry.getValue().length);
     current.putAll(entries);
   }
 

@@ -84,10 +84,7 @@ final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public void detected(Detection detection) {
-    Lane lane = lane(detection.watch());
-    if (!ledger.view().isSettled(run, lane.watchId, detection.instance())) {
-      lane.add(detection);
-    }
+    lane(detection.watch()).add(detection);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads JSON Lines into {@link Line}s, and puts the file and line on every refusal. */
@@ -22,6 +23,12 @@ final class LineReader {
   private static final double MAX_MILLIS = 1e15;
 
   private static final String UNCLOSED = "broken line: its JSON object is not closed on this line";
+
+  private static final List<String> FIELDS =
+      List.of("p", "op", "t", "msg", "flag", "value", "note");
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
 
   private final String file;
   private final Consumer<Line> consumer;
@@ -34,9 +41,7 @@ final class LineReader {
   }
 
   void readAll(InputStream in) throws IOException {
-    JsonFactory factory =
-        JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
-    try (JsonParser json = factory.createParser(in)) {
+    try (JsonParser json = JSON.createParser(in)) {
       try {
         while (json.nextToken() != null) {
           readLine(json);
@@ -69,7 +74,16 @@ final class LineReader {
     }
     insideLine = true;
     Line fields = new Line(line);
+    int given = 0;
     for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+      // Jackson's own check for duplicates makes a set for each line.
+      int known = FIELDS.indexOf(field);
+      if (known >= 0) {
+        if ((given & 1 << known) != 0) {
+          throw new BadInputException("the field \"" + field + "\" is given twice");
+        }
+        given |= 1 << known;
+      }
       if (json.nextToken() == JsonToken.VALUE_NULL) {
         continue;
       }

@@ -1,6 +1,5 @@
 package io.cutwatch.trace;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,61 +8,50 @@ import org.jspecify.annotations.Nullable;
 final class Steps {
   static final long NO_TIME = Long.MIN_VALUE;
 
-  private final Map<Integer, String> notes = new HashMap<>();
-  private Op[] ops = new Op[1024];
-  private int[] lines = new int[ops.length];
-  private int[] processes = new int[ops.length];
-  private int[] subjects = new int[ops.length];
-  private long[] micros = new long[ops.length];
-  private int size;
+  private static final Op[] OPS = Op.values();
 
+  private final Map<Integer, String> notes = new HashMap<>();
+  private final Column linesAndOps = new Column();
+  private final Column processesAndSubjects = new Column();
+  private final Column micros = new Column();
+
+  @SuppressWarnings("EnumOrdinal") // It never leaves the process.
   void add(int line, int process, Op op, int subject, long timeMicros, @Nullable String note) {
-    if (size == ops.length) {
-      int capacity = size + size / 2;
-      ops = Arrays.copyOf(ops, capacity);
-      lines = Arrays.copyOf(lines, capacity);
-      processes = Arrays.copyOf(processes, capacity);
-      subjects = Arrays.copyOf(subjects, capacity);
-      micros = Arrays.copyOf(micros, capacity);
-    }
-    ops[size] = op;
-    lines[size] = line;
-    processes[size] = process;
-    subjects[size] = subject;
-    micros[size] = timeMicros;
     if (note != null) {
-      notes.put(size, note);
+      notes.put(size(), note);
     }
-    size++;
+    linesAndOps.add(line, op.ordinal());
+    processesAndSubjects.add(process, subject);
+    micros.add(timeMicros);
   }
 
   int size() {
-    return size;
+    return (int) micros.size();
   }
 
   Op op(int step) {
-    return ops[step];
+    return OPS[linesAndOps.low(step)];
   }
 
   int line(int step) {
-    return lines[step];
+    return linesAndOps.high(step);
   }
 
   int process(int step) {
-    return processes[step];
+    return processesAndSubjects.high(step);
   }
 
   /** The number of the flag that is set, or of the message that is sent or received. */
   int subject(int step) {
-    return subjects[step];
+    return processesAndSubjects.low(step);
   }
 
   /** The line's {@code t}, or {@link #NO_TIME}. */
   long micros(int step) {
-    return micros[step];
+    return micros.get(step);
   }
 
   @Nullable String note(int step) {
-    return notes.get(step);
+    return notes.isEmpty() ? null : notes.get(step);
   }
 }

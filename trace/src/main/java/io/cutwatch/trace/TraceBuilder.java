@@ -22,10 +22,8 @@ final class TraceBuilder {
   private final Steps steps = new Steps();
   private final Numbering<String> processes = new Numbering<>();
   private final Numbering<FlagName> flags = new Numbering<>();
-  private final Map<String, Sent> messages = new HashMap<>();
+  private final Messages messages = new Messages();
   private final Map<Integer, Integer> lineOfEnd = new HashMap<>();
-
-  private record Sent(int number, int line) {}
 
   TraceBuilder(String file, IntConsumer progress) {
     this.file = file;
@@ -83,22 +81,24 @@ final class TraceBuilder {
   }
 
   private int send(String id, int line) {
-    Sent sent = new Sent(messages.size(), line);
-    Sent earlier = messages.putIfAbsent(id, sent);
-    if (earlier != null) {
+    int earlier = messages.find(id);
+    if (earlier != Messages.UNKNOWN) {
       throw new BadInputException(
-          "duplicate message " + Names.excerpt(id) + ": already sent on line " + earlier.line());
+          "duplicate message "
+              + Names.excerpt(id)
+              + ": already sent on line "
+              + messages.line(earlier));
     }
-    return sent.number();
+    return messages.add(id, line);
   }
 
   private int receive(String id) {
-    Sent sent = messages.get(id);
-    if (sent == null) {
+    int sent = messages.find(id);
+    if (sent == Messages.UNKNOWN) {
       throw new BadInputException(
           "message " + Names.excerpt(id) + " is received, but no earlier line sends it");
     }
-    return sent.number();
+    return sent;
   }
 
   private static <T> T required(@Nullable T value, String field) {

@@ -74,7 +74,7 @@ class TraceTest {
           ['a'] => 3 => exactly one JSON object
           12|{'p':'b','op':'end'} => 3 => exactly one JSON object
           oops|{'p':'b','op':'end'} => 3 => not valid JSON
-          {'p':'a','p':'b','op':'end'} => 3 => Duplicate field
+          {'p':'a','p':'b','op':'end'} => 3 => is given twice
           {'op':'end'} => 3 => "p" is missing
           {'p':'','op':'end'} => 3 => is empty
           {'p':'\\ud800','op':'end'} => 3 => surrogate

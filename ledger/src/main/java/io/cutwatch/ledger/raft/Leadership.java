@@ -145,7 +145,7 @@ final class Leadership {
 
   /**
    * Call at a steady pace. A leader that can call out but cannot be called, as behind a firewall,
-   * satisfies Raft for ever, though no other node can hand it a command.
+   * satisfies Raft for ever, though commands reach it only late, by the {@link Courier}.
    */
   void checkReachable() throws IOException {
     if (looksSinceGreeted.incrementAndGet() < UNGREETED_LOOKS) {

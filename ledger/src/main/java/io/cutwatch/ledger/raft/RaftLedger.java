@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * The ledger of a cluster, on Apache Ratis. Three nodes vote, or five once there are that many
@@ -40,30 +41,37 @@ public final class RaftLedger implements Ledger {
   private final StopSignal stop = new StopSignal();
   private final Rpc rpc;
   private final Submitter submitter;
+  private final Courier courier;
   private final Barriers barriers;
   private final Replica replica;
   private final Acquaintances acquaintances;
   private final Supervisor supervisor;
   private final List<Thread> threads = new ArrayList<>();
 
-  private RaftLedger(RaftLedgerConfig config, DirectoryLock lock) {
+  private RaftLedger(RaftLedgerConfig config, DirectoryLock lock, UnaryOperator<Address> dial) {
     this.self = config.self();
     this.lock = lock;
-    rpc = new Rpc(config.credential());
+    rpc = new Rpc(config.credential(), dial);
     submitter = new Submitter(this::send);
+    courier = new Courier(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
     acquaintances = new Acquaintances(config, rpc);
     supervisor =
         new Supervisor(
-            config, replica, acquaintances, rpc, this::answer, submitter::resendAll, stop);
+            config, replica, acquaintances, rpc, this::answer, courier, submitter::resendAll, stop);
   }
 
   /** Returns once the ledger listens. It finds its cluster in the background. */
   public static RaftLedger start(RaftLedgerConfig config) {
+    return start(config, Address::ledger);
+  }
+
+  /** {@code dial} says where to connect for a node's {@link Request}s. */
+  static RaftLedger start(RaftLedgerConfig config, UnaryOperator<Address> dial) {
     Credential.requireBeyondLoopback(config.self(), config.credential());
     config.peers().forEach(peer -> Credential.requireBeyondLoopback(peer, config.credential()));
-    var ledger = new RaftLedger(config, lock(config.directory()));
+    var ledger = new RaftLedger(config, lock(config.directory()), dial);
     try {
       ledger.supervisor.listen();
     } catch (IOException e) {
@@ -233,6 +241,11 @@ public final class RaftLedger implements Ledger {
               .orTimeout(APPEND_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
               .thenApply(refusal -> true)
           : voter.append(append.entry());
+    } else if (request instanceof Request.Collect collect) {
+      if (!collect.group().equals(voter.identity().group())) {
+        throw new IOException("this is another cluster");
+      }
+      return courier.answer();
     } else if (request instanceof Request.Fetch fetch) {
       return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
     } else if (request instanceof Request.ReadSnapshot read) {

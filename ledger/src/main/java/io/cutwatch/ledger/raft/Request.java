@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Request.Greet.class),
   @JsonSubTypes.Type(Request.Append.class),
+  @JsonSubTypes.Type(Request.Collect.class),
   @JsonSubTypes.Type(Request.Fetch.class),
   @JsonSubTypes.Type(Request.ReadSnapshot.class),
   @JsonSubTypes.Type(Request.Apply.class),
@@ -27,6 +28,15 @@ sealed interface Request {
    * @param relay a voter that does not lead should pass it on
    */
   record Append(UUID request, byte[] entry, boolean relay) implements Request {}
+
+  /**
+   * The leader asks a follower for the entries that it has sent in vain. The follower waits a while
+   * for some, then answers {@link Collected}.
+   */
+  record Collect(UUID group) implements Request {}
+
+  /** The answer to {@link Collect}. */
+  record Collected(List<byte[]> entries) {}
 
   /**
    * Asks a voter for committed entries. It waits a moment for some, then answers {@link Fetched}.

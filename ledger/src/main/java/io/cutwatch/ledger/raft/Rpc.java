@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -52,6 +53,7 @@ final class Rpc implements AutoCloseable {
   }
 
   private final @Nullable GrpcTlsConfig tls;
+  private final UnaryOperator<Address> dial;
   private final Map<Address, ManagedChannel> channels = new HashMap<>();
   private boolean closed;
 
@@ -60,7 +62,8 @@ final class Rpc implements AutoCloseable {
     CompletableFuture<?> handle(Request request) throws IOException, InterruptedException;
   }
 
-  Rpc(@Nullable Credential credential) {
+  Rpc(@Nullable Credential credential, UnaryOperator<Address> dial) {
+    this.dial = dial;
     tls =
         credential == null
             ? null
@@ -119,7 +122,7 @@ final class Rpc implements AutoCloseable {
 
   private ManagedChannel connect(Address node) {
     NettyChannelBuilder builder =
-        NettyChannelBuilder.forTarget(node.ledger().toString())
+        NettyChannelBuilder.forTarget(dial.apply(node).toString())
             .proxyDetector(target -> null)
             .disableRetry()
             // A machine that lost power closes no connection.

@@ -23,6 +23,11 @@ final class Submitter implements AutoCloseable {
   private static final long FIRST_RETRY_MILLIS = 5;
   private static final long LAST_RETRY_MILLIS = 100;
 
+  /** Far above a usual commit. Too short a time would cost only a repeated entry. */
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long OVERDUE_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Route route;
   private final Map<UUID, List<Open>> open = new HashMap<>();
   private final ScheduledExecutorService thread =
@@ -39,6 +44,11 @@ final class Submitter implements AutoCloseable {
     final UUID request;
     final byte[] entry;
     final CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
+
+    volatile long dueNanos = System.nanoTime() + OVERDUE_NANOS;
+
+    /** The leader has answered, and only this node is behind. */
+    volatile boolean committed;
 
     /** Only the submitter's thread uses it. */
     int attempts;
@@ -78,7 +88,28 @@ final class Submitter implements AutoCloseable {
   }
 
   void resendAll() {
-    thread.execute(() -> allOpen().forEach(this::send));
+    thread.execute(
+        () -> {
+          for (Open item : allOpen()) {
+            item.dueNanos = System.nanoTime() + OVERDUE_NANOS;
+            send(item);
+          }
+        });
+  }
+
+  /** Entries that seem not to have reached the leader: as many as one message can carry. */
+  List<byte[]> takeOverdue() {
+    List<byte[]> entries = new ArrayList<>();
+    long now = System.nanoTime();
+    long bytes = 0;
+    for (Open item : allOpen()) {
+      if (!item.committed && now - item.dueNanos >= 0 && bytes < LogEntry.MAX_BYTES) {
+        item.dueNanos = now + OVERDUE_AGAIN_NANOS;
+        entries.add(item.entry);
+        bytes += item.entry.length;
+      }
+    }
+    return entries;
   }
 
   private void send(Open item) {
@@ -94,7 +125,9 @@ final class Submitter implements AutoCloseable {
     }
     sent.whenComplete(
         (ignored, failure) -> {
-          if (failure != null) {
+          if (failure == null) {
+            item.committed = true;
+          } else {
             long pause = Math.min(FIRST_RETRY_MILLIS * attempt, LAST_RETRY_MILLIS);
             thread.schedule(() -> retry(item, attempt), pause, TimeUnit.MILLISECONDS);
           }

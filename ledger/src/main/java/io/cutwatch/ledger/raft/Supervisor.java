@@ -34,6 +34,7 @@ final class Supervisor implements Runnable {
   private final Acquaintances acquaintances;
   private final Rpc rpc;
   private final Rpc.Handler handler;
+  private final Courier courier;
   private final Runnable routeChanged;
   private final StopSignal stop;
   private final Observer observer;
@@ -51,6 +52,7 @@ final class Supervisor implements Runnable {
       Acquaintances acquaintances,
       Rpc rpc,
       Rpc.Handler handler,
+      Courier courier,
       Runnable routeChanged,
       StopSignal stop) {
     this.self = config.self();
@@ -59,6 +61,7 @@ final class Supervisor implements Runnable {
     this.acquaintances = acquaintances;
     this.rpc = rpc;
     this.handler = handler;
+    this.courier = courier;
     this.routeChanged = routeChanged;
     this.stop = stop;
     Path download = config.directory().resolve("download");
@@ -173,6 +176,7 @@ final class Supervisor implements Runnable {
         voter.maintain();
         leadership.checkOwnDisk();
         leadership.checkReachable();
+        courier.look(voter);
         if (seating.isDone() && !voter.isSeated()) {
           if (!seating.join()) {
             return;

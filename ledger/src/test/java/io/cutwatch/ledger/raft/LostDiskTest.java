@@ -3,6 +3,7 @@ package io.cutwatch.ledger.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,7 +170,7 @@ class LostDiskTest extends ClusterFixture {
   }
 
   private PeerState ask(int node) {
-    try (var rpc = new Rpc(null)) {
+    try (var rpc = new Rpc(null, Address::ledger)) {
       var greeting = new Request.Greet(null, Voters.NONE);
       return rpc.call(cluster.address(node), greeting, PeerState.class, Duration.ofSeconds(30))
           .join();

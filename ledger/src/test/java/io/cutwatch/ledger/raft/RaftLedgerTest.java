@@ -9,6 +9,7 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Findings;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -150,7 +151,7 @@ class RaftLedgerTest extends ClusterFixture {
       secure.assertComplete(3);
       var greeting = new Request.Greet(null, Voters.NONE);
       for (Credential other : Arrays.asList(null, Credential.create(root.resolve("other")))) {
-        try (var rpc = new Rpc(other)) {
+        try (var rpc = new Rpc(other, Address::ledger)) {
           for (int node : List.of(0, 3)) {
             assertThatThrownBy(
                     () ->

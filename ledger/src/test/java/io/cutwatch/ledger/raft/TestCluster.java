@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -46,6 +47,8 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, RaftLedger> ledgers = new TreeMap<>();
   private final Map<Integer, Process> children = new TreeMap<>();
   private List<Address> founders = List.of();
+  private final Map<List<Address>, Relay> relays = new ConcurrentHashMap<>();
+  private boolean relayed;
   private long recorded;
 
   TestCluster(Path root, @Nullable Credential credential) {
@@ -84,8 +87,23 @@ final class TestCluster implements AutoCloseable {
   RaftLedger start(int node, boolean initialise, List<Address> peers) {
     var config =
         new RaftLedgerConfig(address(node), directory(node), initialise, peers, credential);
-    ledgers.put(node, RaftLedger.start(config));
+    ledgers.put(
+        node,
+        RaftLedger.start(config, to -> relayed ? relay(config.self(), to).address() : to.ledger()));
     return node(node);
+  }
+
+  /** Sends the nodes' requests to each other through relays. Call it before they start. */
+  void relayCalls() {
+    relayed = true;
+  }
+
+  void silenceCalls(int from, int to) {
+    relay(address(from), address(to)).silence();
+  }
+
+  private Relay relay(Address from, Address to) {
+    return relays.computeIfAbsent(List.of(from, to), pair -> new Relay(to.ledger()));
   }
 
   void startChild(int node, boolean initialise) throws IOException {
@@ -93,6 +111,8 @@ final class TestCluster implements AutoCloseable {
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx256m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
             "-cp",
             System.getProperty("java.class.path"),
             LedgerProcess.class.getName(),
@@ -233,5 +253,6 @@ final class TestCluster implements AutoCloseable {
   public void close() {
     children.values().forEach(child -> child.destroyForcibly().onExit().join());
     ledgers.values().forEach(RaftLedger::close);
+    relays.values().forEach(Relay::close);
   }
 }
