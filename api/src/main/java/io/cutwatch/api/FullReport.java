@@ -4,10 +4,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Writes a report as JSON with every detection in it, in flat memory, however many there are. */
 public final class FullReport {
@@ -49,20 +52,40 @@ public final class FullReport {
     json.writeArrayFieldStart(array);
   }
 
+  /** Each page is fetched while the one before it is written. */
   private static void writeDetections(
       Debugger debugger, String run, WatchReport watch, JsonGenerator json) throws IOException {
-    long after = 0;
-    for (long left = watch.detectionCount(); left > 0; ) {
-      List<Reported> page =
-          debugger.detections(run, watch.name(), after, (int) Math.min(left, PAGE));
-      if (page.isEmpty()) {
-        throw new DebuggerException("watch " + watch.name() + " was removed during the report");
-      }
+    long left = watch.detectionCount();
+    List<Reported> page = page(debugger, run, watch, 0, left);
+    while (!page.isEmpty()) {
+      left -= page.size();
+      long after = page.get(page.size() - 1).sequence();
+      long wanted = left;
+      CompletableFuture<List<Reported>> next =
+          CompletableFuture.supplyAsync(
+              () -> page(debugger, run, watch, after, wanted),
+              wanted == 0 ? Runnable::run : task -> Daemons.start("report", task));
       for (Reported detection : page) {
         WRITER.writeValue(json, detection);
-        after = detection.sequence();
       }
-      left -= page.size();
+      try {
+        page = next.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
     }
+  }
+
+  /** Empty only if none are left. */
+  private static List<Reported> page(
+      Debugger debugger, String run, WatchReport watch, long after, long left) {
+    if (left == 0) {
+      return List.of();
+    }
+    List<Reported> page = debugger.detections(run, watch.name(), after, (int) Math.min(left, PAGE));
+    if (page.isEmpty()) {
+      throw new DebuggerException("watch " + watch.name() + " was removed during the report");
+    }
+    return page;
   }
 }

@@ -35,8 +35,8 @@ final class DetectionTable {
     this.table = table;
   }
 
-  /** Adds the detections of instances that have none, and counts them in the run and the watch. */
-  boolean add(RunRecord run, WatchRecord watch, List<Encoded> detections) {
+  /** Adds the detections of instances that have none. Returns how many, for the caller to count. */
+  int add(RunRecord run, WatchRecord watch, List<Encoded> detections) {
     List<byte[]> keys =
         detections.stream()
             .map(found -> instanceKey(run.id, watch.id(), found.instance()))
@@ -63,9 +63,7 @@ final class DetectionTable {
       entries.add(Map.entry(ordinalKey, out.take()));
     }
     table.putAll(entries);
-    run.detections += fresh.size();
-    watch.detections += fresh.size();
-    return !fresh.isEmpty();
+    return fresh.size();
   }
 
   private static int endOfBlock(List<Encoded> detections, int from) {

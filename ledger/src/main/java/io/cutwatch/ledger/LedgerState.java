@@ -39,12 +39,13 @@ public final class LedgerState implements LedgerView {
 
   /** Applies a command and tells the listeners. Returns the reason if it is refused. */
   public Optional<String> apply(UUID request, Command command) {
+    if (command instanceof Command.RecordDetections found) {
+      return addDetections(request, found);
+    }
     List<Consumer<LedgerListener>> news = new ArrayList<>();
     String outcome;
     synchronized (this) {
-      if (catalog.version++ == 0) {
-        catalog.clusterId = request.getLeastSignificantBits();
-      }
+      countCommand(request);
       outcome = catalog.outcomes.get(request);
       if (outcome == null) {
         try {
@@ -52,15 +53,11 @@ public final class LedgerState implements LedgerView {
           outcome = ACCEPTED;
         } catch (BadInputException e) {
           outcome = String.valueOf(e.getMessage());
-        } catch (UncheckedIOException | IllegalStateException e) {
-          throw e; // The table failed, on this node alone.
         } catch (RuntimeException e) {
-          // Every node meets the same fault. Stopping would end the ledger at this entry for good.
-          LOG.error("A malformed command was refused", e);
-          outcome = "malformed " + command.getClass().getSimpleName();
+          outcome = malformed(command, e);
         }
         // Findings are harmless to repeat, and would crowd out the requests that are not.
-        if (!(command instanceof Command.RecordDetections || command instanceof Command.Conclude)) {
+        if (!(command instanceof Command.Conclude)) {
           catalog.remember(request, outcome);
         }
       }
@@ -69,14 +66,51 @@ public final class LedgerState implements LedgerView {
     return outcome.equals(ACCEPTED) ? Optional.empty() : Optional.of(outcome);
   }
 
-  private void change(Command command, List<Consumer<LedgerListener>> news) {
-    if (command instanceof Command.RecordDetections found) {
-      RunRecord run = catalog.runs.get(found.run());
-      WatchRecord watch = run == null ? null : run.findWatch(found.watchId());
-      if (run != null && watch != null && detections.add(run, watch, found.detections())) {
-        news.add(listener -> listener.detectionsAdded(found.run()));
+  /** Writes to the table without the lock, so that a flood does not hold up readers. */
+  private Optional<String> addDetections(UUID request, Command.RecordDetections found) {
+    RunRecord run;
+    WatchRecord watch;
+    synchronized (this) {
+      run = catalog.runs.get(found.run());
+      watch = run == null ? null : run.findWatch(found.watchId());
+    }
+    int added = 0;
+    Optional<String> refusal = Optional.empty();
+    try {
+      added = run == null || watch == null ? 0 : detections.add(run, watch, found.detections());
+    } catch (RuntimeException e) {
+      refusal = Optional.of(malformed(found, e));
+    }
+    synchronized (this) {
+      countCommand(request);
+      if (run != null && watch != null) {
+        run.detections += added;
+        watch.detections += added;
       }
-    } else if (command instanceof Command.RegisterHost register) {
+    }
+    if (added > 0) {
+      tell(List.of(listener -> listener.detectionsAdded(found.run())));
+    }
+    return refusal;
+  }
+
+  private void countCommand(UUID request) {
+    if (catalog.version++ == 0) {
+      catalog.clusterId = request.getLeastSignificantBits();
+    }
+  }
+
+  private static String malformed(Command command, RuntimeException fault) {
+    if (fault instanceof UncheckedIOException || fault instanceof IllegalStateException) {
+      throw fault; // The table failed, on this node alone.
+    }
+    // Every node meets the same fault. Stopping would end the ledger at this entry for good.
+    LOG.error("A malformed command was refused", fault);
+    return "malformed " + command.getClass().getSimpleName();
+  }
+
+  private void change(Command command, List<Consumer<LedgerListener>> news) {
+    if (command instanceof Command.RegisterHost register) {
       Refusals.checkName("host", register.host());
       catalog.hosts.add(register.host());
       catalog.runs.values().forEach(run -> run.hostRegistered(register.host()));
@@ -259,7 +293,8 @@ public final class LedgerState implements LedgerView {
     synchronized (this) {
       RunRecord record = catalog.run(run);
       for (long watchId : record.watch(watch).ids) {
-        sequence = Math.max(sequence, detections.sequenceOfInstance(record.id, watchId, instance));
+        long place = detections.sequenceOfInstance(record.id, watchId, instance);
+        sequence = place > record.detections ? sequence : Math.max(sequence, place);
       }
     }
     return sequence == 0 ? Optional.empty() : detections(run, sequence - 1, 1).stream().findFirst();

@@ -30,6 +30,11 @@ final class Outbox implements Findings, AutoCloseable {
   private static final int WATCH_LIMIT = 20_000;
 
   private static final int TOTAL_LIMIT = 20 * WATCH_LIMIT;
+
+  /** In a flood commits are slower, and sending it all a second time would slow them further. */
+  private static final int FLOOD_WEIGHT = WATCH_LIMIT / 4;
+
+  private static final int FLOOD_PATIENCE = 5;
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final Ledger ledger;
@@ -190,7 +195,7 @@ final class Outbox implements Findings, AutoCloseable {
       boolean dropped = done > doneBefore;
       boolean waiting = queue.peek() instanceof Detection;
       if (waiting && (dropped || !held)) {
-        notBeforeNanos = nowNanos + holdBackNanos;
+        notBeforeNanos = nowNanos + holdBackNanos * (weight > FLOOD_WEIGHT ? FLOOD_PATIENCE : 1);
       }
       held = waiting;
       return dropped;

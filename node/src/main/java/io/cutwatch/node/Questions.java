@@ -72,7 +72,8 @@ final class Questions {
       asked.answer.complete(answer);
     } catch (RuntimeException e) {
       asked.answer.completeExceptionally(e);
-      // An inquiry changes no answer, so the checker goes on unless its own scratch file has failed.
+      // An inquiry changes no answer, so the checker goes on unless its own scratch file has
+      // failed.
       if (e instanceof UncheckedIOException && !(e instanceof CheckSession.HistoryUnreadable)) {
         throw e;
       }

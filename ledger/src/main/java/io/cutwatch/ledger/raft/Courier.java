@@ -36,8 +36,8 @@ final class Courier {
 
   CompletableFuture<Request.Collected> answer() {
     var answer = new CompletableFuture<Request.Collected>();
+    callers.removeIf(CompletableFuture::isDone);
     callers.add(answer);
-    answer.whenComplete((collected, failure) -> callers.remove(answer));
     return answer.completeOnTimeout(
         new Request.Collected(List.of()), WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -50,7 +50,7 @@ final class Courier {
           collect(voter, follower);
         }
       }
-    } else if (!callers.isEmpty()) {
+    } else if (callers.stream().anyMatch(caller -> !caller.isDone())) {
       List<byte[]> overdue = submitter.takeOverdue();
       if (!overdue.isEmpty()) {
         // All of them, since some may be former leaders.
