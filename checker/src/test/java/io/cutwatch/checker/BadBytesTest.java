@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Gap;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -98,12 +100,27 @@ class BadBytesTest {
                   run.ship(probe.id(), damage.apply(probe.bytes(), random));
                   run.settle();
                 }
+                explainAll(run);
                 run.restore(run.checker.checkpoint(), run.scratch);
                 run.settle();
               })
           .as("seed %d", seed)
           .doesNotThrowAnyException();
       assertThat(run.conclusions).as("seed %d", seed).hasSize(WATCHES.length);
+    }
+  }
+
+  /** An inquiry that threw would take its checker down with it. */
+  private static void explainAll(ScriptedRun run) {
+    List<Inquiry> inquiries = new ArrayList<>();
+    Arrays.stream(WATCHES).forEach(watch -> inquiries.add(run.checker.explain(watch)));
+    run.detections.stream()
+        .limit(4)
+        .forEach(found -> inquiries.add(run.checker.explain(found, found.watch(), List.of())));
+    for (Inquiry inquiry : inquiries) {
+      for (int steps = 0; inquiry.step(); steps++) {
+        assertThat(steps).as("steps of an inquiry").isLessThan(1_000);
+      }
     }
   }
 

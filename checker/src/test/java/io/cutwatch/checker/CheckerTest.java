@@ -79,6 +79,45 @@ class CheckerTest {
     assertThat(run.detections.get(0).afterGaps()).isNotEmpty().allMatch(Gap::lost);
   }
 
+  /** The interval ends at time 2, and whatever the relay heard is older than the relay's stamp. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 0"})
+  void aMissingHistoryHoldsUpOnlyEndsBeforeItsStamp(int stampTime, int foundEach) {
+    ScriptedRun run = new ScriptedRun(FIXED, VARIABLE);
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    ScriptedProbe relay = run.open("relay");
+    a.probe().flag("up").set(true);
+    a.probe().flag("up").set(false);
+    for (int time = 1; time <= stampTime; time++) {
+      relay.probe().flag("other").set(time % 2 == 1);
+    }
+    send(relay, b);
+    b.probe().flag("up").set(true);
+    run.ship(a, b);
+    run.settle();
+    assertThat(run.detections).hasSize(2 * foundEach);
+
+    run.ship(relay);
+    run.settle();
+    assertThat(run.detections).hasSize(2);
+  }
+
+  @Test
+  void aRestoredCheckerRemembersThatLocksHaveOverlapped() {
+    ScriptedRun run = new ScriptedRun("lock[$k]@$x AND lock[$k]@$y AND busy@c");
+    ScriptedProbe[] probes = {run.open("a"), run.open("b"), run.open("c")};
+    probes[0].probe().keyedFlag("lock").set(17, true);
+    probes[1].probe().keyedFlag("lock").set(17, true);
+    probes[2].probe().flag("busy");
+    run.ship(probes);
+    run.settle();
+    run.restore(run.checker.checkpoint(), run.scratch);
+    probes[2].probe().flag("busy").set(true);
+    run.conclude(probes);
+    assertThat(run.detections).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"8, false", "9, true"})
   void moreThan64CombinationsOfNamesakesAreAGap(int namesakes, boolean tooMany) {
