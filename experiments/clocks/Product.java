@@ -1,0 +1,71 @@
+package io.cutwatch.benchmarks.checker;
+
+import io.cutwatch.checker.PageFile;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.causality.Starts;
+import io.cutwatch.checker.index.Intake;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Scratch;
+
+/** The product's index and {@link Cones}, with {@link Handoffs} in front or without. */
+final class Product implements Way {
+  private static final long MEMORY_BYTES = 256 << 20;
+
+  private final RunIndex run;
+  private final Intake intake;
+  private final Cones cones;
+  private final Handoffs handoffs;
+  private final boolean useHandoffs;
+  private final Starts starts;
+  private final int[] cut;
+
+  Product(Histories histories, PageFile scratch, boolean useHandoffs) {
+    this.useHandoffs = useHandoffs;
+    run = new RunIndex(histories::read, new Scratch(scratch, MEMORY_BYTES / 2), MEMORY_BYTES / 2);
+    intake = new Intake(run);
+    handoffs = new Handoffs(run);
+    cones = handoffs.cones();
+    starts = new Starts(run, cones);
+    cut = new int[histories.count()];
+    for (int process = 0; process < cut.length; process++) {
+      run.timeline(process + 1);
+    }
+  }
+
+  @Override
+  public void read(int[] lengths) {
+    for (int process = 0; process < lengths.length; process++) {
+      intake.grew(process + 1, lengths[process], 0);
+    }
+    while (intake.hasBacklog()) {
+      intake.read(Integer.MAX_VALUE, 0);
+    }
+    if (starts.isCluttered()) {
+      starts.clear(false, cut.length);
+      for (int process = 0; process < cut.length; process++) {
+        addToCut(process, cut[process]);
+      }
+    }
+  }
+
+  @Override
+  public boolean follows(int key, int process, int start, int target, int time) {
+    Timeline from = run.numbered(process);
+    return useHandoffs
+        ? handoffs.follows(from, start, run.numbered(target), time)
+        : cones.of(from, start).reaches(run.numbered(target), time);
+  }
+
+  @Override
+  public void addToCut(int process, int start) {
+    cut[process] = start;
+    starts.add(run.numbered(process), start);
+  }
+
+  @Override
+  public boolean cutFollows(int target, int time) {
+    return starts.follow(run.numbered(target), time);
+  }
+}
