@@ -1,15 +1,13 @@
 package io.cutwatch.benchmarks;
 
+import static io.cutwatch.benchmarks.NewsStamps.STAMP_BYTES;
+
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.Hash;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Random;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Level;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
@@ -22,7 +20,6 @@ import org.openjdk.jmh.annotations.TearDown;
 @SuppressWarnings("NullAway.Init")
 public class DirectBenchmark extends Timed {
   private static final int BATCH = 2048;
-  private static final int STAMP_BYTES = 16;
 
   private final ByteBuffer outgoing = ByteBuffer.allocateDirect(STAMP_BYTES);
   private ScratchSpool spool;
@@ -31,40 +28,20 @@ public class DirectBenchmark extends Timed {
   private KeyedFlag lock;
   private long nextKey;
 
-  /**
-   * Stamps from random peers. Every one is news, so every receive writes a record. They are made by
-   * hand, since 600 more probes in this JVM would distort its caches and its compiler's profile.
-   */
+  /** A batch of stamps to receive. */
   @State(Scope.Thread)
   public static class Inbox {
-    private static final int CHECKED_BYTES = 12;
-    private static final long KEY = Hash.of(2, ScratchSpool.RUN);
-
     private final ByteBuffer stamps = ByteBuffer.allocateDirect(BATCH * STAMP_BYTES);
-    private final ByteBuffer stamp =
-        ByteBuffer.allocate(STAMP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    private final Random random = new Random(1);
-    private final long[] peers = random.longs(PROCESSES).toArray();
-    private long time;
+    private final NewsStamps peers = new NewsStamps(PROCESSES);
 
     @Setup(Level.Invocation)
     public void fill() {
-      stamps.clear();
-      for (int i = 0; i < BATCH; i++) {
-        time += 1 + random.nextInt(100);
-        stamp
-            .putLong(0, peers[random.nextInt(PROCESSES)])
-            .putLong(HistoryFormat.ID_BYTES, 2 * time);
-        stamp.putInt(CHECKED_BYTES, (int) (Hash.of(KEY, stamp.array(), CHECKED_BYTES) >>> 32));
-        stamps.put(stamp.array());
-      }
+      peers.fill(stamps);
     }
 
     @TearDown
     public void checkThatNoneWasDamaged(DirectBenchmark benchmark) {
-      if (benchmark.probe.stamp()[HistoryFormat.ID_BYTES] % 2 != 0) {
-        throw new IllegalStateException("the probe could not read these stamps");
-      }
+      NewsStamps.checkThatNoneWasDamaged(benchmark.probe);
     }
   }
 
