@@ -18,6 +18,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class ColdBursts {
   private static final int MESSAGES_IN_BURST = 25;
+  private static final int MESSAGES_IN_READ = 8;
   private static final int PEERS = 60;
   private static final int LOCKS_HELD = 20;
   private static final int WARM_UP_BURSTS = 20_000;
@@ -35,7 +36,7 @@ public final class ColdBursts {
   private final Histogram sends = new Histogram(3);
   private final Histogram changes = new Histogram(3);
   private final Histogram keyedChanges = new Histogram(3);
-  private final NewsStamps peers = new NewsStamps(PEERS);
+  private final NewsStamps peers = new NewsStamps(PEERS, MESSAGES_IN_READ);
   private final Probe probe;
   private final Flag flag;
   private final KeyedFlag lock;

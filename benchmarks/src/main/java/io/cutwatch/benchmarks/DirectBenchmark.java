@@ -32,7 +32,7 @@ public class DirectBenchmark extends Timed {
   @State(Scope.Thread)
   public static class Inbox {
     private final ByteBuffer stamps = ByteBuffer.allocateDirect(BATCH * STAMP_BYTES);
-    private final NewsStamps peers = new NewsStamps(PROCESSES);
+    private final NewsStamps peers = new NewsStamps(PROCESSES, 1);
 
     @Setup(Level.Invocation)
     public void fill() {

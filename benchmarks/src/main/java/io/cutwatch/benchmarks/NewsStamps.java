@@ -20,9 +20,12 @@ final class NewsStamps {
   private final ByteBuffer stamp = ByteBuffer.allocate(STAMP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final Random random = new Random(1);
   private final long[] peers;
+  private final int inARow;
   private long time;
 
-  NewsStamps(int peerCount) {
+  /** Each peer that is drawn sends {@code inARow} stamps. */
+  NewsStamps(int peerCount, int inARow) {
+    this.inARow = inARow;
     peers = random.longs(peerCount).toArray();
   }
 
@@ -35,9 +38,11 @@ final class NewsStamps {
   /** Fills the whole of a buffer with new stamps. */
   void fill(ByteBuffer stamps) {
     stamps.clear();
-    while (stamps.hasRemaining()) {
+    for (int made = 0; stamps.hasRemaining(); made++) {
       time += 1 + random.nextInt(100);
-      stamp.putLong(0, peers[random.nextInt(peers.length)]);
+      if (made % inARow == 0) {
+        stamp.putLong(0, peers[random.nextInt(peers.length)]);
+      }
       stamp.putLong(HistoryFormat.ID_BYTES, 2 * time);
       stamp.putInt(CHECKED_BYTES, (int) (Hash.of(KEY, stamp.array(), CHECKED_BYTES) >>> 32));
       stamps.put(stamp.array());

@@ -1,34 +1,35 @@
 package io.cutwatch.probe.internal;
 
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * A lock for sections of some tens of nanoseconds: one atomic instruction, where a monitor needs
  * two. A waiter spins only briefly and then sleeps, so a descheduled holder gets the core back. Not
- * reentrant.
+ * reentrant. It is its own atomic word, which saves a cache miss.
  */
-final class BriefLock {
+@SuppressWarnings("serial")
+final class BriefLock extends AtomicInteger {
   private static final int SPINS = 100;
   private static final long FIRST_SLEEP_NANOS = 1_000;
   private static final long LONGEST_SLEEP_NANOS = 500_000;
 
-  private final AtomicInteger held = new AtomicInteger();
-
   void lock() {
-    if (!held.compareAndSet(0, 1)) {
+    if (!compareAndSet(0, 1)) {
       await();
     }
   }
 
   void unlock() {
-    held.lazySet(0); // Release.
+    VarHandle.releaseFence(); // The quick compiler would make a full fence of setRelease.
+    setPlain(0);
   }
 
   private void await() {
     long sleepNanos = FIRST_SLEEP_NANOS;
     boolean interrupted = false;
-    for (int spins = 0; held.get() != 0 || !held.compareAndSet(0, 1); spins++) {
+    for (int spins = 0; get() != 0 || !compareAndSet(0, 1); spins++) {
       if (spins < SPINS) {
         Thread.onSpinWait();
       } else {

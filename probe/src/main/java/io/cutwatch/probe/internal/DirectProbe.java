@@ -4,9 +4,9 @@ import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
 
 import io.cutwatch.probe.Channel;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.concurrent.atomic.AtomicLong;
+import java.nio.ReadOnlyBufferException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +26,18 @@ final class DirectProbe extends RecordingProbe implements Channel {
   private static final int ID_BITS = 48;
   private static final long LOW_HALF = 0xffff_ffffL;
   private static final long CLOCK_LOST = -1;
+  private static final int NO_SLOT = -1;
 
   private final long key;
-  private final PeerTable peers = new PeerTable();
+  private long[] peers = HeardTable.empty();
+  private int peerMask = HeardTable.mask(peers);
+  private int peerCount;
 
-  /** Time * 2 + taint, as of the last committed record. */
-  private final AtomicLong clock = new AtomicLong();
+  /**
+   * Time * 2 + taint, as of the last committed record. Fences order it as a release and an acquire
+   * would.
+   */
+  private long clock;
 
   DirectProbe(String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     super(id, sink, state, wallMicros);
@@ -50,24 +56,28 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   @Override
   public byte[] stamp() {
-    long now = clock.get();
-    if (now == CLOCK_LOST) {
-      return Stamps.unreadable();
-    }
-    byte[] stamp = new byte[STAMP_BYTES];
-    put(now, ByteBuffer.wrap(stamp));
-    return stamp;
+    ByteBuffer stamp = ByteBuffer.allocate(STAMP_BYTES);
+    stamp(stamp);
+    return stamp.hasRemaining() ? Stamps.unreadable() : stamp.array();
   }
 
   @Override
   public void stamp(ByteBuffer into) {
-    long now = clock.get();
-    if (now == CLOCK_LOST) {
-      Stamps.putUnreadable(into);
-    } else if (Stamps.fits(into, STAMP_BYTES)) {
-      put(now, into);
-    } else {
-      Stamps.putNoRoom(into);
+    long now = clock;
+    VarHandle.acquireFence();
+    if (now == CLOCK_LOST || into == null || into.remaining() < STAMP_BYTES) {
+      refuse(now, into);
+      return;
+    }
+    long first = id | (now << ID_BITS);
+    long rest = now >>> (Long.SIZE - ID_BITS);
+    int at = into.position();
+    try {
+      LittleEndian.putWord(into, at, first);
+      LittleEndian.putWord(into, at + Long.BYTES, rest | check(first, rest));
+      into.position(at + STAMP_BYTES);
+    } catch (ReadOnlyBufferException noRoom) {
+      refuse(now, into);
     }
   }
 
@@ -85,7 +95,9 @@ final class DirectProbe extends RecordingProbe implements Channel {
     if (from == null) {
       acceptUnstamped();
     } else if (from.remaining() == STAMP_BYTES) {
-      acceptWords(littleEndian(from, from.getLong()), littleEndian(from, from.getLong()));
+      int at = from.position();
+      from.position(at + STAMP_BYTES);
+      acceptWords(LittleEndian.word(from, at), LittleEndian.word(from, at + Long.BYTES));
     } else {
       acceptOtherLength(from.remaining());
       from.position(from.limit());
@@ -94,14 +106,20 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   @Override
   void publishClock() {
-    clock.lazySet(clockLost ? CLOCK_LOST : 2 * state.time + (state.tainted ? 1 : 0)); // Release.
+    show(clockLost ? CLOCK_LOST : writer.clock());
   }
 
-  private void put(long now, ByteBuffer into) {
-    long first = id | (now << ID_BITS);
-    long rest = now >>> (Long.SIZE - ID_BITS);
-    into.putLong(littleEndian(into, first));
-    into.putLong(littleEndian(into, rest | check(first, rest)));
+  private void show(long now) {
+    VarHandle.releaseFence();
+    clock = now;
+  }
+
+  private static void refuse(long now, @Nullable ByteBuffer into) {
+    if (now == CLOCK_LOST) {
+      Stamps.putUnreadable(into);
+    } else {
+      Stamps.putNoRoom(into);
+    }
   }
 
   private void acceptOtherLength(int length) {
@@ -121,55 +139,58 @@ final class DirectProbe extends RecordingProbe implements Channel {
     }
     lock.lock();
     try {
-      if (canHear()) {
-        if ((sent & 1) != 0 && !state.tainted) {
-          writer.taint();
-        }
-        hear(first & HistoryFormat.ID_MASK, sent >>> 1);
-        publishClock();
+      if (closed) {
+        loseClock();
+        return;
       }
+      if ((sent & 1) != 0 && !writer.tainted) {
+        writer.taint();
+      }
+      long sender = first & HistoryFormat.ID_MASK;
+      long sentAt = sent >>> 1;
+      int slot = HeardTable.homeOf(sender, peerMask);
+      if (!HeardTable.holds(peers, slot, sender)) {
+        slot = findOrMeet(sender, sentAt);
+      }
+      if (slot != NO_SLOT
+          && sentAt > HeardTable.time(peers, slot)
+          && writer.heard(HeardTable.number(peers, slot), sentAt, 1)) {
+        HeardTable.setTime(peers, slot, sentAt);
+      }
+      show(writer.clock());
     } finally {
       lock.unlock();
     }
   }
 
-  private void hear(long sender, long sentAt) {
-    int peer = peers.indexOf(sender);
-    if (peer == PeerTable.ABSENT) {
-      peer = meet(sender, sentAt);
+  /** Returns a peer's slot, or deals with the stamp itself if there can be none. */
+  private int findOrMeet(long sender, long sentAt) {
+    int slot = HeardTable.slotOf(peers, sender);
+    if (!HeardTable.isEmpty(peers, slot)) {
+      return slot;
     }
-    if (peer != PeerTable.ABSENT
-        && sentAt > peers.time(peer)
-        && writer.heard(peers.number(peer), sentAt, 1)) {
-      peers.setTime(peer, sentAt);
-    }
-  }
-
-  /** Returns a new peer's index, or deals with the stamp itself if there can be none. */
-  private int meet(long sender, long sentAt) {
     if (sender == id) {
-      if (sentAt > state.time) {
+      if (sentAt > writer.time) {
         event(DAMAGE); // This process never made that stamp.
       }
-      return PeerTable.ABSENT;
+      return NO_SLOT;
     }
     int number = writer.peer(sender);
     if (number == UNNUMBERED) {
       writer.heard(number, sentAt, 1); // In a gap: only the time moves.
-      return PeerTable.ABSENT;
+      return NO_SLOT;
     }
-    if (peers.isFull()) {
-      peers.clear(); // Forgetting costs a second PEER record for those that come back.
+    if (peerCount == PeerTable.CAPACITY) {
+      peers = HeardTable.empty(); // Forgetting costs a second PEER record for those that come back.
+      peerCount = 0;
     }
-    return peers.add(sender, number);
+    peers = HeardTable.with(peers, peerCount++, sender, number);
+    peerMask = HeardTable.mask(peers);
+    return HeardTable.slotOf(peers, sender);
   }
 
   /** {@link Hash#of} over the two words, with the result left in the high half. */
   private long check(long first, long rest) {
     return Hash.mix(Hash.mix((key + CHECKED_BYTES) ^ first) ^ rest) & ~LOW_HALF;
-  }
-
-  private static long littleEndian(ByteBuffer buffer, long word) {
-    return buffer.order() == ByteOrder.LITTLE_ENDIAN ? word : Long.reverseBytes(word);
   }
 }

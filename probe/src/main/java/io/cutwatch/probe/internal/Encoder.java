@@ -16,21 +16,6 @@ final class Encoder {
     return (value << 1) ^ (value >> 63);
   }
 
-  /** How many bytes a number's varint takes. */
-  static int varintBytes(long value) {
-    return ((70 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by 7, faster.
-  }
-
-  /** The varint of a number below 2^28, as a little-endian word. It has no branch to mispredict. */
-  static long shortVarint(long value, int bytes) {
-    long spread =
-        (value & 0x7f)
-            | ((value << 1) & 0x7f00)
-            | ((value << 2) & 0x7f_0000)
-            | ((value << 3) & 0x7f00_0000);
-    return spread | (0x80_8080L >>> (32 - 8 * bytes));
-  }
-
   byte[] bytes() {
     return bytes;
   }

@@ -12,16 +12,18 @@ public interface HistorySink {
 
   void write(byte[] bytes, int length);
 
-  /** Writes the low bytes of a little-endian word. */
-  void write(long word, int length);
-
   /** Publishes what has been written and the state that goes with it, as one step. */
   void commit(WriterState state);
 
-  /** As {@link #commit}, when only the time has changed. */
-  default void commitTime(WriterState state) {
-    commit(state);
-  }
+  /** Whether {@link #commitShort} may be called. If not, {@link #hasRoom} may still say yes. */
+  boolean takesShort();
+
+  /**
+   * Writes a record that is the low bytes of a little-endian word, and commits it.
+   *
+   * @param onlyTime whether the rest of the state is as last committed
+   */
+  void commitShort(long word, int length, WriterState state, boolean onlyTime);
 
   /** Keeps one entry of the vector clock for a successor. Indexes are first used in order. */
   void saveEntry(int index, long history, long time);

@@ -20,90 +20,111 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the records of {@link HistoryFormat} and keeps the numbers that a reader will derive from
  * them. When the sink has no room it writes a GAP, and then only counts. Not thread-safe.
+ *
+ * <p>A mostly idle process calls with cold caches, and pays for each object and method that it
+ * touches. So the writer is its own state, and a short record goes straight to the sink.
  */
-final class HistoryWriter {
+final class HistoryWriter extends WriterState {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
-  private static final int SHORT_VARINT_BITS = 28;
+  /** The key of an event that has none. */
+  private static final long NO_KEY = -1;
 
   private final HistorySink sink;
-  private final WriterState state;
   private final LongSupplier wallMicros;
   private final BooleanSupplier resume;
   private final Encoder record = new Encoder();
-  private long eventWall;
   private long unwrittenUnstamped;
 
   HistoryWriter(
       HistorySink sink, WriterState state, LongSupplier wallMicros, BooleanSupplier resume) {
+    super(state);
     this.sink = sink;
-    this.state = state;
     this.wallMicros = wallMicros;
     this.resume = resume;
   }
 
+  /** Time * 2 + taint. */
+  long clock() {
+    return (time << 1) + (tainted ? 1 : 0);
+  }
+
   void open(int bits, long id, String process, String host) {
-    state.wall = wallMicros.getAsLong();
+    wall = wallMicros.getAsLong();
     record.clear().head(OPEN, bits).varint(HistoryFormat.VERSION).id(id).text(process).text(host);
-    record.varint(Encoder.zigzag(state.wall));
+    record.varint(Encoder.zigzag(wall));
     append();
-    sink.commit(state);
+    sink.commit(this);
   }
 
   /** Returns the peer's number, or {@link #UNNUMBERED} in a gap. */
   int peer(long id) {
     record.clear().head(PEER, 0).id(id);
-    int number = append() ? state.peers++ : UNNUMBERED;
-    sink.commit(state);
+    int number = append() ? peers++ : UNNUMBERED;
+    sink.commit(this);
     return number;
   }
 
   /** Returns the flag's number, or {@link #UNNUMBERED} in a gap. */
   int flag(String name) {
     record.clear().head(FLAG, 0).text(name);
-    int number = append() ? state.flags++ : UNNUMBERED;
-    sink.commit(state);
+    int number = append() ? flags++ : UNNUMBERED;
+    sink.commit(this);
     return number;
   }
 
   /** Records a peer's time, passes it by {@code tick}, and returns whether it was written. */
   boolean heard(int peer, long sentAt, int tick) {
-    boolean written = appendPair(2L * peer, Encoder.zigzag(sentAt - state.time));
-    state.time = Math.max(state.time, sentAt) + tick;
-    sink.commitTime(state);
-    return written;
+    long head = (long) peer << 1;
+    long ahead = Encoder.zigzag(sentAt - time);
+    if (dropping || !sink.takesShort() || (head | ahead) >>> ShortVarint.BITS != 0) {
+      return heardAtLength(head, ahead, sentAt, tick);
+    }
+    int headLength = ShortVarint.length((int) head);
+    int aheadLength = ShortVarint.length((int) ahead);
+    long word = ShortVarint.bytes((int) ahead, aheadLength) << (headLength << 3);
+    word |= ShortVarint.bytes((int) head, headLength);
+    time = Math.max(time, sentAt) + tick;
+    sink.commitShort(word, headLength + aheadLength, this, true);
+    return true;
   }
 
-  /** Starts an event's record. The caller adds the key, if any, and calls {@link #endEvent}. */
-  Encoder beginEvent(int type, int argument, @Nullable String note) {
-    record.clear();
-    if (note != null) {
-      record.head(NOTE, 0).text(note);
+  /** Records a RAISE or a LOWER. */
+  void change(int type, int flag, @Nullable String note) {
+    if (note != null || !changeBriefly(type, flag, NO_KEY)) {
+      changeAtLength(type, flag, note);
     }
-    eventWall = now();
-    return record.head(type, argument).varint(eventWall - state.wall);
   }
 
-  void endEvent() {
-    if (append()) {
-      state.wall = eventWall;
+  /** Records a RAISE_KEY or a LOWER_KEY. The key is the text, or the number if that is null. */
+  void changeKey(int type, int flag, long number, @Nullable String text, @Nullable String note) {
+    if (note == null && text == null && number >= 0 && changeBriefly(type, flag, number)) {
+      return;
     }
-    tick();
+    long now = now();
+    beginEvent(type, flag, note, now);
+    if (text == null) {
+      record.key(number);
+    } else {
+      record.key(text);
+    }
+    endEvent(now);
   }
 
   void event(int type) {
-    beginEvent(type, 0, null);
-    state.tainted |= type == DAMAGE;
-    state.ended &= type != RESTART;
-    endEvent();
+    long now = now();
+    beginEvent(type, 0, null, now);
+    tainted |= type == DAMAGE;
+    ended &= type != RESTART;
+    endEvent(now);
   }
 
   void taint() {
     record.clear().head(TAINT, 0);
     append();
-    state.tainted = true;
-    sink.commit(state);
+    tainted = true;
+    sink.commit(this);
   }
 
   void unstamped(long count) {
@@ -111,91 +132,119 @@ final class HistoryWriter {
     record.clear().head(UNSTAMPED, unwrittenUnstamped);
     if (append()) {
       unwrittenUnstamped = 0;
-      sink.commit(state);
+      sink.commit(this);
     }
   }
 
   void mark(int kind) {
-    long wall = now();
-    record.clear().head(MARK, kind).varint(wall - state.wall);
+    long now = now();
+    record.clear().head(MARK, kind).varint(now - wall);
     if (append()) {
-      state.wall = wall;
-      state.ended = kind != MARK_ALIVE;
-      sink.commit(state);
+      wall = now;
+      ended = kind != MARK_ALIVE;
+      sink.commit(this);
     }
   }
 
   /** Writes a GAP in the room that the sink keeps for it, and drops records from here. */
   void gap() {
-    long wall = now();
-    record.clear().head(GAP, 0).varint(wall - state.wall);
+    long now = now();
+    record.clear().head(GAP, 0).varint(now - wall);
     sink.write(record.bytes(), record.length());
-    state.wall = wall;
-    state.dropping = true;
+    wall = now;
+    dropping = true;
     tick();
     sink.whenRoomReturns(resume);
   }
 
   /** Stops dropping records, if there is room. */
   void skip() {
-    record.clear().head(SKIP, 0).varint(state.time).varint(state.position);
-    if (state.tainted) {
+    record.clear().head(SKIP, 0).varint(time).varint(position);
+    if (tainted) {
       record.head(TAINT, 0); // The gap may have swallowed it.
     }
     if (sink.hasRoom(record.length())) {
       sink.write(record.bytes(), record.length());
-      state.dropping = false;
-      sink.commit(state);
+      dropping = false;
+      sink.commit(this);
       if (unwrittenUnstamped > 0) {
         unstamped(0);
       }
     }
   }
 
+  private boolean heardAtLength(long head, long ahead, long sentAt, int tick) {
+    record.clear().varint(head).varint(ahead);
+    boolean written = append();
+    time = Math.max(time, sentAt) + tick;
+    sink.commit(this);
+    return written;
+  }
+
+  /** Returns false, having written nothing, if the change must take the long way. */
+  private boolean changeBriefly(int type, int flag, long key) {
+    long head = HistoryFormat.head(type, flag);
+    long keyField = key == NO_KEY ? 0 : key << 1;
+    if (dropping || !sink.takesShort() || (head | keyField) >>> ShortVarint.BITS != 0) {
+      return false;
+    }
+    long elapsed = now() - wall;
+    int headLength = ShortVarint.length((int) head);
+    int elapsedLength = ShortVarint.length((int) elapsed);
+    int keyLength = key == NO_KEY ? 0 : ShortVarint.length((int) keyField);
+    int length = headLength + elapsedLength + keyLength;
+    if (elapsed >>> ShortVarint.BITS != 0 || length > Long.BYTES) {
+      return false;
+    }
+    long word = ShortVarint.bytes((int) keyField, keyLength) << (elapsedLength << 3);
+    word = (word | ShortVarint.bytes((int) elapsed, elapsedLength)) << (headLength << 3);
+    word |= ShortVarint.bytes((int) head, headLength);
+    wall += elapsed;
+    time++;
+    position++;
+    sink.commitShort(word, length, this, false);
+    return true;
+  }
+
+  private void changeAtLength(int type, int flag, @Nullable String note) {
+    long now = now();
+    beginEvent(type, flag, note, now);
+    endEvent(now);
+  }
+
+  private void beginEvent(int type, int argument, @Nullable String note, long now) {
+    record.clear();
+    if (note != null) {
+      record.head(NOTE, 0).text(note);
+    }
+    record.head(type, argument).varint(now - wall);
+  }
+
+  private void endEvent(long now) {
+    if (append()) {
+      wall = now;
+    }
+    tick();
+  }
+
   private void tick() {
-    state.time++;
-    state.position++;
-    sink.commit(state);
+    time++;
+    position++;
+    sink.commit(this);
   }
 
   private long now() {
-    return Math.max(state.wall, wallMicros.getAsLong());
-  }
-
-  /** Appends two varints. Nearly always they fit in a word, and are written with one store. */
-  private boolean appendPair(long first, long second) {
-    if ((first | second) >>> SHORT_VARINT_BITS != 0) {
-      record.clear().varint(first).varint(second);
-      return append();
-    }
-    int firstBytes = Encoder.varintBytes(first);
-    int secondBytes = Encoder.varintBytes(second);
-    if (!mayAppend(firstBytes + secondBytes)) {
-      return false;
-    }
-    long word = Encoder.shortVarint(second, secondBytes) << (8 * firstBytes);
-    sink.write(word | Encoder.shortVarint(first, firstBytes), firstBytes + secondBytes);
-    return true;
-  }
-
-  private boolean append() {
-    int length = record.length();
-    if (!mayAppend(length)) {
-      return false;
-    }
-    if (length <= Long.BYTES) {
-      sink.write(LittleEndian.word(record.bytes(), 0), length);
-    } else {
-      sink.write(record.bytes(), length);
-    }
-    return true;
+    return Math.max(wall, wallMicros.getAsLong());
   }
 
   /** Begins a gap if there is no room. */
-  private boolean mayAppend(int bytes) {
-    if (!state.dropping && !sink.hasRoom(bytes)) {
+  private boolean append() {
+    if (!dropping && !sink.hasRoom(record.length())) {
       gap();
     }
-    return !state.dropping;
+    if (!dropping) {
+      sink.write(record.bytes(), record.length());
+    }
+    return !dropping;
   }
 }

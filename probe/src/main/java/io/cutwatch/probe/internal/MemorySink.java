@@ -31,7 +31,12 @@ final class MemorySink implements HistorySink {
   }
 
   @Override
-  public void write(long word, int count) {
+  public boolean takesShort() {
+    return true;
+  }
+
+  @Override
+  public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
     reserve(Long.BYTES);
     LittleEndian.putWord(bytes, length, word);
     length += count;

@@ -33,22 +33,21 @@ public abstract class RecordingProbe implements Probe {
 
   final long id;
   final HistorySink sink;
-  final WriterState state;
   final HistoryWriter writer;
   final BriefLock lock = new BriefLock();
 
   /** A message arrived after the close, so no stamp can tell what this process has heard. */
   boolean clockLost;
 
+  boolean closed;
+
   private final List<DeclaredFlag> flags = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
   private TrueKeys trueKeys = new TrueKeys();
-  private boolean closed;
 
   RecordingProbe(long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     this.id = id;
     this.sink = sink;
-    this.state = state;
     this.writer = new HistoryWriter(sink, state, wallMicros, this::resume);
   }
 
@@ -92,10 +91,10 @@ public abstract class RecordingProbe implements Probe {
       clockLost = false;
       trueKeys = new TrueKeys();
       flags.forEach(flag -> flag.value = false);
-      if (state.dropping) {
+      if (writer.dropping) {
         writer.skip();
       }
-      if (!state.ended) {
+      if (!writer.ended) {
         beforeEvent();
       }
       writer.event(RESTART);
@@ -156,10 +155,14 @@ public abstract class RecordingProbe implements Probe {
   /** Whether an incoming stamp can still be recorded. The caller holds the lock. */
   final boolean canHear() {
     if (closed) {
-      clockLost = true;
-      publishClock();
+      loseClock();
     }
     return !closed;
+  }
+
+  final void loseClock() {
+    clockLost = true;
+    publishClock();
   }
 
   final void acceptUnstamped() {
@@ -203,7 +206,7 @@ public abstract class RecordingProbe implements Probe {
   final void beginGap() {
     locked(
         () -> {
-          if (!closed && !state.dropping) {
+          if (!closed && !writer.dropping) {
             beforeEvent();
             writer.gap();
             publishClock();
@@ -218,18 +221,18 @@ public abstract class RecordingProbe implements Probe {
       if (!closed) {
         leaveGap();
       }
-      return closed || !state.dropping;
+      return closed || !writer.dropping;
     } finally {
       lock.unlock();
     }
   }
 
   private void leaveGap() {
-    if (!state.dropping) {
+    if (!writer.dropping) {
       return;
     }
     writer.skip();
-    if (state.dropping) {
+    if (writer.dropping) {
       return;
     }
     flags.forEach(this::declare);
@@ -277,21 +280,14 @@ public abstract class RecordingProbe implements Probe {
 
   private void change(DeclaredFlag flag, boolean value, @Nullable String note) {
     beforeEvent();
-    writer.beginEvent(value ? RAISE : LOWER, flag.number, note);
-    writer.endEvent();
+    writer.change(value ? RAISE : LOWER, flag.number, note);
     publishClock();
   }
 
   private void changeKey(
       DeclaredFlag flag, long number, @Nullable String text, boolean value, @Nullable String note) {
     beforeEvent();
-    Encoder record = writer.beginEvent(value ? RAISE_KEY : LOWER_KEY, flag.number, note);
-    if (text == null) {
-      record.key(number);
-    } else {
-      record.key(text);
-    }
-    writer.endEvent();
+    writer.changeKey(value ? RAISE_KEY : LOWER_KEY, flag.number, number, text, note);
     publishClock();
   }
 

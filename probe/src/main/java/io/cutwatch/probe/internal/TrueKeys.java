@@ -1,6 +1,5 @@
 package io.cutwatch.probe.internal;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +21,14 @@ final class TrueKeys {
   private static final int FIRST_SLOTS = 8;
 
   /**
-   * Open addressing, an eighth full, or half at the largest size. A slot holds its flag's index
-   * plus one.
+   * Open addressing, an eighth full, or half at the largest size. A slot is a tag and a number,
+   * side by side so that they come in one cache line. The tag is 0, or its flag's index * 2 + 2,
+   * plus 1 if the key is text.
    */
-  private int[] flags = new int[FIRST_SLOTS];
+  private long[] slots = new long[2 * FIRST_SLOTS];
 
-  private long[] numbers = new long[FIRST_SLOTS];
   private @Nullable String[] texts = new String[FIRST_SLOTS];
+  private int mask = FIRST_SLOTS - 1;
   private int size;
   private int textBytes;
   private boolean complete = true;
@@ -40,35 +40,44 @@ final class TrueKeys {
 
   /** Returns whether the flag may have changed. */
   boolean set(int flag, long number, @Nullable String text, boolean value) {
-    int slot = slotOf(flag + 1, number, text);
-    if (flags[slot] != 0) {
-      if (!value) {
-        remove(slot);
+    long tag = 2L * flag + (text == null ? 2 : 3);
+    int slot = home(tag, number);
+    while (tag(slot) != 0) {
+      if (tag(slot) == tag
+          && number(slot) == number
+          && (text == null || text.equals(texts[slot]))) {
+        if (!value) {
+          remove(slot);
+        }
+        return !value;
       }
-      return !value;
+      slot = (slot + 1) & mask;
     }
     if (value) {
-      add(slot, flag + 1, number, text);
+      add(slot, tag, number, text);
     }
     return value || !complete;
   }
 
   void forEach(Visitor visitor) {
-    for (int slot = 0; slot < flags.length; slot++) {
-      if (flags[slot] != 0) {
-        visitor.visit(flags[slot] - 1, numbers[slot], texts[slot]);
+    for (int slot = 0; slot <= mask; slot++) {
+      if (tag(slot) != 0) {
+        visitor.visit((int) tag(slot) / 2 - 1, number(slot), texts[slot]);
       }
     }
   }
 
-  private void add(int slot, int tag, long number, @Nullable String text) {
+  private void add(int slot, long tag, long number, @Nullable String text) {
     if (size == MAX_KEYS || textBytes + cost(text) > MAX_TEXT_BYTES) {
       complete = false;
       return;
     }
-    put(slot, tag, number, text);
-    textBytes += cost(text);
-    if (++size > flags.length / 8 && flags.length < 2 * MAX_KEYS) {
+    put(slot, tag, number);
+    if (text != null) {
+      texts[slot] = text;
+      textBytes += cost(text);
+    }
+    if (++size > (mask + 1) / 8 && mask + 1 < 2 * MAX_KEYS) {
       grow();
     }
   }
@@ -76,53 +85,64 @@ final class TrueKeys {
   /** Closes the hole by moving back the members that probed past it. */
   private void remove(int slot) {
     size--;
-    textBytes -= cost(texts[slot]);
-    int mask = flags.length - 1;
+    if (isText(slot)) {
+      textBytes -= cost(texts[slot]);
+      texts[slot] = null;
+    }
     int hole = slot;
-    for (int next = (slot + 1) & mask; flags[next] != 0; next = (next + 1) & mask) {
-      if (((next - home(flags[next], numbers[next])) & mask) >= ((next - hole) & mask)) {
-        put(hole, flags[next], numbers[next], texts[next]);
+    for (int next = (slot + 1) & mask; tag(next) != 0; next = (next + 1) & mask) {
+      if (((next - home(tag(next), number(next))) & mask) >= ((next - hole) & mask)) {
+        put(hole, tag(next), number(next));
+        if (isText(next)) {
+          texts[hole] = texts[next];
+          texts[next] = null;
+        }
         hole = next;
       }
     }
-    put(hole, 0, 0, null);
-  }
-
-  private void put(int slot, int tag, long number, @Nullable String text) {
-    flags[slot] = tag;
-    numbers[slot] = number;
-    texts[slot] = text;
-  }
-
-  private int slotOf(int tag, long number, @Nullable String text) {
-    int mask = flags.length - 1;
-    int slot = home(tag, number);
-    while (flags[slot] != 0
-        && !(flags[slot] == tag && numbers[slot] == number && Objects.equals(texts[slot], text))) {
-      slot = (slot + 1) & mask;
-    }
-    return slot;
+    put(hole, 0, 0);
   }
 
   private void grow() {
-    int[] oldFlags = flags;
-    long[] oldNumbers = numbers;
+    long[] oldSlots = slots;
     @Nullable String[] oldTexts = texts;
-    flags = new int[2 * oldFlags.length];
-    numbers = new long[flags.length];
-    texts = new String[flags.length];
-    for (int old = 0; old < oldFlags.length; old++) {
-      if (oldFlags[old] != 0) {
-        int slot = slotOf(oldFlags[old], oldNumbers[old], oldTexts[old]);
-        put(slot, oldFlags[old], oldNumbers[old], oldTexts[old]);
+    slots = new long[2 * oldSlots.length];
+    texts = new String[2 * oldTexts.length];
+    mask = texts.length - 1;
+    for (int old = 0; old < oldTexts.length; old++) {
+      long tag = oldSlots[2 * old];
+      long number = oldSlots[2 * old + 1];
+      if (tag != 0) {
+        int slot = home(tag, number);
+        while (tag(slot) != 0) {
+          slot = (slot + 1) & mask;
+        }
+        put(slot, tag, number);
+        texts[slot] = oldTexts[old];
       }
     }
   }
 
-  private int home(int tag, long number) {
-    return (int)
-        (((number + ((long) tag << 40)) * Hash.GOLDEN_RATIO)
-            >>> Long.numberOfLeadingZeros(flags.length - 1));
+  private long tag(int slot) {
+    return slots[2 * slot];
+  }
+
+  private long number(int slot) {
+    return slots[2 * slot + 1];
+  }
+
+  private boolean isText(int slot) {
+    return (tag(slot) & 1) != 0;
+  }
+
+  private void put(int slot, long tag, long number) {
+    slots[2 * slot] = tag;
+    slots[2 * slot + 1] = number;
+  }
+
+  /** Takes the product's high bits, as many as the table needs. */
+  private int home(long tag, long number) {
+    return (int) (((((number + (tag << 40)) * Hash.GOLDEN_RATIO) >>> 32) * (mask + 1)) >>> 32);
   }
 
   private static int cost(@Nullable String text) {

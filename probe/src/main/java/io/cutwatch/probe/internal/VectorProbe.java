@@ -74,7 +74,7 @@ final class VectorProbe extends RecordingProbe {
   @Override
   void publishClock() {
     if (!clockLost) {
-      clock.setOwnTime(state.time);
+      clock.setOwnTime(writer.time);
     }
   }
 
@@ -84,7 +84,7 @@ final class VectorProbe extends RecordingProbe {
       if (clockLost) {
         return Stamps.unreadable();
       }
-      Encoder stamp = codec.encode(link, state.tainted);
+      Encoder stamp = codec.encode(link, writer.tainted);
       byte[] copy = Arrays.copyOf(stamp.bytes(), stamp.length());
       codec.sent(link);
       return copy;
@@ -100,7 +100,7 @@ final class VectorProbe extends RecordingProbe {
         Stamps.putUnreadable(into);
         return;
       }
-      Encoder stamp = codec.encode(link, state.tainted);
+      Encoder stamp = codec.encode(link, writer.tainted);
       if (Stamps.fits(into, stamp.length())) {
         into.put(stamp.bytes(), 0, stamp.length());
         codec.sent(link);
@@ -153,7 +153,7 @@ final class VectorProbe extends RecordingProbe {
       return;
     }
     boolean verified = codec.verify(stamp, length, link);
-    if (verified && VectorCodec.isTainted(stamp) && !state.tainted) {
+    if (verified && VectorCodec.isTainted(stamp) && !writer.tainted) {
       writer.taint();
     }
     if (!verified || !codec.merge(link)) {

@@ -1,7 +1,7 @@
 package io.cutwatch.probe.internal;
 
 /** What the next writer of a history must know to go on from its last record. */
-public final class WriterState {
+public class WriterState {
   /** Lamport time. While {@link #dropping}, this and the position run ahead of the records. */
   public long time;
 
@@ -22,4 +22,17 @@ public final class WriterState {
 
   /** The last record closes or seals the history. */
   public boolean ended;
+
+  public WriterState() {}
+
+  WriterState(WriterState other) {
+    time = other.time;
+    position = other.position;
+    wall = other.wall;
+    peers = other.peers;
+    flags = other.flags;
+    dropping = other.dropping;
+    tainted = other.tainted;
+    ended = other.ended;
+  }
 }

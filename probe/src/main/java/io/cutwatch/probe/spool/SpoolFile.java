@@ -33,7 +33,7 @@ import java.nio.file.StandardOpenOption;
  *
  * Fields are eight bytes, little-endian, unless a size is given.
  */
-final class SpoolFile {
+class SpoolFile {
   static final int BLOCK_BYTES = 8192;
   static final int SLOTS = 32;
 
@@ -68,6 +68,11 @@ final class SpoolFile {
   private SpoolFile(MappedByteBuffer map) {
     this.map = map;
     map.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Shares the other's mapping. */
+  SpoolFile(SpoolFile other) {
+    map = other.map;
   }
 
   /** Creates the file in full and syncs it, so that a power loss cannot hide that it existed. */
@@ -148,21 +153,20 @@ final class SpoolFile {
     release(RELEASED_AT, offset);
   }
 
-  /**
-   * Writes the state into the copy that is not current, and then makes it current and publishes the
-   * length with one store. So a kill at any instruction leaves a length and a state that agree.
-   */
-  void commit(long commitWord, WriterState state) {
+  /** Prepares the copy of the state that is not current for {@link #commitTime}. */
+  void putAllButTime(long commitWord, WriterState state) {
     int at = stateAt(commitWord);
     int bits =
         (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
     map.putLong(at + 8, state.position);
     map.putLong(at + 16, state.wall);
     map.putLong(at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
-    commitTime(commitWord, state.time);
   }
 
-  /** As {@link #commit}, when the rest of that copy is already right. */
+  /**
+   * Completes the copy that is not current, and then makes it current and publishes the length with
+   * one store. So a kill at any instruction leaves a length and a state that agree.
+   */
   void commitTime(long commitWord, long time) {
     map.putLong(stateAt(commitWord), time);
     release(COMMIT_AT, commitWord);
@@ -189,7 +193,7 @@ final class SpoolFile {
     map.force(0, SLOTS_AT);
   }
 
-  void saveEntry(int index, long history, long time) {
+  public void saveEntry(int index, long history, long time) {
     int at = ENTRIES_AT + index * ENTRY_BYTES;
     map.putLong(at + 8, time);
     release(at, history | ENTRY_PRESENT);

@@ -1,10 +1,6 @@
 package io.cutwatch.probe.spool;
 
-import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
-import static io.cutwatch.probe.spool.SpoolFile.SLOTS;
-
 import io.cutwatch.probe.internal.HistorySink;
-import io.cutwatch.probe.internal.LittleEndian;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Warnings;
 import io.cutwatch.probe.internal.WriterState;
@@ -15,26 +11,24 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a history into its spool file.
+ * A spool file as its writer sees it. Being the file, and not pointing to it, saves a cache miss.
  *
  * <p>Each new block takes the lowest free slot, so a probe whose shipper keeps up goes round the
  * same few pages. When half the slots are taken, the {@link Housekeeper} spills them to overflow
  * files. If it has not done so by the time that all are taken, the caller does, since a write to
  * the page cache is better than a gap.
  */
-final class SpoolSink implements HistorySink {
+final class SpoolSink extends SpoolFile implements HistorySink {
   private static final int GAP_BYTES = 16;
 
   /** Ordinary records leave room for a GAP and for the few that end or restart a history. */
   private static final int RESERVED_BYTES = 256;
 
   private final SpoolEntry entry;
-  private final SpoolFile file;
   private final Overflow overflow;
   private final WriterLock turn;
   private final long limitBytes;
 
-  private final byte[] splitWord = new byte[Long.BYTES];
   private long length;
   private long commits;
   private boolean overdrawing;
@@ -59,15 +53,15 @@ final class SpoolSink implements HistorySink {
   private boolean closed;
 
   SpoolSink(SpoolEntry entry, SpoolFile file, WriterLock turn, long limitBytes) {
+    super(file);
     this.entry = entry;
-    this.file = file;
     this.overflow = new Overflow(entry, file);
     this.turn = turn;
     this.limitBytes = limitBytes;
-    commits = file.commitWord();
-    length = file.length();
+    commits = commitWord();
+    length = length();
     if (length % BLOCK_BYTES != 0) {
-      address = file.addressOf(length);
+      address = addressOf(length);
       leftInBlock = BLOCK_BYTES - (int) (length % BLOCK_BYTES);
     }
   }
@@ -75,8 +69,8 @@ final class SpoolSink implements HistorySink {
   /** Makes a probe that has the state and the clock which the last writer left. */
   RecordingProbe recover(LongSupplier wallMicros) {
     RecordingProbe probe =
-        RecordingProbe.create(entry.run(), file.kind(), entry.id(), this, file.state(), wallMicros);
-    file.bequeathEntries(probe);
+        RecordingProbe.create(entry.run(), kind(), entry.id(), this, state(), wallMicros);
+    bequeathEntries(probe);
     return probe;
   }
 
@@ -98,42 +92,39 @@ final class SpoolSink implements HistorySink {
         startBlock();
       }
       int piece = Math.min(count - done, leftInBlock);
-      file.put(address, bytes, done, piece);
-      advance(piece);
+      put(address, bytes, done, piece);
+      length += piece;
+      address += piece;
+      leftInBlock -= piece;
       done += piece;
     }
   }
 
   @Override
-  public void write(long word, int count) {
-    if (leftInBlock >= Long.BYTES) {
-      file.putWord(address, word); // What this puts past the record is never published.
-      advance(count);
-    } else {
-      LittleEndian.putWord(splitWord, 0, word);
-      write(splitWord, count);
+  public boolean takesShort() {
+    return leftInBlock >= Long.BYTES && length + Long.BYTES <= roomEnd;
+  }
+
+  @Override
+  public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
+    putWord(address, word); // What this puts past the record is never published.
+    length += count;
+    address += count;
+    leftInBlock -= count;
+    long commitWord = nextCommitWord();
+    if (copiesDiffer || !onlyTime) {
+      putAllButTime(commitWord, state);
+      copiesDiffer = !onlyTime;
     }
+    commitTime(commitWord, state.time);
   }
 
   @Override
   public void commit(WriterState state) {
-    file.commit(nextCommitWord(), state);
+    long commitWord = nextCommitWord();
+    putAllButTime(commitWord, state);
     copiesDiffer = true;
-  }
-
-  @Override
-  public void commitTime(WriterState state) {
-    if (copiesDiffer) {
-      file.commit(nextCommitWord(), state);
-      copiesDiffer = false;
-    } else {
-      file.commitTime(nextCommitWord(), state.time);
-    }
-  }
-
-  @Override
-  public void saveEntry(int index, long history, long time) {
-    file.saveEntry(index, history, time);
+    commitTime(commitWord, state.time);
   }
 
   @Override
@@ -161,10 +152,10 @@ final class SpoolSink implements HistorySink {
     }
     if (!warned) {
       warned = true;
-      Warnings.warn("the spool of " + file.process() + " is full, so its history has a gap");
+      Warnings.warn("the spool of " + process() + " is full, so its history has a gap");
     }
     // Waiting for half the space keeps a struggling shipper from causing a stream of short gaps.
-    if (file.length() - file.released() <= limitBytes / 2 && (hasHalfTheSlots() || spill())) {
+    if (length() - released() <= limitBytes / 2 && (hasHalfTheSlots() || spill())) {
       resume.set(null);
       if (!resumer.getAsBoolean()) {
         resume.set(resumer);
@@ -178,12 +169,12 @@ final class SpoolSink implements HistorySink {
   }
 
   private boolean hasHalfTheSlots() {
-    return file.length() / BLOCK_BYTES - firstKeptBlock() < SLOTS / 2;
+    return length() / BLOCK_BYTES - firstKeptBlock() < SLOTS / 2;
   }
 
   private boolean findRoom(long end) {
     int reserved = overdrawing ? GAP_BYTES : RESERVED_BYTES;
-    long released = file.released();
+    long released = released();
     if (!overdrawing && end - released > limitBytes) {
       return false;
     }
@@ -202,23 +193,17 @@ final class SpoolSink implements HistorySink {
   }
 
   private long firstKeptBlock() {
-    return Math.max(file.released(), file.spilled()) / BLOCK_BYTES;
-  }
-
-  private void advance(int count) {
-    length += count;
-    address += count;
-    leftInBlock -= count;
+    return Math.max(released(), spilled()) / BLOCK_BYTES;
   }
 
   private void startBlock() {
     long block = length / BLOCK_BYTES;
     int taken = 0;
     for (long kept = firstKeptBlock(); kept < block; kept++) {
-      taken |= 1 << file.slotOf(kept);
+      taken |= 1 << slotOf(kept);
     }
-    file.setSlot(block, Integer.numberOfTrailingZeros(~taken));
-    address = file.addressOf(length);
+    setSlot(block, Integer.numberOfTrailingZeros(~taken));
+    address = addressOf(length);
     leftInBlock = BLOCK_BYTES;
     if (Integer.bitCount(taken) >= SLOTS / 2 && !spillWanted) {
       spillWanted = true;

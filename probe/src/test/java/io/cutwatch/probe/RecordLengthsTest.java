@@ -1,0 +1,81 @@
+package io.cutwatch.probe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.probe.internal.Hash;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Short records are written one way and long ones another, so each field crosses each length. */
+class RecordLengthsTest {
+  private static final long[] EDGES =
+      LongStream.of(0, 6, 7, 13, 14, 20, 21, 28, 32)
+          .flatMap(bits -> LongStream.of((1L << bits) - 1, 1L << bits))
+          .toArray();
+
+  private final ScriptedProbe script = ScriptedProbe.open("run", "a", 0xa1, StampKind.DIRECT, 0);
+  private final Probe probe = script.probe();
+
+  @Test
+  void changesKeepTheirFlagKeyAndWallTime() {
+    for (int flag = 0; flag <= 512; flag++) {
+      probe.flag("f" + flag);
+    }
+    List<String> expected = new ArrayList<>();
+    long wall = 0;
+    for (String name : List.of("f0", "f3", "f4", "f511", "f512")) {
+      for (long elapsed : EDGES) {
+        for (long key : EDGES) {
+          for (boolean value : new boolean[] {true, false}) {
+            script.setWall(wall += elapsed);
+            probe.flag(name).set(value);
+            script.setWall(wall += elapsed);
+            probe.keyedFlag(name).set(key, value);
+            String change = (value ? "raise " : "lower ") + name;
+            expected.addAll(List.of(change, change + "[" + key + "]"));
+          }
+        }
+      }
+    }
+
+    DecodedHistory history = DecodedHistory.of(script);
+    assertThat(history.last(expected.size())).isEqualTo(expected);
+    assertThat(history.wall).isEqualTo(wall);
+  }
+
+  @Test
+  void receivesKeepTheirPeerAndTimeWhetherAheadOrBehind() {
+    long time = 1L << 40;
+    probe.accept(stamp(0, time++));
+    List<String> expected = new ArrayList<>();
+    for (long peer = 0x100; peer < 0x100 + 70_000; ) { // Over four fillings of the peer table.
+      for (long edge : EDGES) {
+        for (long sentAt : new long[] {time - edge, time + edge}) {
+          probe.accept(stamp(++peer, sentAt));
+          probe.accept(stamp(peer, sentAt));
+          probe.accept(stamp(peer, sentAt + 1));
+          time = Math.max(time, sentAt) + 2;
+          String id = Long.toHexString(peer);
+          expected.add("peer " + id);
+          expected.add("heard " + id + "@" + sentAt);
+          expected.add("heard " + id + "@" + (sentAt + 1));
+        }
+      }
+    }
+
+    DecodedHistory history = DecodedHistory.of(script);
+    assertThat(history.last(expected.size())).isEqualTo(expected);
+    assertThat(probe.stamp()).isEqualTo(stamp(0xa1, history.time));
+  }
+
+  private static byte[] stamp(long sender, long time) {
+    ByteBuffer stamp = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
+    stamp.putLong(0, sender).putLong(6, 2 * time);
+    return stamp.putInt(12, (int) (Hash.of(Hash.of(2, "run"), stamp.array(), 12) >>> 32)).array();
+  }
+}
