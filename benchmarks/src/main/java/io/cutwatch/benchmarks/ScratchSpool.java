@@ -1,5 +1,6 @@
 package io.cutwatch.benchmarks;
 
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
@@ -31,6 +32,10 @@ final class ScratchSpool implements AutoCloseable {
     this.kind = kind;
   }
 
+  Path root() {
+    return root;
+  }
+
   Probe open(String process) {
     Probe probe =
         Probe.builder(process).run(RUN).spool(root).stamps(kind).spoolLimit(NO_LIMIT).open();
@@ -59,7 +64,6 @@ final class ScratchSpool implements AutoCloseable {
   public void close() throws IOException {
     readers.forEach(SpoolReader::close);
     probes.forEach(Probe::close);
-    run.delete();
-    Files.delete(root);
+    Directories.deleteTree(root);
   }
 }

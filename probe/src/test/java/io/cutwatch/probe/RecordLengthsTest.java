@@ -14,8 +14,11 @@ import org.junit.jupiter.api.Test;
 /** Short records are written one way and long ones another, so each field crosses each length. */
 class RecordLengthsTest {
   private static final long[] EDGES =
-      LongStream.of(0, 6, 7, 13, 14, 20, 21, 28, 32)
-          .flatMap(bits -> LongStream.of((1L << bits) - 1, 1L << bits))
+      LongStream.of(0, 6, 7, 13, 14, 20, 21, 28, 32).flatMap(RecordLengthsTest::edge).toArray();
+
+  private static final long[] KEYS =
+      LongStream.of(0, 6, 13, 20, 27, 34, 41, 48, 55, 62)
+          .flatMap(RecordLengthsTest::edge)
           .toArray();
 
   private final ScriptedProbe script = ScriptedProbe.open("run", "a", 0xa1, StampKind.DIRECT, 0);
@@ -30,7 +33,7 @@ class RecordLengthsTest {
     long wall = 0;
     for (String name : List.of("f0", "f3", "f4", "f511", "f512")) {
       for (long elapsed : EDGES) {
-        for (long key : EDGES) {
+        for (long key : KEYS) {
           for (boolean value : new boolean[] {true, false}) {
             script.setWall(wall += elapsed);
             probe.flag(name).set(value);
@@ -71,6 +74,10 @@ class RecordLengthsTest {
     DecodedHistory history = DecodedHistory.of(script);
     assertThat(history.last(expected.size())).isEqualTo(expected);
     assertThat(probe.stamp()).isEqualTo(stamp(0xa1, history.time));
+  }
+
+  private static LongStream edge(long bits) {
+    return LongStream.of((1L << bits) - 1, 1L << bits);
   }
 
   private static byte[] stamp(long sender, long time) {

@@ -162,6 +162,9 @@ public final class Trial {
       throws IOException, InterruptedException {
     long openMicros = beginMicros + workload.warmUpMillis() * 1000;
     long closeMicros = openMicros + workload.windowMillis() * 1000;
+    // A worker's first answer loads and compiles code, which must not fall in the window.
+    sleepUntil((beginMicros + openMicros) / 2);
+    scorecard.record(service.sample().marks());
     sleepUntil(openMicros);
     Snapshot first = snapshot();
     observer.windowOpened(first);

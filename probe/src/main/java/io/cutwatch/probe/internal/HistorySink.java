@@ -15,11 +15,14 @@ public interface HistorySink {
   /** Publishes what has been written and the state that goes with it, as one step. */
   void commit(WriterState state);
 
-  /** Whether {@link #commitShort} may be called. If not, {@link #hasRoom} may still say yes. */
+  /** Whether a record of two words surely fits. If not, {@link #hasRoom} may still say yes. */
   boolean takesShort();
 
+  /** Starts a short record with the low bytes of a little-endian word. */
+  void writeShort(long word, int length);
+
   /**
-   * Writes a record that is the low bytes of a little-endian word, and commits it.
+   * Writes the last or only word of a short record, and commits it.
    *
    * @param onlyTime whether the rest of the state is as last committed
    */

@@ -28,9 +28,6 @@ final class HistoryWriter extends WriterState {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
-  /** The key of an event that has none. */
-  private static final long NO_KEY = -1;
-
   private final HistorySink sink;
   private final LongSupplier wallMicros;
   private final BooleanSupplier resume;
@@ -78,13 +75,13 @@ final class HistoryWriter extends WriterState {
   boolean heard(int peer, long sentAt, int tick) {
     long head = (long) peer << 1;
     long ahead = Encoder.zigzag(sentAt - time);
-    if (dropping || !sink.takesShort() || (head | ahead) >>> ShortVarint.BITS != 0) {
+    if (dropping || !sink.takesShort() || (head | ahead) >>> Varints.SHORT_BITS != 0) {
       return heardAtLength(head, ahead, sentAt, tick);
     }
-    int headLength = ShortVarint.length((int) head);
-    int aheadLength = ShortVarint.length((int) ahead);
-    long word = ShortVarint.bytes((int) ahead, aheadLength) << (headLength << 3);
-    word |= ShortVarint.bytes((int) head, headLength);
+    int headLength = Varints.shortLength((int) head);
+    int aheadLength = Varints.shortLength((int) ahead);
+    long word = Varints.shortWord((int) ahead, aheadLength) << (headLength << 3);
+    word |= Varints.shortWord((int) head, headLength);
     time = Math.max(time, sentAt) + tick;
     sink.commitShort(word, headLength + aheadLength, this, true);
     return true;
@@ -92,15 +89,18 @@ final class HistoryWriter extends WriterState {
 
   /** Records a RAISE or a LOWER. */
   void change(int type, int flag, @Nullable String note) {
-    if (note != null || !changeBriefly(type, flag, NO_KEY)) {
+    if (note != null || !changeBriefly(type, flag, 0, 0)) {
       changeAtLength(type, flag, note);
     }
   }
 
   /** Records a RAISE_KEY or a LOWER_KEY. The key is the text, or the number if that is null. */
   void changeKey(int type, int flag, long number, @Nullable String text, @Nullable String note) {
-    if (note == null && text == null && number >= 0 && changeBriefly(type, flag, number)) {
-      return;
+    if (note == null && text == null && number >>> (Varints.WORD_BITS - 1) == 0) {
+      int keyLength = Varints.wordLength(number << 1);
+      if (changeBriefly(type, flag, Varints.word(number << 1, keyLength), keyLength)) {
+        return;
+      }
     }
     long now = now();
     beginEvent(type, flag, note, now);
@@ -182,27 +182,25 @@ final class HistoryWriter extends WriterState {
   }
 
   /** Returns false, having written nothing, if the change must take the long way. */
-  private boolean changeBriefly(int type, int flag, long key) {
+  private boolean changeBriefly(int type, int flag, long key, int keyLength) {
     long head = HistoryFormat.head(type, flag);
-    long keyField = key == NO_KEY ? 0 : key << 1;
-    if (dropping || !sink.takesShort() || (head | keyField) >>> ShortVarint.BITS != 0) {
-      return false;
-    }
     long elapsed = now() - wall;
-    int headLength = ShortVarint.length((int) head);
-    int elapsedLength = ShortVarint.length((int) elapsed);
-    int keyLength = key == NO_KEY ? 0 : ShortVarint.length((int) keyField);
-    int length = headLength + elapsedLength + keyLength;
-    if (elapsed >>> ShortVarint.BITS != 0 || length > Long.BYTES) {
+    if (dropping || !sink.takesShort() || (head | elapsed) >>> Varints.SHORT_BITS != 0) {
       return false;
     }
-    long word = ShortVarint.bytes((int) keyField, keyLength) << (elapsedLength << 3);
-    word = (word | ShortVarint.bytes((int) elapsed, elapsedLength)) << (headLength << 3);
-    word |= ShortVarint.bytes((int) head, headLength);
+    int headLength = Varints.shortLength((int) head);
+    int elapsedLength = Varints.shortLength((int) elapsed);
+    long word = Varints.shortWord((int) elapsed, elapsedLength) << (headLength << 3);
+    word |= Varints.shortWord((int) head, headLength);
     wall += elapsed;
     time++;
     position++;
-    sink.commitShort(word, length, this, false);
+    if (keyLength == 0) {
+      sink.commitShort(word, headLength + elapsedLength, this, false);
+    } else {
+      sink.writeShort(word, headLength + elapsedLength);
+      sink.commitShort(key, keyLength, this, false);
+    }
     return true;
   }
 

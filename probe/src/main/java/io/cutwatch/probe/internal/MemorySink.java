@@ -37,6 +37,11 @@ final class MemorySink implements HistorySink {
 
   @Override
   public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
+    writeShort(word, count);
+  }
+
+  @Override
+  public void writeShort(long word, int count) {
     reserve(Long.BYTES);
     LittleEndian.putWord(bytes, length, word);
     length += count;

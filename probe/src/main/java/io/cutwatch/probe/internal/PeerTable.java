@@ -48,11 +48,6 @@ public final class PeerTable {
     return size++;
   }
 
-  void clear() {
-    Arrays.fill(slots, (char) 0);
-    size = 0;
-  }
-
   long id(int index) {
     return ids[index];
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolSink extends SpoolFile implements HistorySink {
   private static final int GAP_BYTES = 16;
+  private static final int SHORT_RECORD_BYTES = 2 * Long.BYTES;
 
   /** Ordinary records leave room for a GAP and for the few that end or restart a history. */
   private static final int RESERVED_BYTES = 256;
@@ -39,10 +40,13 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   /** Up to here there is known to be room. */
   private long roomEnd;
 
-  /** Where the next byte goes, and how many more its block holds. */
+  /** Where the next byte goes, and the length at which its block is full. */
   private int address;
 
-  private int leftInBlock;
+  private long blockEnd;
+
+  /** Up to this length, a short record fits both in the block and in the room. */
+  private long shortEnd = -1;
 
   private volatile boolean spillWanted;
   private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
@@ -60,9 +64,10 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     this.limitBytes = limitBytes;
     commits = commitWord();
     length = length();
+    blockEnd = length;
     if (length % BLOCK_BYTES != 0) {
       address = addressOf(length);
-      leftInBlock = BLOCK_BYTES - (int) (length % BLOCK_BYTES);
+      blockEnd += BLOCK_BYTES - length % BLOCK_BYTES;
     }
   }
 
@@ -83,34 +88,38 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   public void overdraw(boolean allowed) {
     overdrawing = allowed;
     roomEnd = 0;
+    shortEnd = -1;
   }
 
   @Override
   public void write(byte[] bytes, int count) {
     for (int done = 0; done < count; ) {
-      if (leftInBlock == 0) {
+      if (length == blockEnd) {
         startBlock();
       }
-      int piece = Math.min(count - done, leftInBlock);
+      int piece = (int) Math.min(count - done, blockEnd - length);
       put(address, bytes, done, piece);
-      length += piece;
-      address += piece;
-      leftInBlock -= piece;
+      advance(piece);
       done += piece;
     }
+    shortEnd = Math.min(blockEnd, roomEnd) - SHORT_RECORD_BYTES;
   }
 
   @Override
   public boolean takesShort() {
-    return leftInBlock >= Long.BYTES && length + Long.BYTES <= roomEnd;
+    return length <= shortEnd;
+  }
+
+  @Override
+  public void writeShort(long word, int count) {
+    putWord(address, word); // What this puts past the record is never published.
+    advance(count);
   }
 
   @Override
   public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
-    putWord(address, word); // What this puts past the record is never published.
-    length += count;
-    address += count;
-    leftInBlock -= count;
+    putWord(address, word);
+    advance(count);
     long commitWord = nextCommitWord();
     if (copiesDiffer || !onlyTime) {
       putAllButTime(commitWord, state);
@@ -196,6 +205,11 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     return Math.max(released(), spilled()) / BLOCK_BYTES;
   }
 
+  private void advance(int count) {
+    length += count;
+    address += count;
+  }
+
   private void startBlock() {
     long block = length / BLOCK_BYTES;
     int taken = 0;
@@ -204,7 +218,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     }
     setSlot(block, Integer.numberOfTrailingZeros(~taken));
     address = addressOf(length);
-    leftInBlock = BLOCK_BYTES;
+    blockEnd = length + BLOCK_BYTES;
     if (Integer.bitCount(taken) >= SLOTS / 2 && !spillWanted) {
       spillWanted = true;
       Housekeeper.wake();
