@@ -63,6 +63,9 @@ class ClusterIT {
     JsonNode report = on("report", "live", "--json", "--wait", "1m").expect(1).json();
     assertThat(report.at("/watches/0/detections")).hasSize(1);
     assertThat(on("verify", "live").expect(0).out()).contains("Detection 1 of split: verified");
+    assertThat(on("explain", "live").expect(0).out())
+        .contains("Detection 1 of split", "a sent a message, which b received");
+    assertThat(on("explain", "live", 1, "--json").expect(0).json().at("/excerpt/lanes")).isNotEmpty();
     assertThat(on("clock", "live", 1, "b").expect(0).json().has("b")).isTrue();
 
     on("watch", "remove", "live", "split").expect(0);

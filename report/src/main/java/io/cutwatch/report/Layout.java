@@ -125,7 +125,7 @@ final class Layout {
 
   static void more(Page page, int leftOut) {
     if (leftOut > 0) {
-      page.sentence(andMore(leftOut));
+      page.leftOut(leftOut);
     }
   }
 

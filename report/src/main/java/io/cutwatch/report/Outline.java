@@ -36,6 +36,11 @@ public record Outline(List<Block> words, @Nullable Excerpt excerpt) {
           }
 
           @Override
+          public void leftOut(int rows) {
+            sentence("... and " + Units.number(rows) + " more.");
+          }
+
+          @Override
           public void table(Table table) {
             words.add(new Block(null, null, table.cells()));
           }

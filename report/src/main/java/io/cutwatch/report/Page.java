@@ -13,4 +13,9 @@ interface Page {
   void sentence(String text);
 
   void table(Table table);
+
+  /** Follows a table that lacks so many rows. */
+  default void leftOut(int rows) {
+    sentence(Layout.andMore(rows));
+  }
 }

@@ -33,7 +33,8 @@ final class ChainSearch {
   private final Long2LongHashMap reached = new Long2LongHashMap(0);
   private final Long2LongHashMap scanned = new Long2LongHashMap(0);
   private final List<Hop> chain = new ArrayList<>();
-  private long effortLeft;
+  private final long effortAllowed;
+  private long effortSpent;
   private long least;
   private boolean sawAll = true;
   private @Nullable Link best;
@@ -52,7 +53,7 @@ final class ChainSearch {
     this.source = source;
     this.least = least;
     this.enough = enough;
-    effortLeft = effortAllowed;
+    this.effortAllowed = effortAllowed;
     receives = new Receives(run);
     level.add(new Link(hearer, time, null));
     reached.put(hearer.number(), Long.MAX_VALUE);
@@ -69,14 +70,14 @@ final class ChainSearch {
           .forEach(level::add);
       nextLevel.clear();
     }
-    if (level.isEmpty() || least > enough || effortLeft <= 0) {
-      sawAll &= effortLeft > 0;
+    if (level.isEmpty() || least > enough || effortSpent >= effortAllowed) {
+      sawAll &= effortSpent < effortAllowed;
       followed = best;
       return best != null;
     }
     long before = run.effort().total();
     scan(level.remove());
-    effortLeft -= run.effort().total() - before;
+    effortSpent += run.effort().total() - before;
     return true;
   }
 
@@ -118,6 +119,10 @@ final class ChainSearch {
     chain.add(receives.first(link.timeline(), from, hearer.timeline(), hearer.time()));
     followed = hearer;
     return true;
+  }
+
+  long effortSpent() {
+    return effortSpent;
   }
 
   /** From the source on; empty if none was found. */

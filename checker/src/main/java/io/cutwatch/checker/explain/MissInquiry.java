@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * latest that ended just too soon for another, and shows what kept the two apart.
  */
 public final class MissInquiry extends Inquiry {
-  private static final int MAX_PAIRS = 12;
-  private static final int PAIRS_PER_END = 2;
   private static final int MAX_PARTS = 1000;
 
   private record Pair(Holding ended, Holding started) {}
@@ -27,16 +25,14 @@ public final class MissInquiry extends Inquiry {
   private final @Nullable WatchChecker watch;
   private final Deque<Pair> pairs = new ArrayDeque<>();
   private List<Insight.PartCount> parts = List.of();
+  private long effortLeft = SEARCH_EFFORT;
 
   /** The watch is null if this checker does not have it, and so knows nothing of it. */
   public MissInquiry(RunIndex run, @Nullable WatchChecker watch) {
     super(run.effort());
     this.run = run;
     this.watch = watch;
-    if (watch != null) {
-      once(() -> gather(watch));
-    }
-    once(this::tryNextPair);
+    once(watch == null ? this::tryNextPair : () -> gather(watch));
   }
 
   @Override
@@ -59,21 +55,33 @@ public final class MissInquiry extends Inquiry {
             .filter(holding -> holding.end() != Holding.OPEN)
             .sorted(Comparator.comparingLong(Holding::end).reversed())
             .toList();
-    for (int i = 0; i < lastEnded.size() && pairs.size() < MAX_PAIRS; i++) {
+    // Among many parts the latest few mostly overlap, so it goes back in growing strides.
+    for (int i = 0; i < lastEnded.size(); i += 1 + i / 2) {
       Holding ended = lastEnded.get(i);
       if (!checker.endedBeforeArming(ended)) {
+        once(() -> pairUp(checker, ended, byStart));
+      }
+    }
+    once(this::tryNextPair);
+  }
+
+  /** The first two to start after it come closest, and the last is the surest to follow it. */
+  private void pairUp(WatchChecker checker, Holding ended, List<Holding> byStart) {
+    List<Holding> later =
         byStart.stream()
             .filter(started -> started.timeline() != ended.timeline())
             .filter(started -> started.start() > ended.end() || checker.tooFar(ended, started))
-            .limit(PAIRS_PER_END)
-            .forEach(started -> pairs.add(new Pair(ended, started)));
+            .toList();
+    for (int i = 0; i < later.size(); i++) {
+      if (i < 2 || i == later.size() - 1) {
+        pairs.add(new Pair(ended, later.get(i)));
       }
     }
   }
 
   private void tryNextPair() {
     Pair pair = pairs.poll();
-    if (pair == null || watch == null) {
+    if (pair == null || watch == null || effortLeft <= 0) {
       conclude(new Insight(null, parts, null));
       return;
     }
@@ -92,6 +100,7 @@ public final class MissInquiry extends Inquiry {
     repeat(search::advance);
     once(
         () -> {
+          effortLeft -= search.effortSpent();
           if (tooFar || !search.chain().isEmpty()) {
             conclude(new Insight(null, parts, draw(ended, started, search.chain())));
           } else {

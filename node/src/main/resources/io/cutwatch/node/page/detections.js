@@ -36,7 +36,7 @@ export async function showDetections(report, here, isCurrent) {
         turn("Oldest", skip > 0, PAGE))),
     total > 0
       ? table([
-        ["#", "watch", "where", "at", "on the wall clock"],
+        ["#", "watch", "where", "at", "wall clock"],
         ...headlines.toReversed().map((headline) => row(headline, here)),
       ])
       : html("p", { class: "empty" }, "Nothing has been detected."));

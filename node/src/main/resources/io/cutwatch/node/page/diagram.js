@@ -1,23 +1,22 @@
 // The space-time diagram of an excerpt. Messages have no wall time, so across is causal order:
-// each point stands as far left as its causes allow.
+// each point stands to the right of its causes.
 
 import { html, svg } from "./dom.js";
 import { count, shorten, time } from "./units.js";
 
 const LANE_HEIGHT = 64;
-const GO_BETWEEN_HEIGHT = 38;
+const GO_BETWEEN_HEIGHT = 26;
 const MARGIN = 30;
-const NAMES_WIDTH = 130;
-const LEAST_WIDTH = 840;
-const LEAST_COLUMN = 26;
+const NAME_LETTERS = 22;
+const LEAST_COLUMN = 18;
 const BAR_HEIGHT = 20;
-const LETTER_WIDTH = 6.4;
+const LETTER_WIDTH = 7;
 const LABEL_LETTERS = 36;
 
 // The order of things that share a lane and a Lamport time.
 const RANK = { receive: 0, event: 1, send: 2 };
 
-export function diagram(excerpt) {
+export function diagram(excerpt, room) {
   const rows = arrangeRows(excerpt);
   const messages = excerpt.messages.map((message) => ({
     send: pointAt(rows.get(message.from), "send", message.sent_at),
@@ -26,12 +25,15 @@ export function diagram(excerpt) {
       news.chain.some((hop) => JSON.stringify(hop) === JSON.stringify(message))),
   }));
   const lanes = [...rows.values()];
-  const width = spread(lanes, messages);
+  const longestName = Math.max(...lanes.map((row) => [...row.lane.process].length));
+  const namesWidth = 24 + Math.min(NAME_LETTERS, longestName) * LETTER_WIDTH * 1.1;
+  const width = spread(lanes, messages, Math.floor(room - namesWidth));
   const height = lanes.at(-1).y + MARGIN + 8;
   const hasCut = lanes[0].lane.cut !== undefined;
   return html("figure", { class: "diagram" },
     html("div", { class: "frame" },
-      svg("svg", { width: NAMES_WIDTH, height, class: "names" }, lanes.map(name)),
+      svg("svg", { width: namesWidth, height, class: "names" },
+        lanes.map((row) => name(row, namesWidth))),
       html("div", { class: "scroll" },
         svg("svg", { width, height, role: "img", "aria-label": "Space-time diagram" },
           svg("defs", {}, arrowhead("message"), arrowhead("chain")),
@@ -49,15 +51,21 @@ export function diagram(excerpt) {
 
 const key = (kind, text) => html("span", { class: `key ${kind}` }, text);
 
-// Go-betweens stand after the first interval's lane, since their messages mostly cross there.
-function arrangeRows({ lanes }) {
-  const detailed = [...lanes.entries()].filter(([, lane]) => lane.detailed);
-  const [first, ...others] = detailed.filter(([, lane]) => lane.interval);
+// Lanes go down in the order in which they come into the story, so that chains of messages descend.
+function arrangeRows({ lanes, heard, messages }) {
+  const isMain = (index) => heard.length === 0
+    ? lanes[index].interval !== undefined
+    : heard.some((news) => news.hearer === index || news.about === index);
+  const entrance = (index) => isMain(index)
+    ? lanes[index].interval.start?.time ?? 0
+    : Math.min(...messages.filter((message) => message.from === index).map((m) => m.sent_at + 0.5));
+  const shown = [...lanes.keys()].filter((index) => lanes[index].detailed);
   const rows = new Map();
   let top = 6;
-  for (const [index, lane] of [first, ...detailed.filter(([, each]) => !each.interval), ...others]) {
-    const height = lane.interval ? LANE_HEIGHT : GO_BETWEEN_HEIGHT;
-    const row = { lane, y: top + height / 2 + 6, points: new Map() };
+  for (const index of shown.sort((a, b) => entrance(a) - entrance(b))) {
+    const height = isMain(index) ? LANE_HEIGHT : GO_BETWEEN_HEIGHT;
+    const lane = lanes[index];
+    const row = { lane, isMain: isMain(index), y: top + height / 2 + 6, points: new Map() };
     lane.events.forEach((event) => (pointAt(row, "event", event.time).event = event));
     rows.set(index, row);
     top += height;
@@ -74,7 +82,7 @@ function pointAt(row, kind, at) {
 }
 
 // Gives each point its x, and returns the width. All that is before the cut goes to its left.
-function spread(rows, messages) {
+function spread(rows, messages, room) {
   const isAfterCut = (point) => point.at > (point.row.lane.cut ?? Infinity);
   const points = rows
     .flatMap((row) => [...row.points.values()])
@@ -91,15 +99,29 @@ function spread(rows, messages) {
     last = Math.max(last, point.column);
   }
   cut ??= ++last;
-  const step = Math.max(LEAST_COLUMN, LEAST_WIDTH / (last + 1));
+  delaySends(points, messages, (point) => (isAfterCut(point) ? last + 1 : cut));
+  const step = Math.max(LEAST_COLUMN, (room - MARGIN) / (last + 1));
   points.forEach((point) => (point.x = point.column * step));
   rows.forEach((row) => (row.cutX = cut * step));
-  return step * (last + 1);
+  return step * (last + 1) + MARGIN;
 }
 
-const name = ({ lane, y }) =>
-  svg("text", { x: NAMES_WIDTH - 10, y: y + 4, class: lane.interval ? "member" : "" },
-    shorten(lane.process, 17), svg("title", {}, lane.process));
+// Moves sends to the right, so that arrows are short and steep.
+function delaySends(points, messages, limitOf) {
+  const next = new Map();
+  for (const point of points.toReversed()) {
+    if (point.kind === "send") {
+      const effects = messages.filter((message) => message.send === point);
+      const limits = effects.map((message) => message.receive.column);
+      point.column = Math.min(limitOf(point), next.get(point.row) ?? Infinity, ...limits) - 1;
+    }
+    next.set(point.row, point.column);
+  }
+}
+
+const name = ({ lane, isMain, y }, width) =>
+  svg("text", { x: width - 10, y: y + 4, class: isMain ? "member" : "" },
+    shorten(lane.process, NAME_LETTERS), svg("title", {}, lane.process));
 
 const arrowhead = (kind) =>
   svg("marker", {
@@ -117,11 +139,11 @@ function drawLane(row, width) {
   }
   const left = interval.start ? xOf(row, interval.start) : -BAR_HEIGHT;
   const right = interval.end ? xOf(row, interval.end) : width + BAR_HEIGHT;
+  const height = row.isMain ? BAR_HEIGHT : BAR_HEIGHT / 2;
   return [
     line,
     svg("rect", {
-      class: "interval", x: left, y: row.y - BAR_HEIGHT / 2, width: right - left,
-      height: BAR_HEIGHT, rx: 4,
+      class: "interval", x: left, y: row.y - height / 2, width: right - left, height, rx: 4,
     }, svg("title", {}, interval.terms.join(" AND "))),
   ];
 }
@@ -144,28 +166,31 @@ function drawCut([{ cutX }], height) {
 
 const describe = (event) => event.what + (event.note === undefined ? "" : ` (${event.note})`);
 
-// An interval's ends are always named. Other events are named where there is room.
+// On a main lane, events are named where there is room, an interval's ends first.
 function drawEvents(row, width) {
   const { events, interval } = row.lane;
   const taken = { above: [], below: [] };
-  const label = (event, sides, kind) => {
+  const label = (event, sides, kind, lean = 0) => {
     const text = shorten(describe(event), LABEL_LETTERS);
     const half = ([...text].length * LETTER_WIDTH) / 2 + 5;
-    const x = Math.min(width - half, Math.max(half, xOf(row, event)));
+    const x = Math.min(width - half, Math.max(half, xOf(row, event) + lean * (half - 14)));
     const side = sides.find((each) => taken[each].every(([a, b]) => x + half < a || x - half > b));
     taken[side]?.push([x - half, x + half]);
-    return side && svg("text", { class: kind, x, y: row.y + (side === "above" ? -16 : 24) }, text);
+    const y = row.y + (side === "above" ? -16 : 24);
+    return row.isMain && side && svg("text", { class: kind, x, y }, text);
   };
   const ends = [interval?.start, interval?.end].filter(Boolean);
   const isEnd = (event) => ends.some((end) => end.time === event.time);
   return [
-    ends.map((event) => label(event, ["above", "below"], "label end")),
+    // They lean outward, away from the cut.
+    ends.map((event) =>
+      label(event, ["above", "below"], "label end", event === interval.start ? -1 : 1)),
     events.filter((event) => !isEnd(event)).map((event) => label(event, ["below", "above"], "label")),
     events.map((event, i) => [
       i > 0 && drawSkipped(row, events[i - 1], event),
       svg("circle", {
         class: isEnd(event) ? "event end" : "event", cx: xOf(row, event), cy: row.y,
-        r: isEnd(event) ? 5 : 3.5,
+        r: isEnd(event) && row.isMain ? 5 : 3.5,
       }, svg("title", {}, `${describe(event)}\nevent ${event.position}`,
         event.micros !== undefined && ` at ${time(event.micros)}`)),
     ]),

@@ -26,18 +26,26 @@ export async function showExplanation(report, here) {
   shownKey = key;
   const card = document.getElementById("explanation");
   card.setAttribute("aria-busy", true);
-  const content = await explain(report.run, watch, detected, here).catch((error) => [
+  const content = await explain(report.run, watch, detected, here, card.clientWidth - 32).catch((error) => [
     html("p", { class: "error", role: "alert" }, error.message),
     html("button", { "data-action": "refresh" }, "Try again"),
   ]);
   if (key === shownKey) {
     update("explanation", content);
     card.setAttribute("aria-busy", false);
-    card.querySelector(".diagram .focus")?.scrollIntoView({ block: "nearest", inline: "center" });
+    centre(card.querySelector(".diagram .focus"));
+    if (here.detection !== undefined && card.getBoundingClientRect().top < 0) {
+      card.scrollIntoView();
+    }
   }
 }
 
-async function explain(run, watch, detected, here) {
+function centre(line) {
+  const frame = line?.closest(".scroll");
+  frame?.scrollTo({ left: line.x1.baseVal.value - frame.clientWidth / 2 });
+}
+
+async function explain(run, watch, detected, here, room) {
   let { detection } = here;
   if (detection === undefined && detected) {
     detection = (await get("headlines", { run, watch: watch?.name, limit: 1 }))[0].sequence;
@@ -59,7 +67,7 @@ async function explain(run, watch, detected, here) {
           href: address("explain", { ...subject, format: "shiviz" }),
           download: "cutwatch-shiviz.log",
         }, "ShiViz log"))),
-    excerpt && [overview(excerpt, detection), diagram(excerpt)],
+    excerpt && [overview(excerpt, detection), diagram(excerpt, room)],
     html("div", { class: "words" }, rest.map(block)),
   ];
 }

@@ -5,6 +5,7 @@ import { linkTo } from "./place.js";
 import { bytes, count, time } from "./units.js";
 
 const MAX_GAPS = 3;
+const USUAL_WHILE_LIVE = ["run not finished", "roster not known"];
 
 export function showRuns(runs, here) {
   const row = (run) =>
@@ -12,11 +13,8 @@ export function showRuns(runs, here) {
       html("div", { class: "line" },
         html("bdi", { class: "name" }, run.name),
         run.finished ? badge("quiet", "finished") : badge("live", "live")),
-      html("div", { class: "muted" }, [
-        count(run.watches, "watch", "watches"),
-        count(run.detections, "detection"),
-        run.roster && count(run.roster.length, "process", "processes"),
-      ].filter(Boolean).join(" · ")));
+      html("div", { class: "muted" },
+        `${count(run.watches, "watch", "watches")} · ${count(run.detections, "detection")}`));
   update("runs", runs.length > 0
     ? runs.toReversed().map(row)
     : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."));
@@ -31,8 +29,7 @@ export function showWatches(report, status, here) {
 
 function watchRow(report, watch, progress, here) {
   const chosen = watch.name === here.watch;
-  // That a live run has not finished is no news.
-  const gaps = watch.gaps.filter((gap) => report.finished || gap.reason !== "run not finished");
+  const gaps = watch.gaps.filter((gap) => report.finished || !USUAL_WHILE_LIVE.includes(gap.reason));
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
     watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,

@@ -1,0 +1,124 @@
+package io.cutwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.api.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ExplainOptionTest {
+  private static final String HANDOVER = CheckCommandTest.HANDOVER;
+
+  /** b starts on hearing that a has, by way of a relay. */
+  private static final String OVERLAP =
+      """
+      {"p":"a","op":"set","flag":"leader","value":true,"t":1,"note":"term 1\\nforged {}"}
+      {"p":"a","op":"send","msg":"m1"}
+      {"p":"the \\"relay\\"","op":"recv","msg":"m1"}
+      {"p":"the \\"relay\\"","op":"send","msg":"m2"}
+      {"p":"constructor","op":"recv","msg":"m2"}
+      {"p":"constructor","op":"send","msg":"m3"}
+      {"p":"b","op":"recv","msg":"m3"}
+      {"p":"b","op":"set","flag":"leader","value":true,"t":3}
+      {"p":"a","op":"set","flag":"leader","value":false,"t":4}
+      """;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "leader[17]@a AND leader[17]@b",
+        "leader[$s]@a AND leader[$s]@b",
+        "leader[17]@a AND leader[17]@b AND NOT leader[17]@c"
+      })
+  void aNearMissNamesEachMessageThatKeptTheIntervalsApart(String condition) throws IOException {
+    assertThat(check(HANDOVER, condition, "--explain").expect(0).out())
+        .containsSubsequence(
+            "A recent near miss",
+            "term 2",
+            "a lowered leader[17]",
+            "a sent a message, which relay received",
+            "relay sent a message, which b received",
+            "b raised leader[17] (term 2)",
+            "1 ms apart");
+  }
+
+  @Test
+  void vectorStampsKnowOnlyThatTheNewsArrived() throws IOException {
+    String out =
+        check(HANDOVER, "leader[17]@a AND leader[17]@b", "--explain", "--stamps", "vector").out();
+    assertThat(out).contains("the news reached b").doesNotContain("relay");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"17", "$s"})
+  void aNearMissMayBeOnTheWallClockAlone(String key) throws IOException {
+    String condition = "leader[K]@a AND leader[K]@c WITHIN 10ms".replace("K", key);
+    assertThat(check(HANDOVER, condition, "--explain").expect(0).out())
+        .containsSubsequence("too far apart for the watch's WITHIN", "98 ms apart");
+  }
+
+  @Test
+  void aWatchOverAllNamesItsRarestPartFirst() throws IOException {
+    assertThat(check(HANDOVER, "ALL leader[17]@*", "--explain").expect(0).out())
+        .containsPattern("rarest first\\s+part\\s+held\\s+leader\\[17]@relay\\s+never");
+  }
+
+  @Test
+  void aDetectionSaysWhatEachHadHeard() throws IOException {
+    assertThat(check(OVERLAP, "leader@a AND leader@b", "--explain").expect(1).out())
+        .contains("They also overlapped on the wall clock")
+        .containsPattern("a +b +none")
+        .contains("which began its interval", "a -> the \"relay\" -> constructor -> b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"vector", "direct"})
+  void theExportKeepsToShivizsRules(String stamps) throws IOException {
+    Path file = directory.resolve("cut.log");
+    check(OVERLAP, "leader@a AND leader@b", "--shiviz", file, "--stamps", stamps).expect(1);
+    List<String> lines = Files.readAllLines(file);
+    assertThat(lines.subList(0, 2)).containsExactly("(?<host>\\S+) (?<clock>{.*})\\n(?<event>.*)", "");
+    Map<String, Integer> counters = new HashMap<>();
+    Map<String, JsonNode> atCut = new HashMap<>();
+    for (int i = 2; i < lines.size(); i += 2) {
+      String[] hostAndClock = lines.get(i).split(" ", 2);
+      JsonNode clock = Json.MAPPER.readTree(hostAndClock[1]);
+      int own = counters.merge(hostAndClock[0], 1, Integer::sum);
+      assertThat(clock.get(hostAndClock[0]).asInt()).isEqualTo(own);
+      assertThat(clock.properties())
+          .allMatch(entry -> entry.getValue().asInt() <= counters.get(entry.getKey()));
+      if (lines.get(i + 1).startsWith("[cut]")) {
+        atCut.put(hostAndClock[0], clock);
+      }
+    }
+    assertThat(counters).doesNotContainKey("constructor");
+    assertThat(atCut.get("b").get("a").asInt()).isPositive().isLessThan(atCut.get("a").get("a").asInt());
+  }
+
+  @Test
+  void explainingIsRefusedWithJson() throws IOException {
+    assertThat(check(OVERLAP, "leader@a", "--explain", "--json").expect(2).err()).contains("--json");
+  }
+
+  private Outcome check(String trace, String condition, Object... options) throws IOException {
+    Path traceFile = Files.writeString(directory.resolve("trace.jsonl"), trace);
+    Path watches = Files.writeString(directory.resolve("watches.yaml"), "w: " + condition);
+    return Outcome.of(
+        Stream.concat(Stream.of("check", traceFile, "--watches", watches), Stream.of(options))
+            .toArray());
+  }
+}

@@ -1,0 +1,94 @@
+package io.cutwatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.wire.Address;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ExplainTest {
+  private static final List<WatchSpec> WATCHES =
+      List.of(
+          new WatchSpec("split", "leader@a AND leader@b", null),
+          new WatchSpec("double-lock", "lock[$k]@$x AND lock[$k]@$y", null));
+
+  @Test
+  void everyNodeExplainsALiveRunAndOneThatIsLongOver(@TempDir Path root) throws Exception {
+    try (var cluster = new TestCluster(root, 3, null)) {
+      Debugger client = cluster.client;
+      cluster.startShipper();
+      client.startRun("r", RunStart.watching(WATCHES));
+      try (Probe a = cluster.probe("r", "a");
+          Probe b = cluster.probe("r", "b")) {
+        a.keyedFlag("lock").set(7, true);
+        a.keyedFlag("lock").set(7, false, "released");
+        b.accept(a.stamp());
+        b.keyedFlag("lock").set(7, true);
+        a.flag("leader").set(true);
+        b.flag("leader").set(true);
+        TestCluster.eventually("it is detected", () -> client.report("r", 0).lastSequence() == 1);
+        for (Address node : cluster.addresses) {
+          assertThat(explain(node).detection().detection().cut()).allMatch(CutEntry::open);
+        }
+        a.flag("leader").set(false);
+      }
+      client.finishRun("r", RunFinish.of(List.of("a", "b")));
+      cluster.finalReport("r");
+      Explanation whole = explain(cluster.addresses.get(0));
+      assertThat(whole.detection().detection().cut())
+          .extracting(CutEntry::open, CutEntry::exited)
+          .containsExactly(tuple(false, false), tuple(true, true));
+      assertThat(whole.excerpt().heard().get(1).event().note()).isEqualTo("released");
+
+      // A watch that has concluded is never checked again, so only a checkpoint has its near miss.
+      List.of(0, 1, 2).parallelStream().forEach(cluster::stop);
+      List.of(0, 1, 2).forEach(node -> cluster.start(node, NodeConfig.Start.RESTART));
+      for (Address node : cluster.addresses) {
+        assertThat(explain(node)).isEqualTo(whole);
+      }
+      assertThat(client.explainWatch("r", "double-lock").excerpt().lanes())
+          .extracting(lane -> lane.interval().terms().get(0))
+          .containsExactly("lock[7]@a", "lock[7]@b");
+
+      refusesWhatIsNotThere(client);
+      client.removeWatch("r", "split");
+      client.addWatches("r", List.of(new WatchSpec("split", "lock[7]@a AND lock[7]@b", null)));
+      assertThat(client.explainDetection("r", 1, List.of()).excerpt().lanes())
+          .extracting(Excerpt.Lane::interval)
+          .allMatch(interval -> interval.terms().isEmpty());
+    }
+  }
+
+  private static Explanation explain(Address node) {
+    try (var client = new ClusterClient(List.of(node))) {
+      return client.explainDetection("r", 1, List.of());
+    }
+  }
+
+  private static void refusesWhatIsNotThere(Debugger client) {
+    assertThatThrownBy(() -> client.explainDetection("r", 2, List.of()))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("no detection 2");
+    assertThatThrownBy(() -> client.explainDetection("r", 1, List.of("c")))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("has no \"c\"");
+    assertThatThrownBy(() -> client.explainWatch("r", "absent"))
+        .isInstanceOf(BadInputException.class);
+  }
+}
