@@ -19,8 +19,7 @@ public record Headline(
     Map<String, String> bindings,
     List<String> processes,
     int width,
-    @Nullable Long micros,
-    @Nullable Boolean overlappedOnWallClock) {
+    @Nullable Long micros) {
   private static final int MAX_PROCESSES = 3;
 
   public static Headline of(Reported reported) {
@@ -36,7 +35,6 @@ public record Headline(
             .map(CutEntry::startMicros)
             .filter(Objects::nonNull)
             .max(Long::compare)
-            .orElse(null),
-        detection.overlappedOnWallClock());
+            .orElse(null));
   }
 }

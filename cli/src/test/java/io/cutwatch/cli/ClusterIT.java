@@ -65,7 +65,8 @@ class ClusterIT {
     assertThat(on("verify", "live").expect(0).out()).contains("Detection 1 of split: verified");
     assertThat(on("explain", "live").expect(0).out())
         .contains("Detection 1 of split", "a sent a message, which b received");
-    assertThat(on("explain", "live", 1, "--json").expect(0).json().at("/excerpt/lanes")).isNotEmpty();
+    assertThat(on("explain", "live", 1, "--json").expect(0).json().at("/excerpt/lanes"))
+        .isNotEmpty();
     assertThat(on("clock", "live", 1, "b").expect(0).json().has("b")).isTrue();
 
     on("watch", "remove", "live", "split").expect(0);

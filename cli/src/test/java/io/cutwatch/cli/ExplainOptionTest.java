@@ -91,7 +91,8 @@ class ExplainOptionTest {
     Path file = directory.resolve("cut.log");
     check(OVERLAP, "leader@a AND leader@b", "--shiviz", file, "--stamps", stamps).expect(1);
     List<String> lines = Files.readAllLines(file);
-    assertThat(lines.subList(0, 2)).containsExactly("(?<host>\\S+) (?<clock>{.*})\\n(?<event>.*)", "");
+    assertThat(lines.subList(0, 2))
+        .containsExactly("(?<host>\\S+) (?<clock>{.*})\\n(?<event>.*)", "");
     Map<String, Integer> counters = new HashMap<>();
     Map<String, JsonNode> atCut = new HashMap<>();
     for (int i = 2; i < lines.size(); i += 2) {
@@ -106,12 +107,15 @@ class ExplainOptionTest {
       }
     }
     assertThat(counters).doesNotContainKey("constructor");
-    assertThat(atCut.get("b").get("a").asInt()).isPositive().isLessThan(atCut.get("a").get("a").asInt());
+    assertThat(atCut.get("b").get("a").asInt())
+        .isPositive()
+        .isLessThan(atCut.get("a").get("a").asInt());
   }
 
   @Test
   void explainingIsRefusedWithJson() throws IOException {
-    assertThat(check(OVERLAP, "leader@a", "--explain", "--json").expect(2).err()).contains("--json");
+    assertThat(check(OVERLAP, "leader@a", "--explain", "--json").expect(2).err())
+        .contains("--json");
   }
 
   private Outcome check(String trace, String condition, Object... options) throws IOException {

@@ -166,7 +166,10 @@ class LivePageTest {
       IntStream.range(0, LOCKS).forEach(key -> holder.keyedFlag("lock").set(key, true));
     }
     Runnable talk =
-        () -> workers.get(random.nextInt(WORKERS)).accept(workers.get(random.nextInt(WORKERS)).stamp());
+        () ->
+            workers
+                .get(random.nextInt(WORKERS))
+                .accept(workers.get(random.nextInt(WORKERS)).stamp());
     IntStream.range(0, 20 * WORKERS).forEach(i -> talk.run());
     for (boolean waiting : new boolean[] {true, false}) {
       Collections.shuffle(workers, random);
@@ -189,7 +192,9 @@ class LivePageTest {
     try (shipper) {
       TestCluster.eventually(
           "all is confirmed",
-          () -> cluster.client.histories(run).stream().mapToLong(StoredHistory::length).sum() == total);
+          () ->
+              cluster.client.histories(run).stream().mapToLong(StoredHistory::length).sum()
+                  == total);
       cluster.client.finishRun(run, RunFinish.of(null));
       assertThat(cluster.client.awaitVerdicts(run, TestCluster.PATIENCE)).isTrue();
     }

@@ -7,6 +7,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.watch.Names;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,8 +21,15 @@ final class DetectionLayout {
 
   private final Page page;
   private final int maxRows;
+  private final List<String> chosen;
 
   DetectionLayout(Page page, int maxRows) {
+    this(page, maxRows, List.of());
+  }
+
+  /** The rows of the {@code chosen} processes come first, so that a wide cut shows them. */
+  DetectionLayout(Page page, int maxRows, List<String> chosen) {
+    this.chosen = chosen;
     this.page = page;
     this.maxRows = maxRows;
   }
@@ -51,7 +59,10 @@ final class DetectionLayout {
   }
 
   private void intervals(Detection detection) {
-    List<CutEntry> cut = detection.cut();
+    List<CutEntry> cut =
+        detection.cut().stream()
+            .sorted(Comparator.comparing(entry -> !chosen.contains(entry.process())))
+            .toList();
     Table table = new Table("process", "interval", "from", "to", "proof", "note");
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
       table.add(

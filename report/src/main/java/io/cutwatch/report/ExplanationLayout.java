@@ -32,8 +32,9 @@ final class ExplanationLayout {
     Reported detection = explanation.detection();
     Excerpt excerpt = explanation.excerpt();
     if (detection != null) {
-      new DetectionLayout(page, maxRows).detection(detection, true);
-      news(requireNonNull(excerpt));
+      new DetectionLayout(page, maxRows, hearers(requireNonNull(excerpt)))
+          .detection(detection, true);
+      news(excerpt);
       return;
     }
     WatchReport watch = requireNonNull(explanation.watch());
@@ -64,11 +65,15 @@ final class ExplanationLayout {
     }
     page.table(table);
     long inCut = excerpt.lanes().stream().filter(lane -> lane.interval() != null).count();
-    long shown = excerpt.heard().stream().map(News::hearer).distinct().count();
+    long shown = hearers(excerpt).size();
     if (shown < inCut) {
       page.sentence(
           "That is for " + shown + " of the cut's " + Units.number(inCut) + " processes.");
     }
+  }
+
+  private static List<String> hearers(Excerpt excerpt) {
+    return excerpt.heard().stream().map(news -> name(excerpt, news.hearer())).distinct().toList();
   }
 
   private static String lastHeard(News news, Interval interval) {

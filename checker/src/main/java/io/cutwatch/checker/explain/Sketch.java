@@ -23,7 +23,7 @@ final class Sketch {
   private static final int MAX_DETAILED_LANES = 32;
   private static final int MAX_LANES_FOR_CONTEXT = 10;
   private static final int EVENTS_AROUND_AN_END = 2;
-  private static final int RECEIVES_AROUND_AN_END = 2;
+  private static final int RECEIVES_AROUND_AN_END = 1;
 
   private static final class Lane {
     final int index;

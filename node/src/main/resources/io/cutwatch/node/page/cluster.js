@@ -15,7 +15,7 @@ export function showCluster({ nodes, hosts, runs }, here) {
     `${nodes.filter((node) => node.up).length} of ${count(nodes.length, "node")} up`);
   update("cluster",
     html("h2", {}, "Cluster"),
-    table([["node", "", "disk", "free", "heap"], ...nodes.map(nodeRow)]),
+    table([["node", "", "disk", "free"], ...nodes.map(nodeRow)]),
     nodes.filter((node) => node.up).map(problems),
     worst(hosts, ["host", "hosts"], (host) => (host.connected ? host.spool_bytes : Number.MAX_VALUE),
       ["", "in its spool"],
@@ -32,7 +32,7 @@ export function showCluster({ nodes, hosts, runs }, here) {
 }
 
 function nodeRow(node) {
-  const sizes = [node.disk_used_bytes, node.disk_free_bytes, node.heap_used_bytes];
+  const sizes = [node.disk_used_bytes, node.disk_free_bytes];
   return [
     node.address,
     badge(health(node), health(node) === "up" && node.leader ? "leader" : health(node)),

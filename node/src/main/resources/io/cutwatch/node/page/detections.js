@@ -36,7 +36,7 @@ export async function showDetections(report, here, isCurrent) {
         turn("Oldest", skip > 0, PAGE))),
     total > 0
       ? table([
-        ["#", "watch", "where", "at", "wall clock"],
+        ["#", "watch", "where", "at"],
         ...headlines.toReversed().map((headline) => row(headline, here)),
       ])
       : html("p", { class: "empty" }, "Nothing has been detected."));
@@ -55,8 +55,7 @@ function row(headline, here) {
       "aria-current": sequence === here.detection,
     }, number(sequence)),
     headline.watch,
-    [processes.join(", ") + others, keys.length > 0 && html("code", {}, ` ${keys.join(", ")}`)],
+    [keys.length > 0 && html("code", {}, `${keys.join(", ")} `), processes.join(", ") + others],
     headline.micros === undefined ? "" : time(headline.micros),
-    { true: "overlapped", false: "apart" }[headline.overlapped_on_wall_clock],
   ];
 }

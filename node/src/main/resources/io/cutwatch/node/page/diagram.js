@@ -40,7 +40,7 @@ export function diagram(excerpt, room) {
           lanes.map((row) => drawLane(row, width)),
           messages.map((message) => drawMessage(message, excerpt.direct, hasCut)),
           hasCut && drawCut(lanes, height),
-          lanes.map((row) => drawEvents(row, width))))),
+          lanes.map((row) => drawEvents(row, width, excerpt))))),
     html("figcaption", {},
       key("interval", "the part holds"),
       hasCut && key("cut", "a cut at which all hold"),
@@ -56,10 +56,13 @@ function arrangeRows({ lanes, heard, messages }) {
   const isMain = (index) => heard.length === 0
     ? lanes[index].interval !== undefined
     : heard.some((news) => news.hearer === index || news.about === index);
-  const entrance = (index) => isMain(index)
-    ? lanes[index].interval.start?.time ?? 0
-    : Math.min(...messages.filter((message) => message.from === index).map((m) => m.sent_at + 0.5));
   const shown = [...lanes.keys()].filter((index) => lanes[index].detailed);
+  const start = (index) => lanes[index].interval.start?.time ?? 0;
+  const firstStart = Math.min(...shown.filter(isMain).map(start));
+  const firstSend = (index) =>
+    Math.min(...messages.filter((message) => message.from === index).map((m) => m.sent_at));
+  const entrance = (index) =>
+    isMain(index) ? start(index) : Math.max(firstStart, firstSend(index)) + 0.5;
   const rows = new Map();
   let top = 6;
   for (const index of shown.sort((a, b) => entrance(a) - entrance(b))) {
@@ -166,8 +169,8 @@ function drawCut([{ cutX }], height) {
 
 const describe = (event) => event.what + (event.note === undefined ? "" : ` (${event.note})`);
 
-// On a main lane, events are named where there is room, an interval's ends first.
-function drawEvents(row, width) {
+// A main lane names its interval's ends and, where there is room, what the others had heard of.
+function drawEvents(row, width, { lanes, heard }) {
   const { events, interval } = row.lane;
   const taken = { above: [], below: [] };
   const label = (event, sides, kind, lean = 0) => {
@@ -181,11 +184,15 @@ function drawEvents(row, width) {
   };
   const ends = [interval?.start, interval?.end].filter(Boolean);
   const isEnd = (event) => ends.some((end) => end.time === event.time);
+  const wasHeard = (event) =>
+    heard.some((news) => lanes[news.about] === row.lane && news.event?.time === event.time);
   return [
     // They lean outward, away from the cut.
     ends.map((event) =>
       label(event, ["above", "below"], "label end", event === interval.start ? -1 : 1)),
-    events.filter((event) => !isEnd(event)).map((event) => label(event, ["below", "above"], "label")),
+    events
+      .filter((event) => !isEnd(event) && (wasHeard(event) || event.note !== undefined))
+      .map((event) => label(event, ["below", "above"], "label")),
     events.map((event, i) => [
       i > 0 && drawSkipped(row, events[i - 1], event),
       svg("circle", {

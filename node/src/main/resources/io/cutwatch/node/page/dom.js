@@ -22,8 +22,11 @@ export const svg = (tag, attributes = {}, ...children) =>
 export const table = ([headings, ...rows]) =>
   html("div", { class: "scroll" },
     html("table", {},
-      html("thead", {}, html("tr", {}, headings.map((cell) => html("th", {}, cell)))),
-      html("tbody", {}, rows.map((row) => html("tr", {}, row.map((cell) => html("td", {}, cell)))))));
+      html("thead", {}, html("tr", {}, headings.map((text) => html("th", {}, text)))),
+      html("tbody", {}, rows.map((row) => html("tr", {}, row.map(cell))))));
+
+// Short text, such as a name or a time, is never broken across lines.
+const cell = (content) => html("td", { class: content.length > 30 && "long" }, content);
 
 export const badge = (kind, text) => html("span", { class: `badge ${kind}` }, text);
 

@@ -22,7 +22,8 @@ export function showRuns(runs, here) {
 
 export function showWatches(report, status, here) {
   const checked = status?.runs.find((run) => run.name === report.run)?.watches ?? [];
-  const rows = report.watches.map((watch) =>
+  const detectedFirst = (a, b) => (b.detection_count > 0) - (a.detection_count > 0);
+  const rows = report.watches.toSorted(detectedFirst).map((watch) =>
     watchRow(report, watch, checked.find((each) => each.name === watch.name), here));
   update("watches", rows.length > 0 ? rows : html("p", { class: "empty" }, "No watch yet."));
 }
@@ -33,7 +34,8 @@ function watchRow(report, watch, progress, here) {
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
     watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,
-    !report.settled && progress && `lag ${bytes(progress.lag_bytes)}`,
+    !report.settled && (chosen || progress?.lag_bytes > 0) && progress
+      && `lag ${bytes(progress.lag_bytes)}`,
     !chosen && gaps.length > 0 && count(gaps.length, "gap"),
     chosen && !report.settled && progress?.waiting_for && `waits for ${progress.waiting_for}`,
   ];
