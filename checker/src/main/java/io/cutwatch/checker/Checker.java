@@ -157,9 +157,11 @@ public final class Checker {
         run, detection, condition == null ? null : ConditionParser.parse(condition), detailed);
   }
 
-  /** Starts to explain why a watch has not held. */
+  /** Starts to explain why a watch has not held. In a finished run, it waits for the conclusion. */
   public Inquiry explain(String watch) {
-    return new MissInquiry(run, watches.get(watch));
+    WatchChecker asked = Objects.requireNonNull(watches.get(watch), watch);
+    return new MissInquiry(
+        run, asked, () -> !run.facts().finished() || concludedVersions.containsKey(watch));
   }
 
   private List<Gap> gaps() {

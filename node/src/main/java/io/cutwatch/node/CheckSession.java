@@ -2,9 +2,11 @@ package io.cutwatch.node;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchProgress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +14,7 @@ import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One life of a run's checker, from its checkpoint or from nothing. For one thread alone. */
 final class CheckSession implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(CheckSession.class.getName());
+  private static final long LAST_COMMIT_NANOS = 1_000_000_000;
 
   private final String run;
   private final Ledger ledger;
@@ -120,15 +124,31 @@ final class CheckSession implements AutoCloseable {
     for (Watch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
           && Placement.needsChecking(watch)) {
-        outbox.open(watch.name(), watch.id());
-        checker.addWatch(watch.spec());
+        add(watch);
       }
     }
   }
 
+  private void add(Watch watch) {
+    outbox.open(watch.name(), watch.id());
+    checker.addWatch(watch.spec());
+  }
+
   /** Does a slice of work on the questions, and returns whether there is more to do at once. */
   boolean answer(Questions questions) {
-    return questions.work(checker);
+    return factsVersion >= 0 && questions.work(this);
+  }
+
+  Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
+    return checker.explain(detection, condition, detailed);
+  }
+
+  /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
+  Inquiry explain(String watch) {
+    if (!outbox.watchIds().containsKey(watch)) {
+      add(ledger.view().run(run).watch(watch));
+    }
+    return checker.explain(watch);
   }
 
   boolean findingsCommitted() {
@@ -144,6 +164,17 @@ final class CheckSession implements AutoCloseable {
       unstored = new Unstored(checkpoint, outbox.mark());
       storeCheckpointIfSafe();
     }
+  }
+
+  /** No later call will store this one, so it first waits a little for the findings' commit. */
+  void lastCheckpoint() throws IOException {
+    long startNanos = System.nanoTime();
+    while (!outbox.isEmpty() && System.nanoTime() - startNanos < LAST_COMMIT_NANOS) {
+      outbox.pump(System.nanoTime());
+      LockSupport.parkNanos(LAST_COMMIT_NANOS / 500);
+    }
+    storeCheckpointIfSafe();
+    checkpoint();
   }
 
   private void storeCheckpointIfSafe() throws IOException {

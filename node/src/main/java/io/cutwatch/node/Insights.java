@@ -1,7 +1,6 @@
 package io.cutwatch.node;
 
 import io.cutwatch.api.DebuggerException;
-import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
@@ -48,7 +47,7 @@ final class Insights {
   }
 
   Insight answer(Question question) {
-    Function<Checker, Inquiry> inquiry = inquiryFor(question);
+    Function<CheckSession, Inquiry> inquiry = inquiryFor(question);
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     CompletableFuture<Insight> answer = open(question.run(), deadlineNanos).ask(inquiry);
     try {
@@ -58,6 +57,9 @@ final class Insights {
     } catch (InterruptedException e) {
       throw Threads.interrupted(e);
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof BadInputException refusal) {
+        throw refusal;
+      }
       if (e.getCause() instanceof UncheckedIOException unreadable) {
         throw new UnavailableException("cannot read the run: " + unreadable.getMessage());
       }
@@ -82,10 +84,10 @@ final class Insights {
     return new UnavailableException("its checker has yet to read that part of the run");
   }
 
-  private Function<Checker, Inquiry> inquiryFor(Question question) {
+  private Function<CheckSession, Inquiry> inquiryFor(Question question) {
     String watch = question.watch();
     if (watch != null) {
-      return checker -> checker.explain(watch);
+      return session -> session.explain(watch);
     }
     Detection detection = detection(question);
     for (String process : question.processes()) {
@@ -95,7 +97,7 @@ final class Insights {
       }
     }
     String condition = conditionOf(question, detection.watch());
-    return checker -> checker.explain(detection, condition, question.processes());
+    return session -> session.explain(detection, condition, question.processes());
   }
 
   private Detection detection(Question question) {

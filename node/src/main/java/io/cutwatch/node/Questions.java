@@ -1,6 +1,5 @@
 package io.cutwatch.node;
 
-import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.model.Insight;
 import java.io.UncheckedIOException;
@@ -18,11 +17,11 @@ final class Questions {
   private static final int MAX_WAITING = 16;
 
   private static final class Asked {
-    final Function<Checker, Inquiry> begin;
+    final Function<CheckSession, Inquiry> begin;
     final CompletableFuture<Insight> answer = new CompletableFuture<>();
     @Nullable Inquiry inquiry;
 
-    Asked(Function<Checker, Inquiry> begin) {
+    Asked(Function<CheckSession, Inquiry> begin) {
       this.begin = begin;
     }
   }
@@ -30,7 +29,7 @@ final class Questions {
   private final Queue<Asked> waiting = new ConcurrentLinkedQueue<>();
 
   /** Completing or cancelling the result withdraws the question. */
-  CompletableFuture<Insight> ask(Function<Checker, Inquiry> begin) {
+  CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> begin) {
     if (hasAny() && waiting.size() >= MAX_WAITING) {
       throw new UnavailableException("too many explanations of this run are being worked out");
     }
@@ -50,9 +49,9 @@ final class Questions {
   }
 
   /** Returns whether there is more to do at once. */
-  boolean work(Checker checker) {
+  boolean work(CheckSession session) {
     for (Asked asked : waiting) {
-      if (!asked.answer.isDone() && step(asked, checker)) {
+      if (!asked.answer.isDone() && step(asked, session)) {
         return true;
       }
     }
@@ -60,9 +59,9 @@ final class Questions {
   }
 
   /** False if the question waits for history, and so gives way to the next. */
-  private boolean step(Asked asked, Checker checker) {
+  private boolean step(Asked asked, CheckSession session) {
     try {
-      Inquiry inquiry = asked.inquiry == null ? asked.begin.apply(checker) : asked.inquiry;
+      Inquiry inquiry = asked.inquiry == null ? asked.begin.apply(session) : asked.inquiry;
       asked.inquiry = inquiry;
       boolean more = inquiry.step();
       Insight answer = inquiry.answer();

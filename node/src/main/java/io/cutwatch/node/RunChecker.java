@@ -1,6 +1,5 @@
 package io.cutwatch.node;
 
-import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
@@ -110,7 +109,7 @@ final class RunChecker implements GrowthListener {
   }
 
   /** Has the checker's thread work the inquiry out, between its steps. */
-  CompletableFuture<Insight> ask(Function<Checker, Inquiry> inquiry) {
+  CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> inquiry) {
     CompletableFuture<Insight> answer = questions.ask(inquiry);
     inbox.wake();
     ensureThread();
@@ -233,7 +232,7 @@ final class RunChecker implements GrowthListener {
     }
     lastProgress = session.progress();
     if (setting.checkpoints() && setting.ledger().view().findRun(run).isPresent()) {
-      session.checkpoint();
+      session.lastCheckpoint();
     }
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class ExplainTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2);
   private static final List<WatchSpec> WATCHES =
       List.of(
           new WatchSpec("split", "leader@a AND leader@b", null),
@@ -30,7 +31,7 @@ class ExplainTest {
 
   @Test
   void everyNodeExplainsALiveRunAndOneThatIsLongOver(@TempDir Path root) throws Exception {
-    try (var cluster = new TestCluster(root, 3, null)) {
+    try (var cluster = new TestCluster(root, NODES.size(), null)) {
       Debugger client = cluster.client;
       cluster.startShipper();
       client.startRun("r", RunStart.watching(WATCHES));
@@ -56,15 +57,24 @@ class ExplainTest {
           .containsExactly(tuple(false, false), tuple(true, true));
       assertThat(whole.excerpt().heard().get(1).event().note()).isEqualTo("released");
 
-      // A watch that has concluded is never checked again, so only a checkpoint has its near miss.
-      List.of(0, 1, 2).parallelStream().forEach(cluster::stop);
-      List.of(0, 1, 2).forEach(node -> cluster.start(node, NodeConfig.Start.RESTART));
-      for (Address node : cluster.addresses) {
-        assertThat(explain(node)).isEqualTo(whole);
+      List<Workspace> workspaces =
+          NODES.stream()
+              .map(n -> new Workspace(cluster.directory(n).resolve("checkers"), "r"))
+              .toList();
+      TestCluster.eventually(
+          "both racers have left a checkpoint",
+          () -> workspaces.stream().filter(Workspace::hasCheckpoint).count() >= Placement.RACERS);
+      for (boolean withCheckpoints : new boolean[] {true, false}) {
+        NODES.parallelStream().forEach(cluster::stop);
+        for (Workspace workspace : withCheckpoints ? List.<Workspace>of() : workspaces) {
+          workspace.erase();
+        }
+        NODES.forEach(node -> cluster.start(node, NodeConfig.Start.RESTART));
+        assertThat(client.explainWatch("r", "double-lock").excerpt().lanes())
+            .extracting(lane -> lane.interval().terms().get(0))
+            .containsExactly("lock[7]@a", "lock[7]@b");
+        cluster.addresses.forEach(node -> assertThat(explain(node)).isEqualTo(whole));
       }
-      assertThat(client.explainWatch("r", "double-lock").excerpt().lanes())
-          .extracting(lane -> lane.interval().terms().get(0))
-          .containsExactly("lock[7]@a", "lock[7]@b");
 
       refusesWhatIsNotThere(client);
       client.removeWatch("r", "split");

@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /**
  * Explains why a watch has not held. Among the few intervals that its matchers kept, it seeks the
@@ -22,34 +22,33 @@ public final class MissInquiry extends Inquiry {
   private record Pair(Holding ended, Holding started) {}
 
   private final RunIndex run;
-  private final @Nullable WatchChecker watch;
+  private final WatchChecker watch;
+  private final BooleanSupplier caughtUp;
   private final Deque<Pair> pairs = new ArrayDeque<>();
   private List<Insight.PartCount> parts = List.of();
   private long effortLeft = SEARCH_EFFORT;
 
-  /** The watch is null if this checker does not have it, and so knows nothing of it. */
-  public MissInquiry(RunIndex run, @Nullable WatchChecker watch) {
+  public MissInquiry(RunIndex run, WatchChecker watch, BooleanSupplier caughtUp) {
     super(run.effort());
     this.run = run;
     this.watch = watch;
-    once(watch == null ? this::tryNextPair : () -> gather(watch));
+    this.caughtUp = caughtUp;
+    once(this::gather);
   }
 
   @Override
   boolean isReady() {
-    return true;
+    return caughtUp.getAsBoolean();
   }
 
-  private void gather(WatchChecker checker) {
+  private void gather() {
     parts =
-        checker.partCounts().stream()
+        watch.partCounts().stream()
             .sorted(Comparator.comparingLong(Insight.PartCount::held))
             .limit(MAX_PARTS)
             .toList();
     List<Holding> byStart =
-        checker.recentIntervals().stream()
-            .sorted(Comparator.comparingLong(Holding::start))
-            .toList();
+        watch.recentIntervals().stream().sorted(Comparator.comparingLong(Holding::start)).toList();
     List<Holding> lastEnded =
         byStart.stream()
             .filter(holding -> holding.end() != Holding.OPEN)
@@ -58,19 +57,19 @@ public final class MissInquiry extends Inquiry {
     // Among many parts the latest few mostly overlap, so it goes back in growing strides.
     for (int i = 0; i < lastEnded.size(); i += 1 + i / 2) {
       Holding ended = lastEnded.get(i);
-      if (!checker.endedBeforeArming(ended)) {
-        once(() -> pairUp(checker, ended, byStart));
+      if (!watch.endedBeforeArming(ended)) {
+        once(() -> pairUp(ended, byStart));
       }
     }
     once(this::tryNextPair);
   }
 
   /** The first two to start after it come closest, and the last is the surest to follow it. */
-  private void pairUp(WatchChecker checker, Holding ended, List<Holding> byStart) {
+  private void pairUp(Holding ended, List<Holding> byStart) {
     List<Holding> later =
         byStart.stream()
             .filter(started -> started.timeline() != ended.timeline())
-            .filter(started -> started.start() > ended.end() || checker.tooFar(ended, started))
+            .filter(started -> started.start() > ended.end() || watch.tooFar(ended, started))
             .toList();
     for (int i = 0; i < later.size(); i++) {
       if (i < 2 || i == later.size() - 1) {
@@ -81,7 +80,7 @@ public final class MissInquiry extends Inquiry {
 
   private void tryNextPair() {
     Pair pair = pairs.poll();
-    if (pair == null || watch == null || effortLeft <= 0) {
+    if (pair == null || effortLeft <= 0) {
       conclude(new Insight(null, parts, null));
       return;
     }
