@@ -20,11 +20,13 @@ final class Losses {
 
   private final Run run;
   private final List<Gap> gaps;
+  private final boolean checkedToTheEnd;
   private final Map<Long, String> processByHistory = new TreeMap<>();
 
   Losses(Run run, List<Peer.Held> stored, Report report) {
     this.run = run;
     gaps = report.watches().stream().flatMap(watch -> watch.gaps().stream()).toList();
+    checkedToTheEnd = report.settled() && !report.watches().isEmpty();
     for (Gap gap : gaps) {
       if (gap.history() != null) {
         processByHistory.put(HistoryIds.parse(gap.history()), gap.process());
@@ -42,7 +44,7 @@ final class Losses {
     if (process == null) {
       throw unknown("history", id);
     }
-    return List.of(new RunFacts.Loss(history, process, CAUSE));
+    return unlessWhole(List.of(new RunFacts.Loss(history, process, CAUSE)), process);
   }
 
   List<RunFacts.Loss> ofProcess(String name) {
@@ -53,7 +55,7 @@ final class Losses {
             .map(history -> new RunFacts.Loss(history.getKey(), process, CAUSE))
             .toList();
     if (!losses.isEmpty()) {
-      return losses;
+      return unlessWhole(losses, process);
     }
     List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
     boolean awaited =
@@ -62,6 +64,22 @@ final class Losses {
       throw unknown("process", process);
     }
     return List.of(new RunFacts.Loss(null, process, CAUSE));
+  }
+
+  /** Abandoning is final, so it must not turn a history that arrived whole into a gap. */
+  private List<RunFacts.Loss> unlessWhole(List<RunFacts.Loss> losses, String process) {
+    List<RunFacts.Loss> missing =
+        losses.stream().filter(loss -> !checkedToTheEnd || hasGap(loss)).toList();
+    if (missing.isEmpty()) {
+      throw new BadInputException(
+          "the history of " + Names.excerpt(process) + " is whole, so there is nothing to abandon");
+    }
+    return missing;
+  }
+
+  private boolean hasGap(RunFacts.Loss loss) {
+    String history = HistoryIds.format(Objects.requireNonNull(loss.history()));
+    return gaps.stream().anyMatch(gap -> history.equals(gap.history()));
   }
 
   private BadInputException unknown(String kind, String name) {

@@ -200,6 +200,8 @@ class ClusterTest {
     WatchReport watch = cluster.finalReport("abandoned").watches().get(0);
     assertThat(watch.verdict()).isEqualTo(INCOMPLETE);
     assertThat(watch.gaps()).allMatch(Gap::lost).extracting(Gap::process).contains("ghost", "*");
+    assertThatThrownBy(() -> client.abandon("abandoned", new Abandon(Abandon.Kind.PROCESS, "a")))
+        .hasMessageContaining("is whole");
   }
 
   @Test
