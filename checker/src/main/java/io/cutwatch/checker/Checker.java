@@ -50,8 +50,8 @@ public final class Checker {
 
   public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
     this.findings = findings;
-    scratch = new Scratch(file, memoryBytes / 2);
-    run = new RunIndex(source, scratch, memoryBytes / 2);
+    scratch = new Scratch(file, memoryBytes - memoryBytes / 3);
+    run = new RunIndex(source, scratch, memoryBytes / 3);
     intake = new Intake(run);
     handoffs = new Handoffs(run);
   }

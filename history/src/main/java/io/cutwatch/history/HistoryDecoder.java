@@ -20,6 +20,10 @@ import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * Reads the records of one history, in the format that {@code HistoryFormat} describes.
  *
@@ -40,6 +44,9 @@ public final class HistoryDecoder {
   public static final int TIME_BITS = 47;
 
   private static final long MAX_TIME = (1L << TIME_BITS) - 1;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes = {};
   private int at;
@@ -80,17 +87,41 @@ public final class HistoryDecoder {
    * @throws CorruptHistoryException if no history has these bytes
    */
   public int next() {
+    if (limit - at >= Long.BYTES) {
+      // Most records are a short receive. Finding its two numbers' ends in one word avoids the
+      // mispredicted branch that each would otherwise cost.
+      long word = (long) WORD.get(bytes, at);
+      int headBits = Long.numberOfTrailingZeros(~word & 0x80_8080L) + 1;
+      int deltaBits = Long.numberOfTrailingZeros(~(word >>> headBits) & 0x8080_8080L) + 1;
+      if ((word & 1) == 0 && headBits + deltaBits < Long.SIZE) {
+        at += (headBits + deltaBits) / Byte.SIZE;
+        return heard(sevens(word, headBits) >>> 1, unzigzag(sevens(word >>> headBits, deltaBits)));
+      }
+    }
+    return nextOfAnySize();
+  }
+
+  /** The number in the low seven bits of each of up to four bytes. */
+  private static long sevens(long word, int bits) {
+    long own = word & ((1L << bits) - 1);
+    return (own & 0x7f)
+        | ((own >> 1) & 0x3f80)
+        | ((own >> 2) & 0x1f_c000)
+        | ((own >> 3) & 0xfe0_0000);
+  }
+
+  private int nextOfAnySize() {
     int start = at;
     long head = varint();
-    int type = (head & 1) == 0 ? heard(head >>> 1) : other((int) (head >> 1) & 15, head >>> 5);
+    int type =
+        (head & 1) == 0 ? heard(head >>> 1, signed()) : other((int) (head >> 1) & 15, head >>> 5);
     if (type == INCOMPLETE) {
       at = start;
     }
     return type;
   }
 
-  private int heard(long peer) {
-    long delta = signed();
+  private int heard(long peer, long delta) {
     if (cutShort()) {
       return INCOMPLETE;
     }
@@ -207,7 +238,10 @@ public final class HistoryDecoder {
   }
 
   private long signed() {
-    long zigzag = varint();
+    return unzigzag(varint());
+  }
+
+  private static long unzigzag(long zigzag) {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 

@@ -48,7 +48,7 @@ public final class Intake {
     }
     if (surveyedVersion != run.version()) {
       surveyedVersion = run.version();
-      survey();
+      run.updateWholeThrough();
     }
     ripeness.update(
         backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), backlog.size(), nowNanos);
@@ -62,15 +62,6 @@ public final class Intake {
     } else {
       unread.clear(timeline.number());
     }
-  }
-
-  private void survey() {
-    long whole = Long.MAX_VALUE;
-    for (Timeline timeline : run.all()) {
-      long through = run.frontier().wholeThrough(timeline.number());
-      whole = Math.min(whole, Math.min(through, timeline.breaks().firstHole()));
-    }
-    run.setWholeThrough(whole);
   }
 
   public boolean hasBacklog() {

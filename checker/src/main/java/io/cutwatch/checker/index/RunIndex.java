@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The timelines of one run, which all of its watches share. */
 public final class RunIndex {
+  /** When a process first raised a flag. */
+  public record FirstRaise(Timeline timeline, int flag, long position) {}
+
   private final HistorySource source;
   private final Scratch scratch;
   private final BlockCache cache;
@@ -27,6 +30,9 @@ public final class RunIndex {
   private final List<Timeline> opened = new ArrayList<>();
   private final Long2ObjectHashMap<Timeline> byHistory = new Long2ObjectHashMap<>();
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
+
+  private final List<FirstRaise> firstRaises = new ArrayList<>();
+  private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
   private long version;
@@ -76,6 +82,15 @@ public final class RunIndex {
     return byProcess.getOrDefault(process, List.of());
   }
 
+  /** In the order in which they were read. */
+  public List<FirstRaise> firstRaises() {
+    return firstRaises;
+  }
+
+  void noteHole(long time) {
+    firstHole = Math.min(firstHole, time);
+  }
+
   public RunFacts facts() {
     return facts;
   }
@@ -122,8 +137,11 @@ public final class RunIndex {
     return wholeThrough;
   }
 
-  void setWholeThrough(long time) {
-    wholeThrough = time;
+  void updateWholeThrough() {
+    wholeThrough = firstHole;
+    for (int number = 0; number < timelines.size(); number++) {
+      wholeThrough = Math.min(wholeThrough, frontier.wholeThrough(number));
+    }
   }
 
   public FlagNames flagNames() {
@@ -162,6 +180,9 @@ public final class RunIndex {
     }
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
     frontier.save(out);
+    out.put(firstHole).put(firstRaises.size());
+    firstRaises.forEach(
+        first -> out.put(first.timeline.number()).put(first.flag).put(first.position));
   }
 
   public void load(Loader in) {
@@ -173,5 +194,9 @@ public final class RunIndex {
       opened(numbered(number));
     }
     frontier.load(in);
+    firstHole = in.nextLong();
+    for (int left = in.nextInt(); left > 0; left--) {
+      firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
+    }
   }
 }

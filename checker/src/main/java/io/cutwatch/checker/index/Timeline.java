@@ -101,12 +101,18 @@ public final class Timeline {
       }
       case PEER -> blocks.addPeer(run.timeline(record.id()).number);
       case FLAG -> blocks.addFlag(run.flagNames().declare(record.text()));
-      case RAISE, RAISE_KEY -> count(2 * flag);
+      case RAISE, RAISE_KEY -> {
+        if (changeCount(flag, true) == 0) {
+          run.firstRaises().add(new RunIndex.FirstRaise(this, flag, record.position()));
+        }
+        count(2 * flag);
+      }
       case LOWER, LOWER_KEY -> count(2 * flag + 1);
       case DAMAGE -> breaks.damaged(record.time(), record.wall());
       case TAINT -> breaks.taint(record.time());
       case GAP, RESUME, RESTART -> {
         breaks.split(record.time(), type);
+        run.noteHole(breaks.firstHole());
         ended = false;
       }
       case SKIP -> breaks.skippedTo(record.time());

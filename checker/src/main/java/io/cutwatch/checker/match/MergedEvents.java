@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +24,17 @@ final class MergedEvents {
   /** A feed rests on an event of no interest after skipping this many, to let others work. */
   private static final int MAX_SKIPS = 1024;
 
-  /** One process's events. */
+  /** The events of one process, from when it first raised one of the flags. */
   static final class Feed {
     final Timeline timeline;
     final EventCursor cursor;
     private long nextTime;
     private long rank;
     private boolean queued;
-    private boolean hasRaised;
 
-    Feed(Timeline timeline) {
-      this.timeline = timeline;
-      cursor = new EventCursor(timeline);
+    Feed(FirstRaise first) {
+      timeline = first.timeline();
+      cursor = new EventCursor(timeline, first.position() - 1);
     }
   }
 
@@ -50,6 +49,7 @@ final class MergedEvents {
   private final PriorityQueue<Feed> ripe = new PriorityQueue<>(OLDEST_FIRST);
   private final PriorityQueue<Feed> unripe = new PriorityQueue<>(OLDEST_FIRST);
   private long polledVersion = -1;
+  private int firstRaisesSeen;
 
   MergedEvents(RunIndex run, BitSet flags, boolean byWall) {
     this.byWall = byWall;
@@ -68,34 +68,23 @@ final class MergedEvents {
       return;
     }
     polledVersion = run.version();
-    addFeeds(run.opened().size());
+    addFeeds(run.firstRaises().size());
     for (Feed feed : feeds) {
       if (!feed.queued) {
-        feed.hasRaised = feed.hasRaised || hasRaisedAny(feed.timeline);
-        if (feed.hasRaised) {
-          queue(feed, ripeness);
-        } else {
-          feed.cursor.skipAll();
-        }
+        queue(feed, ripeness);
       }
     }
   }
 
-  private void addFeeds(int count) {
-    while (feeds.size() < count) {
-      Feed feed = new Feed(run.opened().get(feeds.size()));
-      feeds.add(feed);
-      byTimeline.put(feed.timeline.number(), feed);
-    }
-  }
-
-  private boolean hasRaisedAny(Timeline timeline) {
-    for (int flag = flags.nextSetBit(0); flag >= 0; flag = flags.nextSetBit(flag + 1)) {
-      if (timeline.changeCount(flag, true) > 0) {
-        return true;
+  private void addFeeds(int firstRaises) {
+    while (firstRaisesSeen < firstRaises) {
+      FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
+      if (flags.get(first.flag()) && !byTimeline.containsKey(first.timeline().number())) {
+        Feed feed = new Feed(first);
+        feeds.add(feed);
+        byTimeline.put(feed.timeline.number(), feed);
       }
     }
-    return false;
   }
 
   /** The feed with the oldest ripe event, if any. Then call {@link #pass}. */
@@ -137,7 +126,8 @@ final class MergedEvents {
   }
 
   long through(Timeline timeline) {
-    return Objects.requireNonNull(byTimeline.get(timeline.number())).cursor.through();
+    Feed feed = byTimeline.get(timeline.number());
+    return feed == null ? timeline.known() : feed.cursor.through();
   }
 
   boolean isDrained() {
@@ -152,7 +142,7 @@ final class MergedEvents {
   }
 
   void save(Saver out) {
-    out.put(feeds.size());
+    out.put(firstRaisesSeen);
     feeds.forEach(feed -> feed.cursor.save(out));
   }
 
