@@ -33,7 +33,7 @@ public final class Audit implements Callable<Integer> {
   @Option(names = "--stamps", split = ",", description = "Default: direct,vector.")
   List<String> stamps = List.of("direct", "vector");
 
-  @Option(names = "--jobs", description = "Scenarios at a time, of two cores each. Default: 1.")
+  @Option(names = "--jobs", description = "Scenarios at a time, of four cores each. Default: 1.")
   int jobs = 1;
 
   @Parameters(paramLabel = "SCENARIO", description = "Default: all but the long ones.")

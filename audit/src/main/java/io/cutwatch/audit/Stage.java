@@ -148,7 +148,9 @@ final class Stage {
     long shipperKib = checkServers(shippers(), SHIPPER_RESIDENT_KIB);
     stopEverything();
     List<String> nodes = cluster.members().stream().map(Server::name).toList();
-    return new Judge(new Truth(lives), expected, findings).judge(record(), nodes)
+    List<Truth.Diary> diaries =
+        lives.stream().map(life -> new Truth.Diary(life.identity(), life.id(), life.diary())).toList();
+    return new Judge(new Truth(diaries), expected, findings).judge(record(), nodes)
         + "; node %,d MiB, shipper %d MiB".formatted(nodeKib >> 10, shipperKib >> 10);
   }
 

@@ -10,6 +10,7 @@ import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 
 /** What really happened, from the application's diaries, and the oracle's answers about it. */
 final class Truth {
+  /** What one {@link Life} wrote. */
+  record Diary(String identity, String life, Path file) {}
+
   private record Line(String note, Step step) {}
 
   private final List<Step> steps = new ArrayList<>();
@@ -32,10 +36,10 @@ final class Truth {
   private final LongStream.Builder calls = LongStream.builder();
   private final long[] callNanos;
 
-  Truth(List<Life> lives) throws IOException {
+  Truth(List<Diary> diaries) throws IOException {
     Map<String, Queue<Line>> histories = new LinkedHashMap<>();
-    for (Life life : lives) {
-      read(life, histories.computeIfAbsent(life.identity(), first -> new ArrayDeque<>()));
+    for (Diary diary : diaries) {
+      read(diary, histories.computeIfAbsent(diary.identity(), first -> new ArrayDeque<>()));
     }
     callNanos = calls.build().sorted().toArray();
     interleave(histories);
@@ -43,6 +47,7 @@ final class Truth {
     List<Watch> variants =
         Stream.concat(Watches.LIVE.stream(), Watches.LATE.stream())
             .flatMap(watch -> Watches.variants(watch, identities).stream())
+            .filter(variant -> variant.isValidFor(identities))
             .toList();
     Oracle.answers(new Scenario(steps, variants))
         .forEach(
@@ -72,13 +77,13 @@ final class Truth {
     return callNanos;
   }
 
-  private void read(Life life, Queue<Line> history) throws IOException {
+  private void read(Diary diary, Queue<Line> history) throws IOException {
     int number = 0;
-    for (String line : Files.readAllLines(life.diary())) {
+    for (String line : Files.readAllLines(diary.file())) {
       String[] words = line.split(" ", -1);
       long micros = Long.parseLong(words[0]);
       if (number == 0 && !history.isEmpty()) {
-        history.add(new Line("", new Step(life.identity(), new Step.Restart(), micros)));
+        history.add(new Line("", new Step(diary.identity(), new Step.Restart(), micros)));
       }
       Step.Op op =
           switch (words[1]) {
@@ -89,7 +94,7 @@ final class Truth {
                     new FlagId(words[2], words[3].equals("-") ? null : words[3]),
                     Boolean.parseBoolean(words[4]));
           };
-      history.add(new Line(life.id() + ":" + number++, new Step(life.identity(), op, micros)));
+      history.add(new Line(diary.life() + ":" + number++, new Step(diary.identity(), op, micros)));
       calls.add(Long.parseLong(words[words.length - 1]));
     }
   }

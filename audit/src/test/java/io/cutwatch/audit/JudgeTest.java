@@ -1,0 +1,101 @@
+package io.cutwatch.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A judge that passes everything would prove nothing, so this shows it records with one lie. */
+class JudgeTest {
+  /** Key 1 is handed over properly. Both hold key 2 with no message between, and a does so twice. */
+  private static final String DIARY_A =
+      """
+      10 set lock 1 true 1
+      11 set lock 1 false 1
+      12 send m 1
+      13 set lock 2 true 1
+      14 set lock 2 false 1
+      15 set lock 2 true 1
+      """;
+
+  private static final String DIARY_B =
+      """
+      20 recv m 1
+      21 set lock 1 true 1
+      22 set lock 2 true 1
+      """;
+
+  private static final String DETECTION =
+      """
+      {"sequence":1,"watch":"double-lock","bindings":{"k":"2","a":"a","b":"b"},"cut":[\
+      {"process":"a","interval":1,"until":4,"clock":{"a":3},"note":"A:3"},\
+      {"process":"b","interval":1,"until":3,"open":true,"clock":{"a":2,"b":2},"note":"B:2"}]}""";
+
+  private static final String LATE =
+      DETECTION.replace("double-lock", "late-lock").replace("\"sequence\":1", "\"sequence\":2");
+
+  private static final String RECORD =
+      String.join(
+          "\n",
+          entry("stream", 30, DETECTION),
+          entry("report", 40, "{\"last_sequence\":1,\"watches\":[" + watch("incomplete") + "]}"),
+          entry("final", 60, "[" + DETECTION + "," + LATE + "]"));
+
+  @TempDir Path directory;
+
+  @Test
+  void aTrueRecordBreaksNoPromiseAboutDetections() throws IOException {
+    assertThat(breaches(RECORD)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "k":"2"                      | "k":"1"                      | NO_FALSE_ALARM
+          "interval":1,"until":4       | "interval":2,"until":6       | EARLIEST_CUT
+          "clock":{"a":2,              | "clock":{"a":4,              | PROOF_HOLDS
+          late-lock                    | double-lock                  | EACH_ONCE
+          late-lock                    | double-lock                  | NEVER_DROPPED
+          [{"sequence":1,              | [{"sequence":1,"changed":1,  | NEVER_CHANGED_OR_RETRACTED
+          "last_sequence":1            | "last_sequence":3            | NEVER_CHANGED_OR_RETRACTED
+          "last_sequence":1            | "last_sequence":0            | NO_STALE_ANSWER
+          incomplete                   | never-held                   | NEVER_HELD_ONLY_IF_WHOLE
+          """)
+  void aLieIsCaught(String truth, String lie, String promise) throws IOException {
+    assertThat(breaches(RECORD.replace(truth, lie))).anyMatch(text -> text.startsWith(promise));
+  }
+
+  private List<String> breaches(String record) throws IOException {
+    Expectations expected = new Expectations();
+    expected.wholeFromMicros = 50;
+    Findings findings = new Findings();
+    Truth truth =
+        new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)));
+    new Judge(truth, expected, findings)
+        .judge(Files.writeString(directory.resolve("record"), record), List.of("node"));
+    // The record has no final report.
+    return findings.breaches(true).stream().filter(b -> !b.startsWith("RIGHT_VERDICT")).toList();
+  }
+
+  private Truth.Diary diary(String identity, String life, String text) throws IOException {
+    return new Truth.Diary(identity, life, Files.writeString(directory.resolve(life), text));
+  }
+
+  private static String watch(String verdict) {
+    return "{\"name\":\"double-safe\",\"verdict\":\"" + verdict + "\"}";
+  }
+
+  private static String entry(String kind, long micros, String body) {
+    return """
+    {"kind":"%s","node":"node","askedMicros":%d,"answeredMicros":%d,"body":%s}"""
+        .formatted(kind, micros, micros + 1, body);
+  }
+}
