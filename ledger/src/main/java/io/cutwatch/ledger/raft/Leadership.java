@@ -39,7 +39,7 @@ final class Leadership {
   private final Queue<Long> slowLookNanos = new ArrayDeque<>();
   private final AtomicInteger looksSinceGreeted = new AtomicInteger();
   private long othersHad = -1;
-  private @Nullable Address offeredTo;
+  private volatile @Nullable Address offeredTo;
   private long offeredNanos;
 
   Leadership(Voter voter, LedgerView view) {
@@ -74,9 +74,10 @@ final class Leadership {
 
   /** Offers a place to one member at a time, so that hundreds do not all start a Raft server. */
   private boolean makeRoom(List<Seat> seats, Address applicant) {
+    Address offered = offeredTo;
     boolean offeredElsewhere =
-        offeredTo != null
-            && !offeredTo.equals(applicant)
+        offered != null
+            && !offered.equals(applicant)
             && System.nanoTime() - offeredNanos < OFFER_STANDS.toNanos();
     if (offeredElsewhere
         || view.members().stream().noneMatch(m -> m.name().equals(applicant.toString()))) {
@@ -94,7 +95,8 @@ final class Leadership {
     return true;
   }
 
-  private synchronized void withdrawOffer() {
+  /** Takes no lock: Ratis calls it under its own, for which {@link #apply} may be waiting. */
+  private void withdrawOffer() {
     offeredTo = null;
   }
 
