@@ -34,6 +34,9 @@ public final class RaftLedger implements Ledger {
   private static final Duration APPEND_PATIENCE = Duration.ofSeconds(5);
   private static final Duration DISMISS_PAUSE = Duration.ofMillis(100);
 
+  /** The spare may be dead, and must not keep another node from leaving. */
+  private static final Duration SUCCESSION = Duration.ofSeconds(6);
+
   private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
 
   private final Address self;
@@ -169,11 +172,27 @@ public final class RaftLedger implements Ledger {
                 CompletableFuture.delayedExecutor(DISMISS_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
                     .execute(() -> dismiss(node, done));
               } else if (dismissed) {
-                done.complete(null);
+                awaitSuccessor(
+                    node,
+                    done.completeOnTimeout(null, SUCCESSION.toMillis(), TimeUnit.MILLISECONDS));
               } else {
                 done.completeExceptionally(onlyVoter(node));
               }
             });
+  }
+
+  /** Until a spare has the seat, the cluster cannot afford the next step of a rolling change. */
+  private void awaitSuccessor(Address gone, CompletableFuture<Void> done) {
+    Voters voters = voters();
+    int seats = Math.min(Leadership.wantedVoters(view()), view().members().size());
+    if (voters.previous().isEmpty()
+        && !voters.addresses().contains(gone)
+        && voters.current().size() >= seats) {
+      done.complete(null);
+    } else if (!done.isDone()) {
+      CompletableFuture.delayedExecutor(DISMISS_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> awaitSuccessor(gone, done));
+    }
   }
 
   private static BadInputException onlyVoter(Address node) {
