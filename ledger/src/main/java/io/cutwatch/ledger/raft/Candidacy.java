@@ -141,7 +141,7 @@ final class Candidacy {
   }
 
   /** Returns nothing if the identity is lost. */
-  private Optional<Ticket> comeBack(boolean failing) throws InterruptedException {
+  private Optional<Ticket> comeBack(boolean failing) throws IOException, InterruptedException {
     VoterDisk.Content content;
     try {
       content = disk.inspect(replica);
@@ -176,10 +176,11 @@ final class Candidacy {
       }
       Optional<String> obstacle =
           admission.obstacle(
-              content.copied() && !Files.exists(disk.vouchingFile()),
+              (content.copied() || content.termLost()) && !Files.exists(disk.vouchingFile()),
               Duration.ofNanos(System.nanoTime() - quorumSinceNanos));
       if (obstacle.isEmpty()) {
-        return Optional.of(new Ticket(identity, false, 0));
+        long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
+        return resume(content, content.termLost() ? highest : 0);
       }
       pause(obstacle.get());
     }
@@ -187,7 +188,7 @@ final class Candidacy {
 
   /** A quorum without this node has every commit, so whatever its disk forgot does no harm. */
   private Optional<Ticket> comeBackUnder(
-      PeerState leader, VoterDisk.Content content, boolean failing) {
+      PeerState leader, VoterDisk.Content content, boolean failing) throws IOException {
     String id = content.identity().seat().id();
     Map<String, Long> acknowledged = Objects.requireNonNull(leader.acknowledged());
     if (leader.voters().find(id).isEmpty()) {
@@ -197,9 +198,18 @@ final class Candidacy {
     if (confirmed > content.last().index()) {
       return rolledBack(id, confirmed);
     }
-    return failing
-        ? lost("keeps failing")
-        : Optional.of(new Ticket(content.identity(), false, leader.term()));
+    return failing ? lost("keeps failing") : resume(content, leader.term());
+  }
+
+  /**
+   * A voter that lost its term comes here only once it has heard from a quorum without it, or from
+   * every voter. No election in which it took part can then be in a later term and still matter.
+   */
+  private Optional<Ticket> resume(VoterDisk.Content content, long lowestTerm) throws IOException {
+    if (content.termLost()) {
+      disk.restoreTerm(content.identity(), Math.max(content.term(), lowestTerm));
+    }
+    return Optional.of(new Ticket(content.identity(), false, lowestTerm));
   }
 
   private Optional<Ticket> rolledBack(String id, long seenAt) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads Ratis's files without starting Ratis, which would vote at once. */
 final class StoredLog {
+  static final String TERM_FILE = "raft-meta";
+
+  private final boolean termLost;
   private final long term;
   private Position last;
   private @Nullable RaftConfiguration configuration;
@@ -28,10 +31,11 @@ final class StoredLog {
   StoredLog(Path directory, Position snapshot) throws IOException {
     last = snapshot;
     var metadata = new Properties();
-    try (InputStream in = Files.newInputStream(directory.resolve("raft-meta"))) {
+    try (InputStream in = Files.newInputStream(directory.resolve(TERM_FILE))) {
       metadata.load(in);
     }
-    term = Long.parseLong(metadata.getProperty("term", "missing"));
+    // On a full disk, Ratis replaces this file with the empty one that it failed to write.
+    termLost = Files.size(directory.resolve(TERM_FILE)) == 0;
 
     Path applied = directory.resolve("raft-meta.conf");
     if (Files.exists(applied)) {
@@ -54,6 +58,10 @@ final class StoredLog {
           null,
           this::noteEntry);
     }
+    term =
+        termLost
+            ? Math.max(0, last.term())
+            : Long.parseLong(metadata.getProperty("term", "missing"));
     if (term < last.term() || (last.index() >= 0 && configuration == null)) {
       throw new IOException(directory + ": the term or the configuration is lost");
     }
@@ -74,6 +82,11 @@ final class StoredLog {
         && (configuration == null || entry.getIndex() >= configuration.getLogEntryIndex())) {
       configuration = LogProtoUtils.toRaftConfiguration(entry);
     }
+  }
+
+  /** The log is intact, but {@link #term} is only a lower bound, and the vote is unknown. */
+  boolean termLost() {
+    return termLost;
   }
 
   long term() {

@@ -1,5 +1,7 @@
 package io.cutwatch.ledger.raft;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Directories;
@@ -32,8 +34,15 @@ final class VoterDisk {
    * What a readable disk holds.
    *
    * @param copied the files are not those that the voter wrote, so they may be an old copy
+   * @param termLost it may have voted in a later term than {@code term}
    */
-  record Content(Identity identity, long term, Position last, Voters voters, boolean copied) {}
+  record Content(
+      Identity identity,
+      long term,
+      Position last,
+      Voters voters,
+      boolean copied,
+      boolean termLost) {}
 
   VoterDisk(Path root) {
     this.root = root;
@@ -67,14 +76,22 @@ final class VoterDisk {
     try {
       Stored stored = Codec.decode(CheckedFile.read(identityFile), Stored.class);
       Identity identity = stored.identity();
-      Path current = storage().resolve(identity.group().toString()).resolve("current");
-      var log = new StoredLog(current, snapshots(identity.group()).load(replica));
+      var log = new StoredLog(current(identity), snapshots(identity.group()).load(replica));
       Voters voters = log.voters().orElse(new Voters(identity.founders(), List.of()));
       boolean copied = !Files.exists(anchor) || !stored.anchor().equals(fingerprint());
-      return new Content(identity, log.term(), log.last(), voters, copied);
+      return new Content(identity, log.term(), log.last(), voters, copied, log.termLost());
     } catch (RuntimeException e) {
       throw new IOException(e.toString(), e);
     }
+  }
+
+  /** Replaces a lost term and vote. The vote counts as spent, so that none is given twice. */
+  void restoreTerm(Identity identity, long term) throws IOException {
+    Path next = root.resolve("next-term");
+    Files.writeString(next, "term=" + term + "\nvotedFor=" + identity.seat().id() + "\n");
+    Directories.sync(next);
+    Files.move(next, current(identity).resolve(StoredLog.TERM_FILE), ATOMIC_MOVE);
+    Directories.sync(current(identity));
   }
 
   /** Records that the directory, as it is now, is this voter's. */
@@ -95,6 +112,10 @@ final class VoterDisk {
     }
     Directories.deleteTree(root);
     Files.createDirectories(storage());
+  }
+
+  private Path current(Identity identity) {
+    return storage().resolve(identity.group().toString()).resolve("current");
   }
 
   private String fingerprint() throws IOException {

@@ -133,6 +133,21 @@ class LostDiskTest extends ClusterFixture {
     cluster.assertComplete(1);
   }
 
+  /** As an election leaves them when all the disks have filled up together. */
+  @Test
+  void votersWhoseTermFilesAreAllEmptyKeepEveryCommit() throws IOException {
+    cluster.found(3);
+    cluster.record(0, 10);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      Files.write(cluster.files(node, "raft-meta").get(0), new byte[0]);
+      cluster.start(node, false);
+    }
+    cluster.record(1, 10);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+
   @Test
   void damageToAnyFileMakesANewMember() throws IOException {
     cluster.found(3);
