@@ -72,7 +72,7 @@ final class Cluster {
     if (command("cluster", "leave", node.name()) != 0) {
       throw new AssertionError(node.name() + " could not leave");
     }
-    awaitHealth();
+    awaitCopies(node.name() + " has left", each -> true);
   }
 
   Server leader() throws Exception {
@@ -98,15 +98,19 @@ final class Cluster {
     }
   }
 
-  /** Waits until every member serves, and every history has all its copies. */
+  /** Waits until every member serves and names no problem, and every history has all its copies. */
   void awaitHealth() throws Exception {
+    awaitCopies("all nodes are healthy", node -> node.path("problems").isEmpty());
+  }
+
+  private void awaitCopies(String what, Predicate<JsonNode> also) throws Exception {
     awaitReady();
-    Predicate<JsonNode> healthy =
-        node -> node.path("up").asBoolean() && node.path("missing_copies").asLong() == 0;
+    Predicate<JsonNode> whole =
+        also.and(node -> node.path("up").asBoolean() && node.path("missing_copies").asLong() == 0);
     await(
-        "no copy is missing",
+        what,
         "status",
-        status -> status.path("nodes").valueStream().filter(healthy).count() == members.size());
+        status -> status.path("nodes").valueStream().filter(whole).count() == members.size());
   }
 
   void await(String what, String path, Predicate<JsonNode> condition) throws Exception {

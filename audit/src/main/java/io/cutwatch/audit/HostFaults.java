@@ -112,6 +112,11 @@ final class HostFaults {
     Time.pass(5);
     for (String victim : VICTIMS) {
       stage.start(victim + "~2", host);
+      if (stage.stamps.equals("direct")) {
+        // Until it hears from a peer, its Lamport times are below those of the lost records.
+        long now = Time.micros();
+        expected.hidden.add(Stretch.of(now, now + 500_000, Set.of(victim + "~2")));
+      }
       expected.gaps.add(new Gap(victim, "host restarted", true, lastWords));
     }
     stage.pass(4);

@@ -161,6 +161,30 @@ final class NodeFaults {
         });
   }
 
+  /** Disks of one size fill up together. The pause makes them hold an election meanwhile. */
+  void fillAllDisks() throws Exception {
+    for (Server node : cluster.members()) {
+      Disks.mountSmall(stage, node);
+    }
+    stage.begin();
+    Server leader = cluster.leader();
+    long from = stage.act("fill every disk");
+    List<Path> fillers = new ArrayList<>();
+    for (Server node : cluster.members()) {
+      fillers.add(Disks.fill(node));
+    }
+    leader.signal("STOP");
+    stage.pass(2);
+    leader.signal("CONT");
+    stage.pass(FAULT_SECONDS);
+    for (Path filler : fillers) {
+      Files.delete(filler);
+    }
+    cluster.awaitHealth();
+    recovered(from);
+    stage.pass(2);
+  }
+
   void stallDisk() throws Exception {
     for (Server node : cluster.members()) {
       Disks.mountFreezable(stage, node);

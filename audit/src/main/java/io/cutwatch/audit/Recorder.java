@@ -50,6 +50,9 @@ final class Recorder {
     try {
       Entry entry = new Entry(kind, node, askedMicros, Time.micros(), Http.JSON.valueToTree(body));
       file.write(Http.JSON.writeValueAsString(entry) + "\n");
+      if (kind.equals("act")) {
+        file.flush();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

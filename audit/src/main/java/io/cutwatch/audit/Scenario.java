@@ -40,6 +40,7 @@ record Scenario(String name, Kind kind, Script script) {
           plain("wiped-majority", s -> new NodeFaults(s).forgetfulMajority(true)),
           plain("rolled-back-majority", s -> new NodeFaults(s).forgetfulMajority(false)),
           isolated("disk-full", s -> new NodeFaults(s).fillDisk()),
+          isolated("all-disks-full", s -> new NodeFaults(s).fillAllDisks()),
           isolated("disk-stalled", s -> new NodeFaults(s).stallDisk()),
           plain("all-killed", s -> new NodeFaults(s).killAll(20)),
           new Scenario("ten-minutes-down", Kind.LONG, s -> new NodeFaults(s).killAll(600)),

@@ -149,7 +149,9 @@ final class Stage {
     stopEverything();
     List<String> nodes = cluster.members().stream().map(Server::name).toList();
     List<Truth.Diary> diaries =
-        lives.stream().map(life -> new Truth.Diary(life.identity(), life.id(), life.diary())).toList();
+        lives.stream()
+            .map(life -> new Truth.Diary(life.identity(), life.id(), life.diary()))
+            .toList();
     return new Judge(new Truth(diaries), expected, findings).judge(record(), nodes)
         + "; node %,d MiB, shipper %d MiB".formatted(nodeKib >> 10, shipperKib >> 10);
   }

@@ -13,7 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A judge that passes everything would prove nothing, so this shows it records with one lie. */
 class JudgeTest {
-  /** Key 1 is handed over properly. Both hold key 2 with no message between, and a does so twice. */
+  /**
+   * Key 1 is handed over properly. Both hold key 2 with no message between, and a does so twice.
+   */
   private static final String DIARY_A =
       """
       10 set lock 1 true 1
@@ -77,8 +79,7 @@ class JudgeTest {
     Expectations expected = new Expectations();
     expected.wholeFromMicros = 50;
     Findings findings = new Findings();
-    Truth truth =
-        new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)));
+    Truth truth = new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)));
     new Judge(truth, expected, findings)
         .judge(Files.writeString(directory.resolve("record"), record), List.of("node"));
     // The record has no final report.
