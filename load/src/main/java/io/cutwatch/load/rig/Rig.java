@@ -67,7 +67,6 @@ public final class Rig implements AutoCloseable {
       all.add(new RemoteHost(agent, credential));
     }
     for (Host host : all) {
-      host.measure(members);
       String shipper = host.shipper();
       if (shipper != null) {
         running.add(host);
@@ -78,6 +77,13 @@ public final class Rig implements AutoCloseable {
       throw new BadInputException("every agent only measures, so none can run the service");
     }
     awaitShippers();
+  }
+
+  /** Until this is called, {@link #usage} covers only the shippers, and needs no other program. */
+  public void measureNodes() throws IOException {
+    for (Host host : all) {
+      host.measure(members);
+    }
   }
 
   private void awaitShippers() throws IOException, InterruptedException {

@@ -39,6 +39,7 @@ public final class Soak {
   }
 
   public Figures run() throws IOException, InterruptedException {
+    rig.measureNodes();
     Workload brief = plan.workload().cutTo(Trial.OPENING_SECONDS * 1000L);
     List<Double> rises = new ArrayList<>();
     Answers earlier = Answers.NONE;
