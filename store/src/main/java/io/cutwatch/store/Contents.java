@@ -23,6 +23,7 @@ final class Contents {
   private Extent filed = Extent.EMPTY;
   private byte[] tail = NO_BYTES;
   private long length;
+  private int lastFiledBytes;
 
   Contents(HistoryFile file) {
     this.file = file;
@@ -50,7 +51,10 @@ final class Contents {
     int count = (int) (offset + bytes.length - length);
     int used = (int) (length - filed.length());
     if (used + count > tail.length) {
-      tail = Arrays.copyOf(tail, used + count + used);
+      // A tail lives long enough to be promoted, so each one outgrown brings a full collection
+      // nearer.
+      int expected = lastFiledBytes + lastFiledBytes / 4;
+      tail = Arrays.copyOf(tail, Math.max(expected, used + count + used));
     }
     System.arraycopy(bytes, bytes.length - count, tail, used, count);
     length += count;
@@ -59,6 +63,7 @@ final class Contents {
 
   /** The file now holds this much, so the tail need not. */
   synchronized void setFiled(Extent extent) {
+    lastFiledBytes = (int) (Math.min(length, extent.length()) - filed.length());
     tail =
         extent.length() >= length
             ? NO_BYTES
