@@ -34,8 +34,7 @@ final class StoredLog {
     try (InputStream in = Files.newInputStream(directory.resolve(TERM_FILE))) {
       metadata.load(in);
     }
-    // On a full disk, Ratis replaces this file with the empty one that it failed to write.
-    termLost = Files.size(directory.resolve(TERM_FILE)) == 0;
+    termLost = hasLostTerm(directory);
 
     Path applied = directory.resolve("raft-meta.conf");
     if (Files.exists(applied)) {
@@ -65,6 +64,11 @@ final class StoredLog {
     if (term < last.term() || (last.index() >= 0 && configuration == null)) {
       throw new IOException(directory + ": the term or the configuration is lost");
     }
+  }
+
+  /** On a full disk, Ratis replaces the file with the empty one that it failed to write. */
+  static boolean hasLostTerm(Path directory) throws IOException {
+    return Files.size(directory.resolve(TERM_FILE)) == 0;
   }
 
   private void noteEntry(LogEntryProto entry) {

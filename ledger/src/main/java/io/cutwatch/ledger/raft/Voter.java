@@ -46,6 +46,7 @@ final class Voter implements AutoCloseable {
   private static final long OPERATION_MILLIS = 3_000;
 
   private final Identity identity;
+  private final VoterDisk disk;
   private final RaftGroupId group;
   private final Snapshots snapshots;
   private final RatisStateMachine machine;
@@ -75,6 +76,7 @@ final class Voter implements AutoCloseable {
       RatisStateMachine.Events events)
       throws IOException {
     identity = ticket.identity();
+    this.disk = disk;
     group = RaftGroupId.valueOf(identity.group());
     snapshots = disk.snapshots(identity.group());
     machine = new RatisStateMachine(replica, snapshots, events);
@@ -208,6 +210,10 @@ final class Voter implements AutoCloseable {
     }
     if (!division.getInfo().isAlive()) {
       throw new IOException("the Raft server has stopped");
+    }
+    // A candidate that fails to store its vote never stands again, and tells nobody.
+    if (disk.hasLostTerm(identity) || (division.getInfo().isCandidate() && disk.isFull())) {
+      throw new IOException("it cannot store its vote");
     }
     if (machine.wantsSnapshot()) {
       server.snapshotManagementAsync(

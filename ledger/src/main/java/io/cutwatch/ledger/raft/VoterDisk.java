@@ -67,6 +67,14 @@ final class VoterDisk {
     return root.toFile().getUsableSpace() >= ROOM_BYTES;
   }
 
+  boolean isFull() {
+    return root.toFile().getUsableSpace() == 0;
+  }
+
+  boolean hasLostTerm(Identity identity) throws IOException {
+    return StoredLog.hasLostTerm(current(identity));
+  }
+
   boolean exists() {
     return Files.exists(identityFile);
   }
