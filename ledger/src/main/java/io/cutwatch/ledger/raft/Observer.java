@@ -36,7 +36,7 @@ final class Observer implements Runnable {
   private final Acquaintances acquaintances;
   private final Rpc rpc;
   private final Path download;
-  private final BooleanSupplier fedByLeader;
+  private final BooleanSupplier mustRest;
   private final Runnable sourceChanged;
   private final StopSignal stop;
 
@@ -53,7 +53,7 @@ final class Observer implements Runnable {
       Acquaintances acquaintances,
       Rpc rpc,
       Path download,
-      BooleanSupplier fedByLeader,
+      BooleanSupplier mustRest,
       Runnable sourceChanged,
       StopSignal stop) {
     this.sourceChanged = sourceChanged;
@@ -61,7 +61,7 @@ final class Observer implements Runnable {
     this.acquaintances = acquaintances;
     this.rpc = rpc;
     this.download = download;
-    this.fedByLeader = fedByLeader;
+    this.mustRest = mustRest;
     this.stop = stop;
   }
 
@@ -74,7 +74,7 @@ final class Observer implements Runnable {
     Duration patience = SHORTEST_PATIENCE;
     try {
       while (true) {
-        while (fedByLeader.getAsBoolean()) {
+        while (mustRest.getAsBoolean()) {
           stop.sleep(IDLE_PAUSE);
         }
         long before = replica.applied();
@@ -82,7 +82,7 @@ final class Observer implements Runnable {
           follow(contact, patience);
         }
         // A large entry on a slow link needs longer than it should take to notice a paused voter.
-        boolean stuck = replica.applied() == before && !fedByLeader.getAsBoolean();
+        boolean stuck = replica.applied() == before && !mustRest.getAsBoolean();
         patience =
             stuck
                 ? Collections.min(List.of(patience.plusMillis(100), LONGEST_PATIENCE))
@@ -108,7 +108,7 @@ final class Observer implements Runnable {
   private void follow(Address voter, Duration firstPatience) throws InterruptedException {
     Duration patience = firstPatience;
     try {
-      while (!stop.isRaised() && !fedByLeader.getAsBoolean() && !replica.isDamaged()) {
+      while (!stop.isRaised() && !mustRest.getAsBoolean() && !replica.isDamaged()) {
         long index = replica.applied();
         var request = new Request.Fetch(index);
         Request.Fetched fetched = rpc.await(voter, request, Request.Fetched.class, patience);

@@ -3,6 +3,7 @@ package io.cutwatch.ledger.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -28,6 +29,10 @@ final class RatisStateMachine extends BaseStateMachine {
    * What an entry costs to replay beyond its size, so that many small ones lead to a snapshot too.
    */
   private static final long ENTRY_OVERHEAD_BYTES = 8 << 10;
+
+  /** A snapshot holds up a node's subscribers, so the nodes take theirs at different entries. */
+  private final long snapshotAfterBytes =
+      ThreadLocalRandom.current().nextLong(SNAPSHOT_AFTER_BYTES * 3 / 4, SNAPSHOT_AFTER_BYTES);
 
   private final Replica replica;
   private final Snapshots snapshots;
@@ -129,7 +134,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   boolean wantsSnapshot() {
-    return bytesSinceSnapshot.get() >= SNAPSHOT_AFTER_BYTES && applied() == replica.applied();
+    return bytesSinceSnapshot.get() >= snapshotAfterBytes && applied() == replica.applied();
   }
 
   @Override

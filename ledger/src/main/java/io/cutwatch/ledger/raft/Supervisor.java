@@ -67,14 +67,16 @@ final class Supervisor implements Runnable {
     Path download = config.directory().resolve("download");
     this.observer =
         new Observer(
-            replica,
-            acquaintances,
-            rpc,
-            download,
-            () -> raftLeader().isPresent(),
-            routeChanged,
-            stop);
+            replica, acquaintances, rpc, download, this::observerMustRest, routeChanged, stop);
     this.candidacy = new Candidacy(config, disk, replica, acquaintances, rpc, observer, stop);
+  }
+
+  /**
+   * A leader feeds the replica, or the disk is being read. A snapshot on it is checked as it is
+   * loaded, which would not happen if a newer one had been copied first.
+   */
+  private boolean observerMustRest() {
+    return raftLeader().isPresent() || candidacy.state().isEmpty();
   }
 
   Observer observer() {

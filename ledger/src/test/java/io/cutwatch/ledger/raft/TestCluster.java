@@ -41,6 +41,13 @@ final class TestCluster implements AutoCloseable {
   static final long WATCH_ID = 1;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** A loopback address of its own, or another test might take the port of a node that is down. */
+  private final String host =
+      ThreadLocalRandom.current()
+          .ints(3, 1, 255)
+          .mapToObj(String::valueOf)
+          .collect(Collectors.joining(".", "127.", ""));
+
   private final Path root;
   private final @Nullable Credential credential;
   private final List<Address> addresses = new ArrayList<>();
@@ -154,7 +161,10 @@ final class TestCluster implements AutoCloseable {
 
   Address address(int node) {
     while (addresses.size() <= node) {
-      addresses.add(freeAddress());
+      Address free = freeAddress();
+      if (!addresses.contains(free)) {
+        addresses.add(free);
+      }
     }
     return addresses.get(node);
   }
@@ -162,10 +172,9 @@ final class TestCluster implements AutoCloseable {
   /**
    * Below the ports that the system gives to outgoing connections, so that a restart finds it free.
    */
-  private static Address freeAddress() {
+  private Address freeAddress() {
     while (true) {
-      var address =
-          new Address(Address.LOOPBACK, ThreadLocalRandom.current().nextInt(10_000, 20_000));
+      var address = new Address(host, ThreadLocalRandom.current().nextInt(10_000, 20_000));
       try (var socket = new ServerSocket()) {
         socket.bind(address.ledger().resolve());
         return address;
