@@ -1,0 +1,45 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulation models Raft and the node's loop, and the ledger's tests run without stores or load. Nothing
+had held real nodes, shippers and probes to the oracle while several parts failed.
+
+## Choices
+
+- **Truth from the application's own diary**, not from its histories: a probe or shipper that lost a record would
+  otherwise agree with itself. A kill between the diary and the probe would leave one event in doubt. Judging
+  both readings doubles the work for each kill, so the audit stops the process, looks whether the diary ends
+  with a whole line, and only then kills it.
+- **Notes name diary lines.** After a gap, interval numbers differ from the truth's, and two processes may share a
+  name. The note of a reported interval still says exactly which event began it.
+- **Packets are dropped by group id**, with nftables in one network namespace. Nodes advertise their own addresses, so
+  a proxy cannot get between them, and a namespace for each node would need a credential in every scenario. The
+  recorder is exempt, so it can catch a cut-off node giving stale answers.
+
+## What it found
+
+It found no wrong detection or verdict. It found four ways to stop the ledger for good:
+
+| scenario | what happened | fix |
+| --- | --- | --- |
+| `disk-full` | A change of voters timed out. Ratis failed it under its own lock, and our callback wanted a lock that the next change held while it waited for Ratis. The leader kept sending heartbeats and committed nothing | the callback takes no lock |
+| `disk-full` | An election on a full disk left `raft-meta` empty: Ratis's atomic write renames its temporary file even when writing it failed. The voter took that for damage and gave up its identity. Disks fill together, so all voters could | an empty file means "term unknown": the voter returns as a copy does, with the highest term of the others and its vote spent |
+| `all-disks-full` | Written to test that fix, it hung as well. A candidate that cannot store its vote ends its election thread and starts no timer, so with room again there were three candidates and no election | the node restarts its Raft server when the file is empty, or when it stands on a full disk |
+| `members-change` | `cluster leave` returned with two voters left and the spare not yet seated. Replacing the next node took the majority | it waits up to 6 s for the seat to be filled |
+
+In `node-unreachable`, a leader that could call out but not be called held up detections for 2.0 s, until it
+noticed and handed over. The leader now collects its followers' entries over its own connections.
+
+On separate machines, `soak --series` died when all nodes lost power, because it asked them for their disk use.
+
+## Wrong guesses
+
+- Four scenarios at a time on eight cores gave a load average of about 70 and a p50 delay of about 200 ms, against 21 ms
+  for one at a time. Those timings said nothing about the product, but the elections that the overload caused
+  are what exposed both `disk-full` bugs.
+- `host-rebooted` first demanded every match of the restarted processes, and one was missed with `direct` stamps. The
+  product was right. A new process's first intervals have Lamport times below those of the lost records, which
+  might therefore have heard of their ends. The scenario now excuses its first half second.
+- The audit first ran `verify` on every detection. That rereads the histories for each, and 826 of them took 85 s on a
+  busy machine. It now verifies one watch; the oracle checks every clock anyway.
