@@ -1,5 +1,7 @@
 package io.cutwatch.probe.spool;
 
+import java.io.DataInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,13 @@ public final class Host {
         .flatMap(first -> first.info().startInstant())
         .map(Instant::toString)
         .orElseThrow(() -> new IOException("this system does not tell one boot from the next"));
+  }
+
+  /** Random bits from the kernel. SecureRandom reads the same, but loads megabytes of classes. */
+  static long randomLong() throws IOException {
+    try (DataInputStream random = new DataInputStream(new FileInputStream("/dev/urandom"))) {
+      return random.readLong();
+    }
   }
 
   /** The host's name, for display only. */

@@ -39,7 +39,10 @@ final class PrivateFiles {
   /** Makes a file appear whole or not at all. It is on disk when this returns. */
   static void writeDurably(Path file, byte[] content) throws IOException {
     Path directory = file.resolveSibling(".");
-    Path draft = Files.createTempFile(directory, "", ".draft"); // Owner-only by default.
+    Path draft = file.resolveSibling(Long.toHexString(Host.randomLong()) + ".draft");
+    if (!create(draft)) {
+      throw new FileAlreadyExistsException(draft.toString());
+    }
     try {
       try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
         ByteBuffer rest = ByteBuffer.wrap(content);

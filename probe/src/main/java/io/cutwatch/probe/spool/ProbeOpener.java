@@ -8,7 +8,6 @@ import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,8 +45,7 @@ final class ProbeOpener {
         return probe;
       }
     }
-    SpoolEntry entry =
-        SpoolEntry.of(run, process, new SecureRandom().nextLong() & HistoryFormat.ID_MASK);
+    SpoolEntry entry = SpoolEntry.of(run, process, Host.randomLong() & HistoryFormat.ID_MASK);
     Probe probe = writeTo(entry, null);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
