@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What an explanation says: first what a report does, and then who had heard what. */
+/** What an explanation says beyond a report: who had heard what, and how. */
 final class ExplanationLayout {
   private static final int MAX_HOPS_NAMED = 8;
 
@@ -38,14 +38,17 @@ final class ExplanationLayout {
       return;
     }
     WatchReport watch = requireNonNull(explanation.watch());
-    new Layout(page, maxRows).standing(watch);
-    parts(explanation.parts(), watch.terms().size());
+    var layout = new Layout(page, maxRows);
+    layout.title(watch);
     if (excerpt != null) {
       nearMiss(excerpt);
     } else if (watch.detectionCount() == 0) {
       page.heading("No near miss");
       page.sentence("No recent interval was found to have ended just too soon for another.");
     }
+    layout.terms(watch.terms());
+    parts(explanation.parts(), watch.terms().size());
+    layout.gaps(watch.gaps());
   }
 
   private void news(Excerpt excerpt) {

@@ -46,14 +46,7 @@ final class Layout {
     terms(watch.terms());
   }
 
-  /** All but its detections. */
-  void standing(WatchReport watch) {
-    title(watch);
-    gaps(watch.gaps());
-    terms(watch.terms());
-  }
-
-  private void title(WatchReport watch) {
+  void title(WatchReport watch) {
     Long since = watch.sinceMicros();
     page.watch(
         watch.name(),
@@ -81,7 +74,7 @@ final class Layout {
     }
   }
 
-  private void gaps(List<Gap> gaps) {
+  void gaps(List<Gap> gaps) {
     if (gaps.isEmpty()) {
       return;
     }
@@ -102,7 +95,7 @@ final class Layout {
     more(page, gaps.size() - maxRows);
   }
 
-  private void terms(List<TermCount> terms) {
+  void terms(List<TermCount> terms) {
     if (terms.isEmpty()) {
       return;
     }

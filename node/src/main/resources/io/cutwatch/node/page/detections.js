@@ -16,7 +16,7 @@ export async function showDetections(report, here, isCurrent) {
   const through = Math.min(here.through ?? total, total);
   const skip = Math.max(0, through - PAGE);
   const request = { run: report.run, watch: watch?.name, skip, limit: through - skip };
-  const key = JSON.stringify(request);
+  const key = JSON.stringify([request, watch?.condition]);
   const headlines =
     key === fetched.key ? fetched.headlines : through > 0 ? await get("headlines", request) : [];
   fetched = { key, headlines };
