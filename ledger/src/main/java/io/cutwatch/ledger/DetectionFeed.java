@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** Commits a list of detections one piece at a time, so that other commands get in between. */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 final class DetectionFeed {
-  private static final int PIECE_BYTES = 96 << 10;
+  private static final int PIECE_BYTES = 64 << 10;
 
   private final Ledger ledger;
   private final String run;
