@@ -40,6 +40,10 @@ on an old address would answer the lost member's appends, and be counted twice.
 cores then stopped a second node while the old majority was still needed, and the ledger rightly stalled. A
 node now reports a vote only once the change is complete.
 
+**A third.** A test that failed now and then was right. A restarting node could copy a peer's snapshot before it
+had read its own, which was then never loaded, so its damage stayed hidden until the next start. A node now
+copies nothing until it has read its disk.
+
 ## Commit delay on followers
 
 Turning off Ratis's entry that records each commit saves a sync, and a first run looked fine: p50 4.2 ms
@@ -86,10 +90,36 @@ None of its 8,304 reads was older than a confirmed write.
 leader was killed and writes stopped for about 20 s. The source shows a likely cause: Ratis resets gRPC's
 reconnection back-off only while it leads, so a follower's requests for votes can keep failing after a peer
 is back. Voters now reconnect to a peer that has returned, and two repeats gave 0.84 s (load 239) and 0.44 s
-(load 84). The cause was not confirmed: cold JVMs that cannot finish a vote within 300 ms would look the same.
+(load 84).
+
+That sequence did not stall again in six trials with the reconnection and six without. A sharper one does: stop a
+follower, then the leader, wait 28 to 34 s, and start the follower, whose log is too short to win. From its
+start, which includes the JVM's and 2 s of waiting for the third voter, the first commit took 15.2, 22.2 and
+10.4 s without the reconnection, and 5.7, 5.3 and 4.6 s with it.
 
 Three defaults of Ratis had to go: a server shuts down after a pause of 60 s, a leader that lost its
 majority sits out elections for 10 s, and a failure to listen ends the JVM.
+
+## A leader that cannot be called
+
+With packets to its ports dropped, a leader keeps its place through the connections that it opened, but no
+follower can hand it a command. Handing over after 2.5 s without a greeting gave a p99 of 2,415 ms, and did
+nothing if just one follower was shut out.
+
+| option | why not, or why |
+| --- | --- |
+| greet ten times a second, and hand over after 0.4 s | not built: it costs CPU when idle, and a busy machine would set off elections |
+| **the leader keeps a call open to each follower, which answers with entries that are 100 ms overdue** | chosen: no election, and a false alarm costs one repeated entry |
+
+`OneWayCutTest` covers it. Three nodes in network namespaces, at a load average of 25 to 200, each fault lasting
+4 s. The p99 of a detection's delay over the fault and the recovery, in ms, for four trials:
+
+| dropped | leader | follower |
+| --- | --- | --- |
+| TCP to its three ports | 349, 834, 250, 274 | 52, 291, 236, 104 |
+| all incoming TCP | 624, 590, 737, 442 | 48, 177, 212, 72 |
+| all outgoing TCP | 534, 391, 688, 380 | 53, 69, 190, 71 |
+| both | 303, 404, 468, 335 | 47, 484, 337, 95 |
 
 ## Barriers
 
@@ -108,6 +138,6 @@ was run.
 
 In RocksDB, chosen without a race against H2's MVStore: instances are random keys, which suit a log-structured
 store; it checksums every block, which finding a corrupt disk needs; and a snapshot is a set of hard links.
-The price is a native library, so the in-process ledger stays in the heap until it has 16 MiB. Everything
+The price is a native library, so the in-process ledger stays in the heap until it has 8 MiB. Everything
 else in the ledger is small, lives in the heap, and is written only with a snapshot. Batches go in pieces of
-128 KiB, one at a time for each watch, so that a flood does not hold up other watches.
+64 KiB, one at a time for each watch: see [a million detections](many-detections.md).

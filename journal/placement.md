@@ -54,6 +54,7 @@ A million detections on one watch took 105 s and 108 s in two runs, with a peak 
 and about 300 MiB of heap after a full collection. Another watch's delay meanwhile rose from a p50 of 17
 and 26 ms to 52 and 71 ms, with a p99 of 340 ms. No thread of a node's own was near a full core: a watch
 has one commit on its way at a time, which is what leaves room for the others.
+[A million detections](many-detections.md) has what was done about it.
 
 ## Wrong guesses
 
@@ -70,4 +71,4 @@ has one commit on its way at a time, which is what leaves room for the others.
 - **Raft deals with any leader that is cut off.** With only its incoming packets dropped, a leader kept
   its place through the connections that it had opened, and no other node could commit for as long as
   that lasted. A leader that nobody has greeted for 2.5 s now hands over. That is the 2,415 ms above,
-  which misses the target of a second.
+  which missed the target of a second until the leader learned to [collect entries](ledger.md).

@@ -12,6 +12,17 @@ the ids anyway. So the trace is read once, into arrays of 24 bytes a line. With 
 histories, a trace of 4.3 million lines (248 MB) peaked at 930 MiB resident. Reading was 44% of the
 profile's samples, playing 24% and checking 28%.
 
+The ids were four objects each, and growing the arrays left copies behind. Both now live in pieces of
+`long`s, and the reader checks for repeated fields itself, where Jackson made a set for each line. Old and new
+in turn, on a shared machine, with `benchmarks/make-trace.py 150 N` and `check-watches.yaml`:
+
+| messages | old | new | resident, old and new |
+| --- | --- | --- | --- |
+| 150,000 | 2.0, 2.1, 2.2 s | 1.7, 2.0, 1.9 s | 240 and 210 MiB |
+| 1,500,000 | 11.7, 12.1, 12.9 s | 9.3, 9.5, 9.2 s | 890 and 640 MiB |
+
+A tiny trace takes 0.6 s either way. Huge pages and a smaller young generation gave no steady gain.
+
 Since any message may be received never, late, twice or by anyone, every stamp is self-contained. With
 `vector` that is up to 600 entries a message, which is why it takes over three times as long as
 `direct` (see `launcher.md`).
