@@ -9,7 +9,7 @@ A watch with a million detections committed 10,000 to 18,000 a second, more than
 delay, and took a node to 1.3 GiB. The same path was half of a `check` with many detections.
 
 Each detection was a Smile document that spelled out its field names. It was looked up in RocksDB three
-times, singly, and written under three keys, all but one look-up under the lock that every reader needs.
+times, singly, and written under three keys, all under the lock that every reader needs.
 
 ## Changes
 
