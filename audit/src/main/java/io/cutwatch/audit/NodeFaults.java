@@ -246,7 +246,7 @@ final class NodeFaults {
     }
     meanwhile.inflict();
     for (Server node : cluster.members()) {
-      cluster.start(node, "--restart");
+      cluster.start(node, Files.exists(node.directory()) ? "--restart" : "--join");
     }
     cluster.awaitReady();
     recovered(from);

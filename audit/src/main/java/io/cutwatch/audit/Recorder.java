@@ -43,18 +43,24 @@ final class Recorder {
     threads.execute(() -> poll(node));
   }
 
-  synchronized void write(String kind, String node, long askedMicros, Object body) {
-    if (stopped) {
-      return;
-    }
+  void write(String kind, String node, long askedMicros, Object body) {
     try {
-      Entry entry = new Entry(kind, node, askedMicros, Time.micros(), Http.JSON.valueToTree(body));
-      file.write(Http.JSON.writeValueAsString(entry) + "\n");
+      append(kind, node, askedMicros, Http.JSON.writeValueAsString(body));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every stream shares the lock, so little happens under it: a flood must not make them lag. */
+  private synchronized void append(String kind, String node, long askedMicros, String json)
+      throws IOException {
+    if (!stopped) {
+      file.write("{\"kind\":\"" + kind + "\",\"node\":\"" + node + "\",\"askedMicros\":");
+      file.write(askedMicros + ",\"answeredMicros\":" + Time.micros() + ",\"body\":");
+      file.append(json).append("}\n");
       if (kind.equals("act")) {
         file.flush();
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
@@ -76,9 +82,11 @@ final class Recorder {
               new InputStreamReader(http.open(node, path).getInputStream(), UTF_8))) {
         for (String line; !stopped && (line = events.readLine()) != null; ) {
           if (line.startsWith("data:")) {
-            JsonNode detection = Http.JSON.readTree(line.substring("data:".length()));
-            write("stream", node.name(), asked, detection);
-            last = detection.path("sequence").asLong();
+            String json = line.substring("data:".length());
+            // A node that dies may leave half an event, which does not parse.
+            long sequence = Http.JSON.readTree(json).path("sequence").asLong();
+            append("stream", node.name(), asked, json);
+            last = sequence;
           }
         }
       } catch (IOException down) {

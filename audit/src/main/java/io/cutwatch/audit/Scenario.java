@@ -1,5 +1,6 @@
 package io.cutwatch.audit;
 
+import io.cutwatch.os.Directories;
 import java.util.List;
 import java.util.Map;
 
@@ -95,12 +96,10 @@ record Scenario(String name, Kind kind, Script script) {
   /** A little of everything, short enough for every build. */
   private static void medley(Stage stage) throws Exception {
     stage.begin();
-    NodeFaults nodes = new NodeFaults(stage);
-    nodes.wipe(stage.cluster.leader());
     new HostFaults(stage).restart("app-e", 0);
     stage.start("app-c~2", stage.hosts.get(2));
-    stage.cluster.awaitHealth();
-    nodes.outage(() -> stage.pass(1));
+    Server leader = stage.cluster.leader();
+    new NodeFaults(stage).outage(() -> Directories.deleteTree(leader.directory()));
   }
 
   private static Scenario plain(String name, Script script) {
