@@ -10,18 +10,19 @@ import sys
 import time
 import urllib.parse
 import urllib.request
+from collections.abc import Iterable, Mapping
 
 node, run = sys.argv[1:]
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def get(path, **query):
+def get(path: str, **query: object) -> bytes:
     url = f"http://{node}/api/{path}?{urllib.parse.urlencode({'run': run, **query})}"
     with opener.open(url) as response:
-        return response.read()
+        return bytes(response.read())
 
 
-def measure(name, path, queries):
+def measure(name: str, path: str, queries: Iterable[Mapping[str, object]]) -> None:
     times, sizes = [], []
     for query in queries:
         start = time.perf_counter()

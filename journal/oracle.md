@@ -9,7 +9,7 @@ summaries, barriers, checkpoints) need a second opinion that cannot share their 
 
 - `oracle` depends on the JDK alone and was written from the specification of [watches](../docs/watches.md). It has two searches: every
   consistent cut, with no clocks, and elimination by full vector clocks. They agreed on 30,000 tiny
-  scenarios. They do share the code that finds intervals and instances; hand-written cases cover it.
+  scenarios. They do share the code that finds intervals and instances; explicit test cases cover it.
 - `properties` plays seeded scenarios through real probes into the checker, under a host that feeds
   bytes in any order, withholds room, and crashes with torn pages. Each detection is judged as it
   appears. A failure is shrunk and printed as a trace. `-Dseed=N` replays one; `-Dscale=N` runs more.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -26,7 +27,8 @@ final class Browser implements AutoCloseable {
 
   private final ChromeDriver driver;
 
-  Browser() {
+  /** Chromium leaves files behind, so it gets a temporary directory that the caller deletes. */
+  Browser(Path temporary) {
     SELENIUM_LOG.setLevel(Level.SEVERE);
     var options = new ChromeOptions().setBinary(onPath("chromium"));
     options.addArguments(
@@ -42,7 +44,10 @@ final class Browser implements AutoCloseable {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver"));
+    var service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(onPath("chromedriver"))
+            .withEnvironment(Map.of("TMPDIR", temporary.toString()));
     driver = new ChromeDriver(service.build(), options);
   }
 

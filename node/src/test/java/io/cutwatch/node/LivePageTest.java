@@ -38,8 +38,8 @@ class LivePageTest {
   private static Address node;
 
   @BeforeAll
-  static void start(@TempDir Path root) throws InterruptedException {
-    browser = new Browser();
+  static void start(@TempDir Path root, @TempDir Path temporary) throws InterruptedException {
+    browser = new Browser(temporary);
     cluster = new TestCluster(root, 1, null);
     cluster.startShipper();
     node = cluster.addresses.get(0);
