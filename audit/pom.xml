@@ -57,6 +57,10 @@
               <includes>
                 <include>**/*IT.java</include>
               </includes>
+              <environmentVariables>
+                <!-- On two cores, the nodes' optimising compilers would take most of the time. -->
+                <CUTWATCH_JAVA_OPTS>-XX:TieredStopAtLevel=1</CUTWATCH_JAVA_OPTS>
+              </environmentVariables>
               <systemPropertyVariables>
                 <cutwatch.launcher>${project.basedir}/../cli/target/dist/cutwatch-${project.version}/bin/cutwatch</cutwatch.launcher>
               </systemPropertyVariables>

@@ -104,8 +104,9 @@ final class NodeFaults {
   void forgetfulMajority(boolean wiped) throws Exception {
     stage.begin();
     Server witness = cluster.leader();
-    Server forgetful = others(witness).get(0);
-    Server absent = others(witness).get(1);
+    List<Server> others = others(witness);
+    Server forgetful = others.get(0);
+    Server absent = others.get(1);
     backUp(forgetful);
     absent.kill();
     stage.pass(4);
