@@ -1,6 +1,5 @@
 package io.cutwatch.junit;
 
-import io.cutwatch.api.Report;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.WatchSpec;
@@ -74,21 +73,21 @@ final class CutwatchExtension implements BeforeEachCallback, AfterEachCallback, 
     try (TestRun run = watched.run()) {
       // A test that failed is judged all the same, since a detection may be why.
       if (!(context.getExecutionException().orElse(null) instanceof TestAbortedException)) {
-        judge(run.finish(), watched.expected());
+        judge(run, watched.expected());
       }
     }
   }
 
-  private static void judge(Report report, Map<String, Verdict> expected) {
+  private static void judge(TestRun run, Map<String, Verdict> expected) {
     List<String> surprises = new ArrayList<>();
-    for (WatchReport watch : report.watches()) {
+    for (WatchReport watch : run.finish().watches()) {
       Verdict wanted = expected.get(watch.name());
       if (watch.verdict() != wanted) {
         surprises.add("watch %s: %s, expected %s".formatted(watch.name(), watch.verdict(), wanted));
       }
     }
     if (!surprises.isEmpty()) {
-      throw new AssertionFailedError(String.join("; ", surprises) + "\n\n" + TestRun.text(report));
+      throw new AssertionFailedError(String.join("; ", surprises) + "\n\n" + run.explain());
     }
   }
 }

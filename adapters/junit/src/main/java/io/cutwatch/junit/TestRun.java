@@ -3,6 +3,7 @@ package io.cutwatch.junit;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.os.Directories;
@@ -122,9 +123,16 @@ public final class TestRun implements AutoCloseable {
     return report;
   }
 
-  /** A report as the command line shows it to a person. */
-  public static String text(Report report) {
-    return TextReport.of(report);
+  /** Finishes the run, and gives its report and each watch's first detection in plain words. */
+  public synchronized String explain() {
+    StringBuilder text = new StringBuilder(TextReport.of(finish()));
+    for (WatchReport watch : finish().watches()) {
+      if (!watch.detections().isEmpty()) {
+        long first = watch.detections().get(0).sequence();
+        text.append('\n').append(TextReport.of(node.explainDetection(name, first, List.of())));
+      }
+    }
+    return text.toString();
   }
 
   private void requireUnfinished() {

@@ -25,16 +25,19 @@ class ScenarioTest {
     List<WatchSpec> watches =
         WatchesFile.read(Path.of("watches.yaml")).stream().map(Watch::spec).toList();
     Report report;
+    String explanation;
     try (TestRun run = TestRun.start(watches, stamps)) {
       Scenario.run(run.environment(Scenario.NAMES.toArray(String[]::new)));
       report = run.finish();
+      explanation = run.explain();
     }
 
     Map<String, WatchReport> byName =
         report.watches().stream().collect(Collectors.toMap(WatchReport::name, watch -> watch));
     for (String name : List.of("two-leaders-in-one-term", "followed-before-elected")) {
-      assertThat(byName.get(name).verdict()).as(TestRun.text(report)).isEqualTo(Verdict.NEVER_HELD);
+      assertThat(byName.get(name).verdict()).as(explanation).isEqualTo(Verdict.NEVER_HELD);
     }
+    assertThat(explanation).contains("The last that each had heard of the others");
     assertThat(byName.get("two-leaders").gaps()).isEmpty();
     assertThat(byName.get("two-leaders").detections())
         .isNotEmpty()
