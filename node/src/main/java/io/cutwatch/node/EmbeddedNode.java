@@ -108,7 +108,13 @@ public final class EmbeddedNode extends LocalDebugger {
       Predicate<Run> ready) {
     var setting =
         new RunChecker.Setting(
-            ledger, histories, data.checkers(), new MemoryBudget(), run -> Duration.ZERO, false);
+            ledger,
+            histories,
+            data.checkers(),
+            new MemoryBudget(),
+            run -> Duration.ZERO,
+            (run, workspace) -> {},
+            false);
     resources.add(new CheckerHost(checkers, setting, ready)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);

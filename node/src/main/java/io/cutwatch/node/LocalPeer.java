@@ -53,6 +53,18 @@ final class LocalPeer implements Peer {
   }
 
   @Override
+  public Loan offer(String run) {
+    RunChecker checker = checkers.find(run);
+    return checker == null ? Loan.NONE : checker.lender().offer();
+  }
+
+  @Override
+  public byte[] pages(String run, long edition, long offset) {
+    RunChecker checker = checkers.find(run);
+    return checker == null ? new byte[0] : checker.lender().pages(edition, offset);
+  }
+
+  @Override
   public List<WatchProgress> progress(String run) {
     return checkers.progress(run);
   }

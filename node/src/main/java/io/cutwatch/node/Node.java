@@ -61,7 +61,13 @@ public final class Node implements AutoCloseable {
         new Standby(self, ledger.view(), cluster::members, nodes -> peers.ask(nodes, Peer::health));
     var setting =
         new RunChecker.Setting(
-            ledger, store, data.checkers(), new MemoryBudget(), standby::holdBack, true);
+            ledger,
+            store,
+            data.checkers(),
+            new MemoryBudget(),
+            standby::holdBack,
+            new Borrower(self, peers),
+            true);
     host = resources.add(new CheckerHost(checkers, setting, standby));
 
     var changes = new LedgerChanges();

@@ -24,6 +24,12 @@ interface Peer {
   /** Opens the run's checker if it must: from its checkpoint or, with none, from nothing. */
   Insight explain(Question question);
 
+  /** A fresh checkpoint of the run, if the node is checking it. */
+  Loan offer(String run);
+
+  /** As {@link Lender#pages}. */
+  byte[] pages(String run, long edition, long offset);
+
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);
 

@@ -19,6 +19,16 @@ final class PeerRoutes implements Routes {
     routes.get("/peer/index", request -> answer(request, local.index(text(request, "run"))));
     routes.get(
         "/peer/explain", request -> answer(request, local.explain(Routes.question(request))));
+    routes.get("/peer/loan", request -> answer(request, local.offer(text(request, "run"))));
+    routes.get(
+        "/peer/pages",
+        request ->
+            answer(
+                request,
+                local.pages(
+                    text(request, "run"),
+                    Routes.number(request, "edition", 0),
+                    Routes.number(request, "offset", 0))));
     routes.get("/peer/progress", request -> answer(request, local.progress(text(request, "run"))));
     routes.get(
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));

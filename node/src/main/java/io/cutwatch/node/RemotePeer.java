@@ -34,6 +34,19 @@ final class RemotePeer implements Peer {
   }
 
   @Override
+  public Loan offer(String run) {
+    return get(
+        Loan.class, HttpNode.target("/peer/loan", "run", run), Lender.PATIENCE.plus(SILENCE));
+  }
+
+  @Override
+  public byte[] pages(String run, long edition, long offset) {
+    return get(
+        byte[].class,
+        HttpNode.target("/peer/pages", "run", run, "edition", edition, "offset", offset));
+  }
+
+  @Override
   public List<WatchProgress> progress(String run) {
     return List.of(get(WatchProgress[].class, HttpNode.target("/peer/progress", "run", run)));
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ final class RunChecker implements GrowthListener {
    * What a node's checkers share.
    *
    * @param holdBack by run, how long to leave a detection for another checker to commit
+   * @param borrow may put another node's checkpoint of a run into its workspace
    * @param checkpoints false on a node that never restarts
    */
   record Setting(
@@ -58,11 +60,13 @@ final class RunChecker implements GrowthListener {
       Path directory,
       MemoryBudget memory,
       Function<String, Duration> holdBack,
+      BiConsumer<String, Workspace> borrow,
       boolean checkpoints) {}
 
   private final String run;
   private final Setting setting;
   private final Workspace workspace;
+  private final Lender lender;
   private final Inbox inbox = new Inbox();
   private final Questions questions = new Questions();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
@@ -75,10 +79,18 @@ final class RunChecker implements GrowthListener {
   private final AtomicInteger failures = new AtomicInteger();
   private int unreadableTries;
 
+  /** False after a failure, whose cause may lie in the state, and after a rest. */
+  private boolean mayBorrow = true;
+
   RunChecker(String run, Setting setting) {
     this.run = run;
     this.setting = setting;
     workspace = new Workspace(setting.directory(), run);
+    lender = new Lender(workspace);
+  }
+
+  Lender lender() {
+    return lender;
   }
 
   @Override
@@ -180,6 +192,11 @@ final class RunChecker implements GrowthListener {
 
   /** Returns false if the session failed. No failure ever becomes a verdict. */
   private boolean runSession(long memoryBytes) throws InterruptedException {
+    if (mayBorrow
+        && setting.ledger().view().findRun(run).filter(Placement::needsChecking).isPresent()) {
+      setting.borrow().accept(run, workspace);
+    }
+    mayBorrow = false;
     try (var session = new CheckSession(run, setting, inbox, workspace, memoryBytes)) {
       questions.rewind();
       check(session);
@@ -193,6 +210,7 @@ final class RunChecker implements GrowthListener {
             run,
             e.getMessage());
         eraseWorkspace();
+        mayBorrow = true;
       }
     } catch (IOException | RuntimeException | Error e) {
       LOG.log(Level.ERROR, "The checker of run " + run + " failed, and starts afresh", e);
@@ -210,7 +228,9 @@ final class RunChecker implements GrowthListener {
       boolean more = session.work();
       more |= session.answer(questions);
       answerProgress(session);
-      if (setting.checkpoints() && System.nanoTime() - checkpointNanos >= 0) {
+      if (setting.checkpoints()
+          && lender.wantsCheckpoint(System.nanoTime() - checkpointNanos >= 0)) {
+        lender.checkpointTaken();
         session.checkpoint();
         checkpointNanos = nextCheckpoint();
       }

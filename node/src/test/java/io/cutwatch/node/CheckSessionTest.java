@@ -140,7 +140,13 @@ class CheckSessionTest {
     inbox.runIsNow(ledger.view().run("r"));
     var setting =
         new RunChecker.Setting(
-            ledger, histories, root, new MemoryBudget(), run -> Duration.ZERO, true);
+            ledger,
+            histories,
+            root,
+            new MemoryBudget(),
+            run -> Duration.ZERO,
+            (run, workspace) -> {},
+            true);
     return new CheckSession("r", setting, inbox, workspace, 16 << 20);
   }
 }
