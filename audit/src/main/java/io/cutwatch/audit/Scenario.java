@@ -59,6 +59,7 @@ record Scenario(String name, Kind kind, Script script) {
           plain("shared-name", s -> new HostFaults(s).shareNames()),
           plain("garbage", Scenario::garbage),
           new Scenario("strangers", Kind.ENCRYPTED, Scenario::strangers),
+          isolated("chaos", s -> new Chaos(s).play()),
           plain("medley", Scenario::medley));
 
   static Scenario named(String name) {
