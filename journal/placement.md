@@ -72,3 +72,10 @@ has one commit on its way at a time, which is what leaves room for the others.
   its place through the connections that it had opened, and no other node could commit for as long as
   that lasted. A leader that nobody has greeted for 2.5 s now hands over. That is the 2,415 ms above,
   which missed the target of a second until the leader learned to [collect entries](ledger.md).
+- **A standby can catch up by itself.** At full scale a checker catches up at only about twice the live
+  rate, so a node that stepped in or came back empty needed as long again as the run so far. With a fault
+  every few seconds, no checker was level by the third, and `soak --faults nodes` had a p99 of 10 s. A
+  checkpoint is valid on any node, since it is stored only once its findings are committed. So a checker
+  now starts from a fresh one that a level peer lends. The same soak then had a p99 during faults of 351,
+  469 and 344 ms (seeds 5 to 7, 60 s, a shared machine). Having all three nodes check would have cost half
+  a core at all times, and was not tried.
