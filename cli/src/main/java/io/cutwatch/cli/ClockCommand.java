@@ -1,6 +1,9 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.Detection;
 import java.io.IOException;

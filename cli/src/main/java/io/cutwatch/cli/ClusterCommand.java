@@ -1,6 +1,8 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.launch.LocalCluster;

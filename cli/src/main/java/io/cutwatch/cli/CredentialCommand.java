@@ -1,5 +1,6 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.wire.Credential;
 import java.nio.file.Path;

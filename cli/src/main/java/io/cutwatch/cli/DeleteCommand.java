@@ -1,6 +1,8 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.launch.ExitStatus;
 import java.io.IOException;
 import java.util.concurrent.Callable;

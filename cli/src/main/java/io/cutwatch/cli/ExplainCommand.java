@@ -2,9 +2,11 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
-import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
-import io.cutwatch.api.WatchReport;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.NameConverter;
+import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.ShivizExport;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Parameters;
       "  cutwatch explain nightly-41 --watch split-brain",
       "  cutwatch explain nightly-41 17 --shiviz cut.log"
     })
-final class ExplainCommand implements Callable<Integer> {
+public final class ExplainCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
@@ -79,7 +81,7 @@ final class ExplainCommand implements Callable<Integer> {
       } else if (watch != null) {
         show(ofWatch(debugger, watch));
       } else {
-        print(debugger, debugger.report(run, 1));
+        ReportOptions.printExplained(debugger, debugger.report(run, 1));
       }
     }
     return ExitStatus.OK;
@@ -94,20 +96,6 @@ final class ExplainCommand implements Callable<Integer> {
     if (shiviz != null) {
       Files.writeString(shiviz, ShivizExport.of(explanation));
     }
-  }
-
-  /** Explains each detection that the report holds, and each watch for which it holds none. */
-  static void print(Debugger debugger, Report report) {
-    for (WatchReport watch : report.watches()) {
-      if (watch.detections().isEmpty()) {
-        System.out.println(TextReport.of(debugger.explainWatch(report.run(), watch.name())));
-      }
-      for (Reported found : watch.detections()) {
-        System.out.println(
-            TextReport.of(debugger.explainDetection(report.run(), found.sequence(), List.of())));
-      }
-    }
-    System.out.print(TextReport.verdicts(report));
   }
 
   /** Its first detection, or else why it has none. */

@@ -2,6 +2,12 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.RunFinish;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.HostsOption;
+import io.cutwatch.cli.options.NameConverter;
+import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import java.io.IOException;

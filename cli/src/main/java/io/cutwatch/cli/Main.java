@@ -3,6 +3,8 @@ package io.cutwatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.DurationConverter;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import java.io.BufferedOutputStream;

@@ -1,5 +1,7 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.CredentialOption;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.Node;

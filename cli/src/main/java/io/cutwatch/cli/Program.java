@@ -1,5 +1,6 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;

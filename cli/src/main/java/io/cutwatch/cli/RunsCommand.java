@@ -2,6 +2,8 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.RunInfo;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;

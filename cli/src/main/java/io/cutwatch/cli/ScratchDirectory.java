@@ -1,5 +1,6 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;

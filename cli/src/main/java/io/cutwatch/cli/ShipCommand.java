@@ -1,5 +1,7 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.probe.spool.Host;

@@ -2,6 +2,11 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.HostsOption;
+import io.cutwatch.cli.options.NameConverter;
+import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;

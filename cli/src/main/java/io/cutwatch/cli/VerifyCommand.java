@@ -2,6 +2,9 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Reported;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.verify.Verification;

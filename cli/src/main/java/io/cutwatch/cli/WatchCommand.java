@@ -2,6 +2,10 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.RunInfo;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClusterOptions;
+import io.cutwatch.cli.options.NameConverter;
+import io.cutwatch.cli.options.SinceOption;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;

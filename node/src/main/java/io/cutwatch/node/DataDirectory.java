@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A node's directory: private to its owner, and locked against a second node. */
-final class DataDirectory implements AutoCloseable {
+public final class DataDirectory implements AutoCloseable {
   private final Path root;
   private final DirectoryLock lock;
 
@@ -17,7 +17,7 @@ final class DataDirectory implements AutoCloseable {
     this.lock = lock;
   }
 
-  static DataDirectory open(Path directory) {
+  public static DataDirectory open(Path directory) {
     try {
       DirectoryLock lock =
           DirectoryLock.tryTake(directory, "lock")

@@ -8,6 +8,18 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.checking.CheckerHost;
+import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Insights;
+import io.cutwatch.node.checking.MemoryBudget;
+import io.cutwatch.node.checking.RunChecker;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.histories.ScriptedHistories;
+import io.cutwatch.node.histories.StoredHistories;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.requests.LedgerChanges;
+import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
@@ -99,7 +111,7 @@ public final class EmbeddedNode extends LocalDebugger {
         });
   }
 
-  static EmbeddedNode assemble(
+  public static EmbeddedNode assemble(
       Resources resources,
       DataDirectory data,
       Ledger ledger,
@@ -189,7 +201,7 @@ public final class EmbeddedNode extends LocalDebugger {
   }
 
   @Override
-  void failIfHopeless(String run) {
+  protected void failIfHopeless(String run) {
     Throwable failure = shipperFailure;
     if (failure != null) {
       throw new DebuggerException("the shipper failed: " + failure, failure);

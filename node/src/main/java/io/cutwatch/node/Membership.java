@@ -4,6 +4,8 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;

@@ -5,13 +5,13 @@ import java.util.ArrayDeque;
 import java.util.function.Function;
 
 /** Closes the parts of a node, the latest first, also when its start fails half way. */
-final class Resources implements AutoCloseable {
+public final class Resources implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Resources.class.getName());
 
   private final ArrayDeque<AutoCloseable> open = new ArrayDeque<>();
 
   /** Runs {@code build}, and closes what it has added if it throws. */
-  static <T> T build(Function<Resources, T> build) {
+  public static <T> T build(Function<Resources, T> build) {
     var resources = new Resources();
     try {
       return build.apply(resources);
@@ -21,7 +21,7 @@ final class Resources implements AutoCloseable {
     }
   }
 
-  synchronized <T extends AutoCloseable> T add(T part) {
+  public synchronized <T extends AutoCloseable> T add(T part) {
     open.push(part);
     return part;
   }

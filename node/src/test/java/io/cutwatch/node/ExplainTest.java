@@ -13,6 +13,8 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.Placement;
+import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;

@@ -22,8 +22,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes in this process, on loopback, with one host's shipper. */
-final class TestCluster implements AutoCloseable {
-  static final Duration PATIENCE = Duration.ofSeconds(30);
+public final class TestCluster implements AutoCloseable {
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
 
   final List<Address> addresses;
   final Debugger client;

@@ -7,7 +7,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.DiskPageFile;
+import io.cutwatch.node.checkpoints.DiskPageFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

@@ -1,0 +1,65 @@
+package io.cutwatch.cli.console;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.Subscription;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Hands a run's detections to a printer as they come, each once and in order. */
+public final class LiveDetections implements AutoCloseable {
+  private static final int PAGE = 1_000;
+
+  private final Debugger debugger;
+  private final String run;
+  private final boolean onlyTheFirst;
+  private final Consumer<Reported> printer;
+  private final Subscription subscription;
+  private volatile boolean sawOne;
+
+  public LiveDetections(
+      Debugger debugger, String run, long after, boolean onlyTheFirst, Consumer<Reported> printer) {
+    this.debugger = debugger;
+    this.run = run;
+    this.onlyTheFirst = onlyTheFirst;
+    this.printer = printer;
+    subscription = debugger.follow(run, after, this::print);
+  }
+
+  /** Whether no more will be printed. Throws what broke the flow, if something did. */
+  public boolean hasEnded() {
+    try {
+      subscription.ended().getNow(null);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return onlyTheFirst && sawOne;
+  }
+
+  /** Prints what is committed but has not arrived yet, and then no more. */
+  public void drain() {
+    subscription.close();
+    long after = subscription.lastSequence();
+    while (!(onlyTheFirst && sawOne)) {
+      List<Reported> page = debugger.detections(run, null, after, PAGE);
+      if (page.isEmpty()) {
+        return;
+      }
+      page.forEach(this::print);
+      after = page.get(page.size() - 1).sequence();
+    }
+  }
+
+  private void print(Reported detection) {
+    if (!(onlyTheFirst && sawOne)) {
+      printer.accept(detection);
+      sawOne = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+}

@@ -1,0 +1,65 @@
+package io.cutwatch.cli.console;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Status;
+import io.cutwatch.report.Units;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.function.BooleanSupplier;
+
+/** Waits for a run's final verdicts, and says meanwhile what they wait for. */
+public final class VerdictWait {
+  public static final Duration FOR_EVER = Duration.ofNanos(Long.MAX_VALUE);
+
+  private static final Duration SLICE = Duration.ofMillis(200);
+
+  private VerdictWait() {}
+
+  /** Returns false if the time ran out first, or it was to stop at a detection and there is one. */
+  public static boolean await(
+      Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
+    return await(debugger, run, timeout, () -> stopAtFirst && hasDetection(debugger, run));
+  }
+
+  public static boolean hasDetection(Debugger debugger, String run) {
+    return !debugger.detections(run, null, 0, 1).isEmpty();
+  }
+
+  public static boolean await(
+      Debugger debugger, String run, Duration timeout, BooleanSupplier giveUp) {
+    Progress progress = new Progress();
+    long startNanos = System.nanoTime();
+    for (Duration left = timeout; ; left = timeout.minusNanos(System.nanoTime() - startNanos)) {
+      if (left.isNegative()) {
+        return false;
+      }
+      if (debugger.awaitVerdicts(run, left.compareTo(SLICE) < 0 ? left : SLICE)) {
+        return true;
+      }
+      if (giveUp.getAsBoolean()) {
+        return false;
+      }
+      progress.update(() -> state(debugger, run));
+    }
+  }
+
+  private static String state(Debugger debugger, String run) {
+    return debugger.status().runs().stream()
+        .filter(status -> status.name().equals(run))
+        .flatMap(status -> status.watches().stream())
+        .max(Comparator.comparingLong(Status.Watch::lagBytes))
+        .map(VerdictWait::describe)
+        .orElse("checking");
+  }
+
+  private static String describe(Status.Watch slowest) {
+    return "checking "
+        + slowest.name()
+        + ": "
+        + Units.count(slowest.detections(), "detection")
+        + (slowest.lagBytes() == 0
+            ? ""
+            : ", " + Units.bytes(slowest.lagBytes()) + " of history to go")
+        + (slowest.waitingFor().isEmpty() ? "" : ", waiting for " + slowest.waitingFor());
+  }
+}

@@ -1,0 +1,2 @@
+/** What a command shows while it works. */
+package io.cutwatch.cli.console;

@@ -1,0 +1,2 @@
+/** Options that several commands share. */
+package io.cutwatch.cli.options;

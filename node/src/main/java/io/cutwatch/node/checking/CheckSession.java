@@ -1,0 +1,200 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checkpoints.DiskPageFile;
+import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.histories.Histories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a run's checker, from its checkpoint or from nothing. For one thread alone. */
+final class CheckSession implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(CheckSession.class.getName());
+  private static final long LAST_COMMIT_NANOS = 1_000_000_000;
+
+  private final String run;
+  private final Ledger ledger;
+  private final Inbox inbox;
+  private final Workspace workspace;
+  private final DiskPageFile pages;
+  private final Outbox outbox;
+  private final Checker checker;
+  private @Nullable Unstored unstored;
+  private long factsVersion = -1;
+
+  /** A checkpoint that would skip findings if it were stored before they are committed. */
+  private record Unstored(Workspace.Checkpoint checkpoint, BooleanSupplier findingsCommitted) {}
+
+  /**
+   * The store could not serve confirmed bytes. That is no fault of the checker or its checkpoint.
+   */
+  static final class HistoryUnreadable extends UncheckedIOException {
+    private static final long serialVersionUID = 1L;
+
+    HistoryUnreadable(UncheckedIOException cause) {
+      super(cause.getMessage(), cause.getCause());
+    }
+  }
+
+  CheckSession(
+      String run, RunChecker.Setting setting, Inbox inbox, Workspace workspace, long memoryBytes)
+      throws IOException {
+    this.run = run;
+    this.ledger = setting.ledger();
+    this.inbox = inbox;
+    this.workspace = workspace;
+    pages = workspace.pages();
+    outbox = new Outbox(ledger, run, setting.holdBack().apply(run), inbox::wake);
+    Histories histories = setting.histories();
+    HistorySource source =
+        (history, offset, into, length) -> {
+          try {
+            histories.read(run, history, offset, into, length);
+          } catch (UncheckedIOException e) {
+            throw new HistoryUnreadable(e);
+          }
+        };
+    checker = restoreOrStart(source, memoryBytes);
+    histories.list(run, inbox);
+    inbox.repeatRun();
+  }
+
+  private Checker restoreOrStart(HistorySource source, long memoryBytes) throws IOException {
+    try {
+      Workspace.Checkpoint saved = workspace.load();
+      if (saved != null && saved.cluster() == ledger.view().clusterId()) {
+        Checker restored = Checker.restore(saved.state(), source, pages, memoryBytes, outbox);
+        saved.watchIds().forEach(outbox::open);
+        return restored;
+      }
+    } catch (HistoryUnreadable e) {
+      // A store that has just restarted has yet to learn again how much is confirmed.
+      pages.close();
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      LOG.log(
+          Level.WARNING, "Run {0} is checked afresh, as its checkpoint is unusable: {1}", run, e);
+    }
+    pages.close();
+    workspace.erase();
+    return new Checker(source, pages, memoryBytes, outbox);
+  }
+
+  /** Does a slice of work. Returns false if there is none until the inbox is woken. */
+  boolean work() throws IOException {
+    inbox.drainInto(checker);
+    Run changed = inbox.takeRun();
+    if (changed != null) {
+      follow(changed);
+    }
+    long nowNanos = System.nanoTime();
+    boolean more = checker.step(nowNanos);
+    more |= outbox.pump(nowNanos);
+    storeCheckpointIfSafe();
+    return more;
+  }
+
+  private void follow(Run state) {
+    Map<String, Long> checked = outbox.watchIds();
+    Map<String, Long> current =
+        state.watches().stream().collect(Collectors.toMap(Watch::name, Watch::id));
+    checked.forEach(
+        (name, id) -> {
+          if (!id.equals(current.get(name))) {
+            checker.removeWatch(name);
+            outbox.discard(name);
+          }
+        });
+    if (state.facts().version() != factsVersion) {
+      factsVersion = state.facts().version();
+      checker.factsChanged(state.facts());
+    }
+    for (Watch watch : state.watches()) {
+      if (!Objects.equals(checked.get(watch.name()), watch.id())
+          && Placement.needsChecking(watch)) {
+        add(watch);
+      }
+    }
+  }
+
+  private void add(Watch watch) {
+    outbox.open(watch.name(), watch.id());
+    checker.addWatch(watch.spec());
+  }
+
+  /** Does a slice of work on the questions, and returns whether there is more to do at once. */
+  boolean answer(Questions questions) {
+    return factsVersion >= 0 && questions.work(this);
+  }
+
+  Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
+    return checker.explain(detection, condition, detailed);
+  }
+
+  /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
+  Inquiry explain(String watch) {
+    if (!outbox.watchIds().containsKey(watch)) {
+      add(ledger.view().run(run).watch(watch));
+    }
+    return checker.explain(watch);
+  }
+
+  boolean findingsCommitted() {
+    return outbox.isEmpty();
+  }
+
+  /** Takes a checkpoint, which {@link #work} stores as soon as that is safe. */
+  void checkpoint() throws IOException {
+    if (unstored == null) {
+      var checkpoint =
+          new Workspace.Checkpoint(
+              ledger.view().clusterId(), outbox.watchIds(), checker.checkpoint());
+      unstored = new Unstored(checkpoint, outbox.mark());
+      storeCheckpointIfSafe();
+    }
+  }
+
+  /** No later call will store this one, so it first waits a little for the findings' commit. */
+  void lastCheckpoint() throws IOException {
+    long startNanos = System.nanoTime();
+    while (!outbox.isEmpty() && System.nanoTime() - startNanos < LAST_COMMIT_NANOS) {
+      outbox.pump(System.nanoTime());
+      LockSupport.parkNanos(LAST_COMMIT_NANOS / 500);
+    }
+    storeCheckpointIfSafe();
+    checkpoint();
+  }
+
+  private void storeCheckpointIfSafe() throws IOException {
+    if (unstored != null && unstored.findingsCommitted().getAsBoolean()) {
+      workspace.store(unstored.checkpoint());
+      checker.checkpointStored();
+      unstored = null;
+    }
+  }
+
+  List<WatchProgress> progress() {
+    return outbox.watchIds().keySet().stream().map(checker::progress).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    outbox.close();
+    pages.close();
+  }
+}

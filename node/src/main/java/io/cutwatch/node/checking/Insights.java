@@ -1,0 +1,129 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Insight;
+import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.watch.Names;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Puts questions to this node's own checkers, and opens one again if need be. Thread-safe. */
+public final class Insights {
+  private static final Duration POLL = Duration.ofMillis(2);
+
+  private final Ledger ledger;
+  private final Checkers checkers;
+  private final Path workspaces;
+
+  public Insights(Ledger ledger, Checkers checkers, Path workspaces) {
+    this.ledger = ledger;
+    this.checkers = checkers;
+    this.workspaces = workspaces;
+  }
+
+  public Peer.Index index(String run) {
+    NodeHealth.Checking checking =
+        checkers.health().stream().filter(c -> c.run().equals(run)).findFirst().orElse(null);
+    if (checking != null && checking.problem() == null) {
+      return checking.behind() ? Peer.Index.BEHIND : Peer.Index.OPEN;
+    }
+    return new Workspace(workspaces, run).hasCheckpoint() ? Peer.Index.SAVED : Peer.Index.NONE;
+  }
+
+  public Insight answer(Question question) {
+    Function<CheckSession, Inquiry> inquiry = inquiryFor(question);
+    long deadlineNanos = System.nanoTime() + Question.PATIENCE.toNanos();
+    CompletableFuture<Insight> answer = open(question.run(), deadlineNanos).ask(inquiry);
+    try {
+      return answer.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw stillReading();
+    } catch (InterruptedException e) {
+      throw Threads.interrupted(e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof BadInputException refusal) {
+        throw refusal;
+      }
+      if (e.getCause() instanceof UncheckedIOException unreadable) {
+        throw new UnavailableException("cannot read the run: " + unreadable.getMessage());
+      }
+      throw new DebuggerException("the explanation failed: " + e.getCause(), e);
+    } finally {
+      answer.cancel(false);
+    }
+  }
+
+  private RunChecker open(String run, long deadlineNanos) {
+    for (checkers.keepOpen(run); System.nanoTime() - deadlineNanos < 0; ) {
+      RunChecker checker = checkers.find(run);
+      if (checker != null) {
+        return checker;
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    throw stillReading();
+  }
+
+  private static UnavailableException stillReading() {
+    return new UnavailableException("its checker has yet to read that part of the run");
+  }
+
+  private Function<CheckSession, Inquiry> inquiryFor(Question question) {
+    String watch = question.watch();
+    if (watch != null) {
+      return session -> session.explain(watch);
+    }
+    Detection detection = detection(question);
+    for (String process : question.processes()) {
+      if (detection.cut().stream().noneMatch(entry -> entry.process().equals(process))) {
+        throw new BadInputException(
+            "the cut of detection " + question.detection() + " has no " + Names.excerpt(process));
+      }
+    }
+    String condition = conditionOf(question, detection.watch());
+    return session -> session.explain(detection, condition, question.processes());
+  }
+
+  private Detection detection(Question question) {
+    LedgerView view = ledger.view();
+    if (view.findRun(question.run())
+        .filter(r -> r.detections() >= question.detection())
+        .isEmpty()) {
+      throw new UnavailableException("its ledger has yet to get that detection");
+    }
+    return view.detections(question.run(), question.detection() - 1, 1).get(0).detection();
+  }
+
+  /** Null if the watch was removed, even if another now has its name. */
+  private @Nullable String conditionOf(Question question, String name) {
+    LedgerView view = ledger.view();
+    for (Watch watch : view.run(question.run()).watches()) {
+      if (watch.name().equals(name)
+          && watch.detections() > 0
+          && view.detections(question.run(), name, 0, 1).get(0).sequence()
+              <= question.detection()) {
+        return watch.spec().condition();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,243 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.Findings;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a checker's findings to the ledger. Each watch has its own queue, with one batch on its
+ * way at a time: so a conclusion never overtakes a detection, and a flood holds up only its own
+ * watch. For the checker's thread alone.
+ */
+final class Outbox implements Findings, AutoCloseable {
+  /** In entries of cuts and clocks, which are what a detection's size depends on. */
+  private static final int WATCH_LIMIT = 20_000;
+
+  private static final int TOTAL_LIMIT = 20 * WATCH_LIMIT;
+
+  /** In a flood commits are slower, and sending it all a second time would slow them further. */
+  private static final int FLOOD_WEIGHT = WATCH_LIMIT / 4;
+
+  private static final int FLOOD_PATIENCE = 5;
+  private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Ledger ledger;
+  private final String run;
+  private final long holdBackNanos;
+  private final Runnable wake;
+  private final Map<String, Lane> lanes = new HashMap<>();
+  private long totalWeight;
+
+  /**
+   * Makes an outbox with no watches.
+   *
+   * @param holdBack how long to leave a detection to another checker, which spares the ledger a
+   *     second commit
+   * @param wake called, on any thread, when a batch has been committed or has failed
+   */
+  Outbox(Ledger ledger, String run, Duration holdBack, Runnable wake) {
+    holdBackNanos = holdBack.toNanos();
+    this.ledger = ledger;
+    this.run = run;
+    this.wake = wake;
+  }
+
+  void open(String watch, long watchId) {
+    lanes.put(watch, new Lane(watchId));
+  }
+
+  /** Drops what waits for a watch that the ledger no longer has. */
+  void discard(String watch) {
+    Lane lane = lanes.remove(watch);
+    if (lane != null) {
+      lane.discard();
+    }
+  }
+
+  Map<String, Long> watchIds() {
+    Map<String, Long> ids = new HashMap<>();
+    lanes.forEach((watch, lane) -> ids.put(watch, lane.watchId));
+    return ids;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return totalWeight < TOTAL_LIMIT;
+  }
+
+  @Override
+  public boolean hasRoom(String watch) {
+    long weight = lane(watch).weight;
+    return weight == 0 || (weight < WATCH_LIMIT && hasRoom());
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    lane(detection.watch()).add(detection);
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    lane(conclusion.watch()).add(conclusion);
+  }
+
+  /** Sends what can be sent. Returns whether something was found committed, which makes room. */
+  boolean pump(long nowNanos) {
+    boolean committed = false;
+    for (Lane lane : lanes.values()) {
+      committed |= lane.collect(nowNanos);
+      committed |= lane.dropWhatOthersCommitted(nowNanos);
+      lane.send(nowNanos);
+    }
+    return committed;
+  }
+
+  boolean isEmpty() {
+    return totalWeight == 0;
+  }
+
+  /** A test of whether all that has been handed over by now is committed. */
+  BooleanSupplier mark() {
+    List<Map.Entry<Lane, Long>> marks =
+        lanes.values().stream()
+            .map(lane -> Map.entry(lane, lane.done + lane.queue.size()))
+            .toList();
+    return () -> marks.stream().allMatch(mark -> mark.getKey().done >= mark.getValue());
+  }
+
+  @Override
+  public void close() {
+    lanes.values().forEach(Lane::discard);
+  }
+
+  private Lane lane(String watch) {
+    return Objects.requireNonNull(lanes.get(watch), watch);
+  }
+
+  private static int weigh(Record finding) {
+    int weight = 1;
+    if (finding instanceof Detection detection) {
+      for (CutEntry entry : detection.cut()) {
+        weight += 2 + entry.clock().size();
+      }
+    }
+    return weight;
+  }
+
+  private final class Lane {
+    private final long watchId;
+
+    /** Detections and conclusions. The first {@code sent} of them are on their way. */
+    private final Queue<Record> queue = new ArrayDeque<>();
+
+    private @Nullable CompletableFuture<Void> batch;
+    private int sent;
+    private long done;
+    private long weight;
+    private boolean held;
+    private long notBeforeNanos = System.nanoTime();
+
+    Lane(long watchId) {
+      this.watchId = watchId;
+    }
+
+    void add(Record finding) {
+      queue.add(finding);
+      addWeight(weigh(finding));
+    }
+
+    boolean collect(long nowNanos) {
+      if (batch == null || !batch.isDone()) {
+        return false;
+      }
+      CompletableFuture<Void> outcome = batch;
+      batch = null;
+      try {
+        outcome.join();
+      } catch (CompletionException | CancellationException e) {
+        if (e.getCause() instanceof BadInputException) {
+          throw new IllegalStateException("the ledger refused a finding", e);
+        }
+        notBeforeNanos = nowNanos + RETRY_NANOS;
+        return false;
+      }
+      drop(sent);
+      held = false;
+      return true;
+    }
+
+    /** The wait starts anew while another checker is working through the same detections. */
+    boolean dropWhatOthersCommitted(long nowNanos) {
+      if (batch != null || holdBackNanos == 0) {
+        return false;
+      }
+      long doneBefore = done;
+      while (queue.peek() instanceof Detection next
+          && ledger.view().isSettled(run, watchId, next.instance())) {
+        drop(1);
+      }
+      boolean dropped = done > doneBefore;
+      boolean waiting = queue.peek() instanceof Detection;
+      if (waiting && (dropped || !held)) {
+        notBeforeNanos = nowNanos + holdBackNanos * (weight > FLOOD_WEIGHT ? FLOOD_PATIENCE : 1);
+      }
+      held = waiting;
+      return dropped;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // collect() reads the outcome
+    void send(long nowNanos) {
+      if (batch != null || queue.isEmpty() || nowNanos - notBeforeNanos < 0) {
+        return;
+      }
+      if (queue.peek() instanceof Conclusion conclusion) {
+        sent = 1;
+        batch = ledger.submit(new Command.Conclude(run, watchId, 0, 1, conclusion));
+      } else {
+        List<Detection> detections =
+            queue.stream()
+                .takeWhile(Detection.class::isInstance)
+                .map(Detection.class::cast)
+                .toList();
+        sent = detections.size();
+        batch = ledger.record(run, watchId, detections);
+      }
+      batch.whenComplete((ignored, failure) -> wake.run());
+    }
+
+    void discard() {
+      if (batch != null) {
+        batch.cancel(false);
+      }
+      drop(queue.size());
+    }
+
+    private void drop(int count) {
+      for (int i = 0; i < count; i++) {
+        addWeight(-weigh(queue.remove()));
+      }
+      done += count;
+    }
+
+    private void addWeight(int change) {
+      weight += change;
+      totalWeight += change;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.cutwatch.node.checking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
+import io.cutwatch.wire.Address;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Which nodes check a run. Each node decides for itself, with no agreement: checkers that race find
+ * the same cuts, so a wrong decision costs only time.
+ */
+public final class Placement {
+  /** This many race, so that losing one costs no pause. */
+  public static final int RACERS = 2;
+
+  /** When all are behind, the run is too heavy for any node, and more of them would not help. */
+  private static final int MAX_CHECKERS = RACERS + 1;
+
+  /** How a node is doing with a run. */
+  enum Standing {
+    KEEPING_UP,
+    BEHIND,
+    DOWN
+  }
+
+  private Placement() {}
+
+  public static boolean needsChecking(Run run) {
+    return run.watches().stream().anyMatch(Placement::needsChecking);
+  }
+
+  /** History that is merely late may still arrive, and bring detections. */
+  public static boolean needsChecking(Watch watch) {
+    Conclusion conclusion = watch.conclusion();
+    return conclusion == null || !conclusion.gaps().stream().allMatch(Gap::lost);
+  }
+
+  /** The nodes that come before {@code self} for a run, in an order that all nodes derive alike. */
+  public static List<Address> ahead(Address self, String run, List<Address> members) {
+    return members.stream()
+        .sorted(
+            Comparator.comparing(
+                node -> UUID.nameUUIDFromBytes((node + " " + run).getBytes(UTF_8))))
+        .takeWhile(node -> !node.equals(self))
+        .toList();
+  }
+
+  /** Whether a node must check a run, given how the nodes ahead of it are doing. */
+  static boolean mustCheck(List<Standing> ahead) {
+    return Collections.frequency(ahead, Standing.KEEPING_UP) < RACERS
+        && ahead.size() - Collections.frequency(ahead, Standing.DOWN) < MAX_CHECKERS;
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.model.Insight;
+import io.cutwatch.node.waiting.UnavailableException;
+import java.io.UncheckedIOException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The questions that wait for one run's checker. Any thread may ask. The checker's own answers
+ * them, one slice of one question between its steps.
+ */
+final class Questions {
+  private static final int MAX_WAITING = 16;
+
+  private static final class Asked {
+    final Function<CheckSession, Inquiry> begin;
+    final CompletableFuture<Insight> answer = new CompletableFuture<>();
+    @Nullable Inquiry inquiry;
+
+    Asked(Function<CheckSession, Inquiry> begin) {
+      this.begin = begin;
+    }
+  }
+
+  private final Queue<Asked> waiting = new ConcurrentLinkedQueue<>();
+
+  /** Completing or cancelling the result withdraws the question. */
+  CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> begin) {
+    if (hasAny() && waiting.size() >= MAX_WAITING) {
+      throw new UnavailableException("too many explanations of this run are being worked out");
+    }
+    var asked = new Asked(begin);
+    waiting.add(asked);
+    return asked.answer;
+  }
+
+  boolean hasAny() {
+    waiting.removeIf(asked -> asked.answer.isDone());
+    return !waiting.isEmpty();
+  }
+
+  /** Forgets the work in hand, which refers to a checker that is being closed. */
+  void rewind() {
+    waiting.forEach(asked -> asked.inquiry = null);
+  }
+
+  /** Returns whether there is more to do at once. */
+  boolean work(CheckSession session) {
+    for (Asked asked : waiting) {
+      if (!asked.answer.isDone() && step(asked, session)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** False if the question waits for history, and so gives way to the next. */
+  private boolean step(Asked asked, CheckSession session) {
+    try {
+      Inquiry inquiry = asked.inquiry == null ? asked.begin.apply(session) : asked.inquiry;
+      asked.inquiry = inquiry;
+      boolean more = inquiry.step();
+      Insight answer = inquiry.answer();
+      if (answer == null) {
+        return more;
+      }
+      asked.answer.complete(answer);
+    } catch (RuntimeException e) {
+      asked.answer.completeExceptionally(e);
+      // An inquiry changes no answer, so the checker goes on unless its own scratch file has
+      // failed.
+      if (e instanceof UncheckedIOException && !(e instanceof CheckSession.HistoryUnreadable)) {
+        throw e;
+      }
+    }
+    waiting.remove(asked);
+    return true;
+  }
+}

@@ -1,0 +1,21 @@
+package io.cutwatch.node.histories;
+
+import io.cutwatch.store.GrowthListener;
+import io.cutwatch.store.StoreStatus;
+
+/** The confirmed history that this node can read. Thread-safe. */
+public interface Histories extends AutoCloseable {
+  /** Whether to keep every history of a run here, and not only those that belong here. */
+  void mirror(String run, boolean wanted);
+
+  /** Tells the listener, on this thread, how much of each history of the run can be read. */
+  void list(String run, GrowthListener into);
+
+  /** Throws an {@link java.io.UncheckedIOException} if the bytes are not here just now. */
+  void read(String run, long history, long offset, byte[] into, int length);
+
+  StoreStatus status();
+
+  @Override
+  void close();
+}

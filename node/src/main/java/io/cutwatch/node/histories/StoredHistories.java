@@ -1,0 +1,140 @@
+package io.cutwatch.node.histories;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LedgerListener;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.store.GrowthListener;
+import io.cutwatch.store.StoreConfig;
+import io.cutwatch.store.StoreServer;
+import io.cutwatch.store.StoreStatus;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A store, joined to the ledger: it hears of members and runs, and passes on what shippers ask. */
+public final class StoredHistories implements Histories, LedgerListener {
+  private final Ledger ledger;
+  private final StoreServer store;
+  private final Supplier<List<ClusterView.Member>> members;
+  private @Nullable ClusterView told;
+
+  public StoredHistories(
+      StoreConfig config,
+      GrowthListener growth,
+      Ledger ledger,
+      Function<Address, List<ClusterView.Member>> membersGivenOwnAddress) {
+    this.ledger = ledger;
+    StoreServer started = StoreServer.start(config, growth, request -> submit(ledger, request));
+    store = started;
+    members = () -> membersGivenOwnAddress.apply(started.address());
+  }
+
+  public Address address() {
+    return store.address();
+  }
+
+  /** Lets the store start its work. Call it once the ledger has caught up. */
+  public void followLedger() {
+    ledger.addListener(this);
+    clusterChanged();
+  }
+
+  @Override
+  public void runChanged(String run) {
+    clusterChanged();
+  }
+
+  @Override
+  public synchronized void clusterChanged() {
+    LedgerView source = ledger.view();
+    ClusterView view;
+    do {
+      view = viewOf(source);
+    } while (view.version() != source.version());
+    // Every view goes to every shipper, and most changes of a run are nothing to them.
+    boolean news =
+        told == null || !told.members().equals(view.members()) || !told.runs().equals(view.runs());
+    if (news && source.clusterId() != 0) {
+      told = view;
+      store.viewChanged(view);
+    }
+  }
+
+  private ClusterView viewOf(LedgerView source) {
+    long version = source.version();
+    List<ClusterView.Run> runs = new ArrayList<>();
+    for (Run run : source.runs()) {
+      var state =
+          run.facts().finished() ? ClusterView.RunState.FINISHED : ClusterView.RunState.RUNNING;
+      runs.add(new ClusterView.Run(run.name(), state, run.facts().unconfirmedHosts()));
+    }
+    for (String run : source.deletedRuns()) {
+      runs.add(new ClusterView.Run(run, ClusterView.RunState.DELETED, List.of()));
+    }
+    return new ClusterView(Long.toHexString(source.clusterId()), version, members.get(), runs);
+  }
+
+  private static CompletableFuture<?> submit(Ledger ledger, HostRequest request) {
+    if (request instanceof HostRequest.Register register) {
+      return submit(ledger, new Command.RegisterHost(register.host()));
+    } else if (request instanceof HostRequest.Retire retire) {
+      return submit(ledger, new Command.RetireHost(retire.host()));
+    } else if (request instanceof HostRequest.ListHistories list) {
+      var command =
+          new Command.ListHistories(list.run(), list.host(), list.histories(), list.complete());
+      return submitUnlessDeleted(ledger, list.run(), command);
+    }
+    var loss = (HostRequest.ReportLoss) request;
+    return submitUnlessDeleted(ledger, loss.run(), new Command.Lose(loss.run(), loss.loss()));
+  }
+
+  /** The shipper repeats its request, so one that cannot commit must not stay open for ever. */
+  private static CompletableFuture<Void> submit(Ledger ledger, Command command) {
+    return ledger.submit(command).orTimeout(5, TimeUnit.SECONDS);
+  }
+
+  private static CompletableFuture<?> submitUnlessDeleted(
+      Ledger ledger, String run, Command command) {
+    return submit(ledger, command)
+        .exceptionallyCompose(
+            failure ->
+                ledger.view().deletedRuns().contains(run)
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  @Override
+  public void mirror(String run, boolean wanted) {
+    store.mirror(run, wanted);
+  }
+
+  @Override
+  public void list(String run, GrowthListener into) {
+    store.histories(run, into);
+  }
+
+  @Override
+  public void read(String run, long history, long offset, byte[] into, int length) {
+    store.read(run, history, offset, into, length);
+  }
+
+  @Override
+  public StoreStatus status() {
+    return store.status();
+  }
+
+  @Override
+  public void close() {
+    ledger.removeListener(this);
+    store.close();
+  }
+}

@@ -1,0 +1,38 @@
+package io.cutwatch.node.http;
+
+import static io.cutwatch.node.http.Routes.answer;
+import static io.cutwatch.node.http.Routes.text;
+
+import io.cutwatch.node.peers.Peer;
+import io.javalin.config.RoutesConfig;
+
+/** What nodes ask each other. {@code RemotePeer} is the other end. */
+public final class PeerRoutes implements Routes {
+  private final Peer local;
+
+  public PeerRoutes(Peer local) {
+    this.local = local;
+  }
+
+  @Override
+  public void addTo(RoutesConfig routes) {
+    routes.get("/peer/health", request -> answer(request, local.health()));
+    routes.get("/peer/index", request -> answer(request, local.index(text(request, "run"))));
+    routes.get(
+        "/peer/explain", request -> answer(request, local.explain(Routes.question(request))));
+    routes.get("/peer/loan", request -> answer(request, local.offer(text(request, "run"))));
+    routes.get(
+        "/peer/pages",
+        request ->
+            answer(
+                request,
+                local.pages(
+                    text(request, "run"),
+                    Routes.number(request, "edition", 0),
+                    Routes.number(request, "offset", 0))));
+    routes.get("/peer/progress", request -> answer(request, local.progress(text(request, "run"))));
+    routes.get(
+        "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
+    routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
+  }
+}

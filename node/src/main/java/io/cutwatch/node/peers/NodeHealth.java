@@ -1,0 +1,34 @@
+package io.cutwatch.node.peers;
+
+import io.cutwatch.store.StoreStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's account of itself to its peers. */
+public record NodeHealth(
+    Quorum quorum,
+    long diskFreeBytes,
+    long heapUsedBytes,
+    StoreStatus store,
+    List<Checking> checkers) {
+
+  /**
+   * Its part in the ledger.
+   *
+   * @param inTouch it has caught up since it started, and knows a leader
+   * @param waitingFor in plain words; empty if all is well
+   */
+  public record Quorum(boolean inTouch, boolean leader, String waitingFor) {}
+
+  /**
+   * One of its checkers.
+   *
+   * @param behind it has not been through all of its input for some seconds
+   * @param failures how often it has failed since it last got through its input
+   */
+  public record Checking(String run, boolean behind, @Nullable String problem, int failures) {}
+
+  public @Nullable Checking checking(String run) {
+    return checkers.stream().filter(checker -> checker.run().equals(run)).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,40 @@
+package io.cutwatch.node.peers;
+
+import io.cutwatch.model.Insight;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checkpoints.Loan;
+import java.util.List;
+
+/** What one node can say from its own state, without asking any other. It throws if it cannot. */
+public interface Peer {
+  /** A history as far as this node has it. */
+  record Held(long history, String process, long length, long aliveMicros) {}
+
+  /** What it has of a run's index, from the most to the least ready for a question. */
+  enum Index {
+    OPEN,
+    BEHIND,
+    SAVED,
+    NONE
+  }
+
+  NodeHealth health();
+
+  Index index(String run);
+
+  /** Opens the run's checker if it must: from its checkpoint or, with none, from nothing. */
+  Insight explain(Question question);
+
+  /** A fresh checkpoint of the run, if the node is checking it. */
+  Loan offer(String run);
+
+  /** As {@code Lender#pages}. */
+  byte[] pages(String run, long edition, long offset);
+
+  /** Empty if the node is not checking the run. */
+  List<WatchProgress> progress(String run);
+
+  List<Held> histories(String run);
+
+  byte[] read(String run, long history, long offset, int length);
+}

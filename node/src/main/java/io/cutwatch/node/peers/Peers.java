@@ -1,0 +1,124 @@
+package io.cutwatch.node.peers;
+
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Puts questions to the nodes of the cluster, this one included. Thread-safe. */
+public final class Peers implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Peers.class.getName());
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final Address self;
+  private final Peer local;
+  private final Supplier<List<Address>> members;
+  private final @Nullable SSLSocketFactory tls;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("peers"));
+
+  public Peers(
+      Address self, Peer local, Supplier<List<Address>> members, @Nullable Credential credential) {
+    this.self = self;
+    this.local = local;
+    this.members = members;
+    tls = credential == null ? null : credential.sslContext().getSocketFactory();
+  }
+
+  public Peer local() {
+    return local;
+  }
+
+  /** The members; this node is among them even before it has joined. */
+  public List<Address> addresses() {
+    return Stream.concat(members.get().stream(), Stream.of(self)).distinct().toList();
+  }
+
+  public Peer at(Address node) {
+    return node.equals(self) ? local : new RemotePeer(new HttpNode(node, tls));
+  }
+
+  /** Asks nodes all at once. One that fails or is slow is left out of the result. */
+  public <T> Map<Address, T> ask(Collection<Address> nodes, Function<Peer, T> question) {
+    Map<Address, CompletableFuture<T>> asked = new LinkedHashMap<>();
+    for (Address node : nodes) {
+      var answer = CompletableFuture.supplyAsync(() -> question.apply(at(node)), threads);
+      asked.put(
+          node,
+          node.equals(self) ? answer : answer.orTimeout(PATIENCE.toNanos(), TimeUnit.NANOSECONDS));
+    }
+    Map<Address, T> answers = new LinkedHashMap<>();
+    asked.forEach(
+        (node, answer) -> {
+          try {
+            answers.put(node, answer.join());
+          } catch (CompletionException e) {
+            LOG.log(Level.DEBUG, () -> node + " did not answer", e);
+          }
+        });
+    return answers;
+  }
+
+  /** Each history of a run, as the node with the most of it has it. */
+  public List<Peer.Held> histories(String run, Collection<Address> nodes) {
+    Comparator<Peer.Held> newer =
+        Comparator.comparingLong(Peer.Held::length).thenComparingLong(Peer.Held::aliveMicros);
+    return ask(nodes, peer -> peer.histories(run)).values().stream()
+        .flatMap(List::stream)
+        .collect(Collectors.toMap(Peer.Held::history, h -> h, BinaryOperator.maxBy(newer)))
+        .values()
+        .stream()
+        .sorted(Comparator.comparing(Peer.Held::process).thenComparingLong(Peer.Held::history))
+        .toList();
+  }
+
+  /** Each watch of a run, on the checker that is furthest along with it. */
+  public Map<String, WatchProgress> progress(String run, Collection<Address> nodes) {
+    return ask(nodes, peer -> peer.progress(run)).values().stream()
+        .flatMap(List::stream)
+        .collect(
+            Collectors.toMap(
+                WatchProgress::watch, p -> p, (a, b) -> a.lagBytes() <= b.lagBytes() ? a : b));
+  }
+
+  /** Reads from this node's copy, or else from any other. */
+  public byte[] read(String run, long history, long offset, int length) {
+    for (Address node :
+        Stream.concat(Stream.of(self), members.get().stream()).distinct().toList()) {
+      try {
+        return at(node).read(run, history, offset, length);
+      } catch (RuntimeException e) {
+        LOG.log(Level.DEBUG, () -> node + " could not read a history", e);
+      }
+    }
+    throw new BadInputException(
+        "no node that answers has bytes %d to %d of history %s"
+            .formatted(offset, offset + length, HistoryIds.format(history)));
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+}

@@ -1,0 +1,32 @@
+package io.cutwatch.node.peers;
+
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Excerpt;
+import io.cutwatch.watch.Names;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a checker is asked to explain: a watch or, with none, a detection.
+ *
+ * @param processes those of the cut to show in detail before any others
+ */
+public record Question(String run, @Nullable String watch, long detection, List<String> processes) {
+  /** Less than a client waits. A checker that is opening goes on, for the client's next try. */
+  public static final Duration PATIENCE = Duration.ofSeconds(6);
+
+  public Question {
+    if (processes.size() > Excerpt.MAX_DETAILED) {
+      throw new BadInputException(
+          "at most " + Excerpt.MAX_DETAILED + " processes can be shown in detail");
+    }
+    watch = watch == null ? null : Names.normalize(watch, "a watch's name");
+    processes = processes.stream().map(name -> Names.normalize(name, "a process name")).toList();
+  }
+
+  String target(String path) {
+    return HttpNode.explainTarget(path, run, watch, detection, processes);
+  }
+}

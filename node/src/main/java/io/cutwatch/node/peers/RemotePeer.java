@@ -1,0 +1,81 @@
+package io.cutwatch.node.peers;
+
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.model.Insight;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checkpoints.Lender;
+import io.cutwatch.node.checkpoints.Loan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Another node's answers, over HTTP. {@code PeerRoutes} is the other end. */
+public final class RemotePeer implements Peer {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private final HttpNode node;
+
+  public RemotePeer(HttpNode node) {
+    this.node = node;
+  }
+
+  @Override
+  public NodeHealth health() {
+    return get(NodeHealth.class, "/peer/health");
+  }
+
+  @Override
+  public Index index(String run) {
+    return get(Index.class, HttpNode.target("/peer/index", "run", run));
+  }
+
+  @Override
+  public Insight explain(Question question) {
+    return get(Insight.class, question.target("/peer/explain"), Question.PATIENCE.plus(SILENCE));
+  }
+
+  @Override
+  public Loan offer(String run) {
+    return get(
+        Loan.class, HttpNode.target("/peer/loan", "run", run), Lender.PATIENCE.plus(SILENCE));
+  }
+
+  @Override
+  public byte[] pages(String run, long edition, long offset) {
+    return get(
+        byte[].class,
+        HttpNode.target("/peer/pages", "run", run, "edition", edition, "offset", offset));
+  }
+
+  @Override
+  public List<WatchProgress> progress(String run) {
+    return List.of(get(WatchProgress[].class, HttpNode.target("/peer/progress", "run", run)));
+  }
+
+  @Override
+  public List<Held> histories(String run) {
+    return List.of(get(Held[].class, HttpNode.target("/peer/histories", "run", run)));
+  }
+
+  @Override
+  public byte[] read(String run, long history, long offset, int length) {
+    try {
+      return node.readHistory("/peer/history", run, history, offset, length, SILENCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T get(Class<T> type, String target) {
+    return get(type, target, SILENCE);
+  }
+
+  private <T> T get(Class<T> type, String target, Duration silence) {
+    try {
+      return node.get(type, target, silence);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

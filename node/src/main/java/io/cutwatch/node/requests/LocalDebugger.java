@@ -1,0 +1,332 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.api.Abandon;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Headline;
+import io.cutwatch.api.OrderedDelivery;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunInfo;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.api.Subscription;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.watch.Names;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The debugger, as one node serves it. Every answer waits until the node's ledger has caught up.
+ */
+public class LocalDebugger implements Debugger {
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration WAIT_SLICE = Duration.ofMillis(500);
+  private static final int STREAM_PAGE = 500;
+
+  /**
+   * One failure may be bad luck, such as a damaged checkpoint. The next one starts from nothing.
+   */
+  private static final int HOPELESS_FAILURES = 2;
+
+  /** What requests are served from. */
+  public record Parts(
+      Ledger ledger, LedgerChanges changes, Peers peers, Consumer<Address> removeMember) {}
+
+  private final Parts parts;
+  private final Ledger ledger;
+  private final Peers peers;
+  private final Reports reports;
+  private final Supplier<UUID> requestIds;
+
+  public LocalDebugger(Parts parts, Supplier<UUID> requestIds) {
+    this.parts = parts;
+    this.requestIds = requestIds;
+    ledger = parts.ledger();
+    peers = parts.peers();
+    reports = new Reports(ledger.view(), peers);
+  }
+
+  /** For one change that its client may send again, to this node or another. */
+  public LocalDebugger forRequest(UUID id) {
+    return new LocalDebugger(parts, () -> id);
+  }
+
+  @Override
+  public void startRun(String run, RunStart start) {
+    commit(
+        new Command.StartRun(
+            run,
+            normalize(start.roster()),
+            start.hosts(),
+            normalizeWatches(start.watches()),
+            nowMicros(),
+            start.onlyTheseHosts()));
+  }
+
+  @Override
+  public void finishRun(String run, RunFinish finish) {
+    commit(new Command.FinishRun(run, normalize(finish.roster()), finish.hosts(), nowMicros()));
+  }
+
+  @Override
+  public List<RunInfo> runs() {
+    return caughtUp().runs().stream()
+        .map(
+            run ->
+                new RunInfo(
+                    run.name(),
+                    run.facts().finished(),
+                    run.facts().roster(),
+                    run.watches().size(),
+                    run.detections()))
+        .toList();
+  }
+
+  @Override
+  public void deleteRun(String run) {
+    commit(new Command.DeleteRun(run));
+  }
+
+  @Override
+  public void addWatches(String run, List<WatchSpec> watches) {
+    commit(new Command.AddWatches(run, normalizeWatches(watches)));
+  }
+
+  @Override
+  public List<WatchSpec> watches(String run) {
+    return caughtUp().run(run).watches().stream().map(Watch::spec).toList();
+  }
+
+  @Override
+  public void removeWatch(String run, String watch) {
+    commit(new Command.RemoveWatches(run, List.of(watchName(watch))));
+  }
+
+  @Override
+  public void rearmWatch(String run, String watch, long sinceMicros) {
+    commit(new Command.RearmWatch(run, watchName(watch), sinceMicros));
+  }
+
+  @Override
+  public void abandon(String run, Abandon what) {
+    if (what.kind() == Abandon.Kind.HOST) {
+      commit(new Command.AbandonHost(run, what.name()));
+      return;
+    }
+    var known =
+        new Losses(
+            caughtUp().run(run), peers.histories(run, peers.addresses()), reports.report(run, 0));
+    for (RunFacts.Loss loss :
+        what.kind() == Abandon.Kind.HISTORY
+            ? known.ofHistory(what.name())
+            : known.ofProcess(what.name())) {
+      Threads.await(ledger.submit(new Command.Lose(run, loss)), WRITE_PATIENCE);
+    }
+  }
+
+  @Override
+  public Report report(String run, int detectionsPerWatch) {
+    checkRange("the limit", detectionsPerWatch, 0, MAX_PAGE);
+    caughtUp();
+    return reports.report(run, detectionsPerWatch);
+  }
+
+  @Override
+  public List<Reported> detections(
+      String run, @Nullable String watch, long afterSequence, int limit) {
+    checkRange("the limit", limit, 1, MAX_PAGE);
+    checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
+    caughtUp();
+    return reports.page(run, watch == null ? null : watchName(watch), afterSequence, limit);
+  }
+
+  @Override
+  public boolean awaitVerdicts(String run, Duration timeout) {
+    LedgerView view = caughtUp();
+    long startNanos = System.nanoTime();
+    Duration left = timeout;
+    do {
+      Duration slice = left.compareTo(WAIT_SLICE) < 0 ? left : WAIT_SLICE;
+      if (parts.changes().await(() -> Reports.isSettled(view.run(run)), slice)) {
+        return true;
+      }
+      failIfHopeless(run);
+      left = timeout.minusNanos(System.nanoTime() - startNanos);
+    } while (!left.isNegative());
+    return false;
+  }
+
+  /** Throws if waiting for the run's verdicts is of no use. */
+  protected void failIfHopeless(String run) {
+    NodeHealth.Checking here = peers.local().health().checking(run);
+    if (here != null && here.failures() < HOPELESS_FAILURES) {
+      return;
+    }
+    List<NodeHealth.Checking> checkers =
+        peers.ask(peers.addresses(), Peer::health).values().stream()
+            .map(node -> node.checking(run))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!checkers.isEmpty() && checkers.stream().allMatch(c -> c.failures() >= HOPELESS_FAILURES)) {
+      throw new DebuggerException("run " + Names.excerpt(run) + ": " + checkers.get(0).problem());
+    }
+  }
+
+  @Override
+  public Subscription follow(String run, long afterSequence, Consumer<Reported> subscriber) {
+    var delivery = new OrderedDelivery(afterSequence, subscriber);
+    Runnable feed =
+        () -> {
+          try {
+            while (!delivery.ended().isDone()) {
+              nextDetections(run, delivery.lastSequence(), WAIT_SLICE).forEach(delivery::offer);
+            }
+          } catch (UnavailableException stopped) {
+            delivery.close();
+          } catch (RuntimeException e) {
+            delivery.fail(e);
+          }
+        };
+    Daemons.start("subscription", feed);
+    return delivery;
+  }
+
+  /**
+   * The next detections of a stream, or none if the time runs out. A node that is behind has only a
+   * part of the same sequence, so it need not catch up first.
+   */
+  public List<Reported> nextDetections(String run, long afterSequence, Duration timeout) {
+    checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
+    LedgerView view = ledger.view().findRun(run).isPresent() ? ledger.view() : caughtUp();
+    return parts.changes().await(() -> view.run(run).detections() > afterSequence, timeout)
+        ? reports.page(run, null, afterSequence, STREAM_PAGE)
+        : List.of();
+  }
+
+  @Override
+  public Explanation explainDetection(String run, long sequence, List<String> processes) {
+    return explain(new Question(run, null, sequence, processes));
+  }
+
+  @Override
+  public Explanation explainWatch(String run, String watch) {
+    return explain(new Question(run, watch, 0, List.of()));
+  }
+
+  public Explanation explain(Question question) {
+    return new Explanations(peers, reports).of(caughtUp().run(question.run()), question);
+  }
+
+  /** The detections of a run or of one watch, after the first so many. */
+  public List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
+    checkRange("the limit", limit, 1, MAX_PAGE);
+    checkRange("skip", skip, 0, Long.MAX_VALUE);
+    caughtUp();
+    return reports.headlines(run, watch == null ? null : watchName(watch), skip, limit);
+  }
+
+  @Override
+  public Status status() {
+    return StatusSurvey.take(ledger.view(), peers);
+  }
+
+  @Override
+  public List<StoredHistory> histories(String run) {
+    return peers.histories(caughtUp().run(run).name(), peers.addresses()).stream()
+        .map(
+            held ->
+                new StoredHistory(HistoryIds.format(held.history()), held.process(), held.length()))
+        .toList();
+  }
+
+  @Override
+  public byte[] readHistory(String run, long history, long offset, int length) {
+    checkStretch(offset, length);
+    return peers.read(caughtUp().run(run).name(), history, offset, length);
+  }
+
+  @Override
+  public void removeMember(Address node) {
+    if (caughtUp().members().stream().noneMatch(member -> member.name().equals(node.toString()))) {
+      throw new BadInputException(node + " is not a member of the cluster");
+    }
+    parts.removeMember().accept(node);
+  }
+
+  @Override
+  public void close() {
+    parts.changes().close();
+    peers.close();
+  }
+
+  public LedgerView caughtUp() {
+    Threads.await(ledger.barrier(), READ_PATIENCE);
+    return ledger.view();
+  }
+
+  public void commit(Command command) {
+    Threads.await(ledger.submit(requestIds.get(), command), WRITE_PATIENCE);
+  }
+
+  public static void checkStretch(long offset, long length) {
+    checkRange("the offset", offset, 0, Long.MAX_VALUE - MAX_READ_BYTES);
+    checkRange("the length", length, 0, MAX_READ_BYTES);
+  }
+
+  public static void checkRange(String what, long value, long least, long most) {
+    if (value < least || value > most) {
+      throw new BadInputException(what + " is from " + least + " to " + most + ", not " + value);
+    }
+  }
+
+  private static @Nullable List<String> normalize(@Nullable List<String> roster) {
+    return roster == null
+        ? null
+        : roster.stream().map(process -> Names.normalize(process, "a process name")).toList();
+  }
+
+  private static List<WatchSpec> normalizeWatches(List<WatchSpec> watches) {
+    if (watches.stream().anyMatch(watch -> watch.name() == null || watch.condition() == null)) {
+      throw new BadInputException("a watch needs a name and a condition");
+    }
+    return watches.stream()
+        .map(
+            watch -> new WatchSpec(watchName(watch.name()), watch.condition(), watch.sinceMicros()))
+        .toList();
+  }
+
+  private static String watchName(String name) {
+    return Names.normalize(name, "a watch's name");
+  }
+
+  private static long nowMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+}

@@ -1,0 +1,90 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.api.Report;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.watch.Names;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Works out what a user's {@code abandon} gives up. It is final, so a slip of the pen is refused.
+ */
+final class Losses {
+  private static final String CAUSE = "abandoned";
+
+  private final Run run;
+  private final List<Gap> gaps;
+  private final boolean checkedToTheEnd;
+  private final Map<Long, String> processByHistory = new TreeMap<>();
+
+  Losses(Run run, List<Peer.Held> stored, Report report) {
+    this.run = run;
+    gaps = report.watches().stream().flatMap(watch -> watch.gaps().stream()).toList();
+    checkedToTheEnd = report.settled() && !report.watches().isEmpty();
+    for (Gap gap : gaps) {
+      if (gap.history() != null) {
+        processByHistory.put(HistoryIds.parse(gap.history()), gap.process());
+      }
+    }
+    stored.forEach(held -> processByHistory.put(held.history(), held.process()));
+    run.facts()
+        .listed()
+        .forEach(listed -> processByHistory.put(listed.history(), listed.process()));
+  }
+
+  List<RunFacts.Loss> ofHistory(String id) {
+    long history = HistoryIds.parse(id);
+    String process = processByHistory.get(history);
+    if (process == null) {
+      throw unknown("history", id);
+    }
+    return unlessWhole(List.of(new RunFacts.Loss(history, process, CAUSE)), process);
+  }
+
+  List<RunFacts.Loss> ofProcess(String name) {
+    String process = Names.normalize(name, "a process name");
+    List<RunFacts.Loss> losses =
+        processByHistory.entrySet().stream()
+            .filter(history -> history.getValue().equals(process))
+            .map(history -> new RunFacts.Loss(history.getKey(), process, CAUSE))
+            .toList();
+    if (!losses.isEmpty()) {
+      return unlessWhole(losses, process);
+    }
+    List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
+    boolean awaited =
+        roster.contains(process) || gaps.stream().anyMatch(g -> g.process().equals(process));
+    if (!awaited || process.equals(Gap.WHOLE_RUN)) {
+      throw unknown("process", process);
+    }
+    return List.of(new RunFacts.Loss(null, process, CAUSE));
+  }
+
+  /** Abandoning is final, so it must not turn a history that arrived whole into a gap. */
+  private List<RunFacts.Loss> unlessWhole(List<RunFacts.Loss> losses, String process) {
+    List<RunFacts.Loss> missing =
+        losses.stream().filter(loss -> !checkedToTheEnd || hasGap(loss)).toList();
+    if (missing.isEmpty()) {
+      throw new BadInputException(
+          "the history of " + Names.excerpt(process) + " is whole, so there is nothing to abandon");
+    }
+    return missing;
+  }
+
+  private boolean hasGap(RunFacts.Loss loss) {
+    String history = HistoryIds.format(Objects.requireNonNull(loss.history()));
+    return gaps.stream().anyMatch(gap -> history.equals(gap.history()));
+  }
+
+  private BadInputException unknown(String kind, String name) {
+    return new BadInputException(
+        "run " + Names.excerpt(run.name()) + " has no " + kind + " " + Names.excerpt(name));
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Headline;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.RecordedDetection;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Makes reports. A verdict comes from the ledger alone; checkers only add what is missing now. */
+final class Reports {
+  /** Over all watches of one report. */
+  private static final int MAX_DETECTIONS = 5 * Debugger.MAX_PAGE;
+
+  private final LedgerView ledger;
+  private final Peers peers;
+
+  Reports(LedgerView ledger, Peers peers) {
+    this.ledger = ledger;
+    this.peers = peers;
+  }
+
+  static boolean isSettled(Run run) {
+    return run.concluded() && run.facts().unconfirmedHosts().isEmpty();
+  }
+
+  Report report(String name, int detectionsPerWatch) {
+    Map<String, WatchProgress> progress = ledger.run(name).concluded() ? Map.of() : progress(name);
+    Run run = ledger.run(name);
+    int limit = Math.min(detectionsPerWatch, MAX_DETECTIONS / Math.max(1, run.watches().size()));
+    List<WatchReport> watches =
+        run.watches().stream().map(w -> report(run, w, progress.get(w.name()), limit)).toList();
+    return new Report(name, run.facts().finished(), isSettled(run), run.detections(), watches);
+  }
+
+  private Map<String, WatchProgress> progress(String run) {
+    NodeHealth.Checking here = peers.local().health().checking(run);
+    if (here == null || here.behind()) {
+      return peers.progress(run, peers.addresses());
+    }
+    return peers.local().progress(run).stream()
+        .collect(Collectors.toMap(WatchProgress::watch, p -> p));
+  }
+
+  private WatchReport report(Run run, Watch watch, @Nullable WatchProgress progress, int limit) {
+    List<Gap> gaps = new ArrayList<>();
+    List<TermCount> terms = List.of();
+    Conclusion conclusion = watch.conclusion();
+    if (conclusion != null) {
+      gaps.addAll(conclusion.gaps());
+      terms = conclusion.terms();
+    } else {
+      if (progress != null) {
+        gaps.addAll(progress.gaps());
+        terms = progress.terms();
+      }
+      if (run.facts().finished()) {
+        gaps.add(Gap.late(Gap.WHOLE_RUN, "still being checked"));
+      } else if (gaps.stream().allMatch(Gap::lost)) {
+        gaps.add(Gap.late(Gap.WHOLE_RUN, "run not finished"));
+      }
+    }
+    int shown = (int) Math.min(limit, watch.detections());
+    return new WatchReport(
+        watch.name(),
+        watch.spec().condition(),
+        watch.spec().sinceMicros(),
+        Verdict.valueOf(watch.verdict().name()),
+        gaps,
+        terms,
+        watch.detections(),
+        shown == 0 ? List.of() : reported(ledger.detections(run.name(), watch.name(), 0, shown)));
+  }
+
+  List<Reported> page(String run, @Nullable String watch, long afterSequence, int limit) {
+    return reported(
+        watch == null
+            ? ledger.detections(run, afterSequence, limit)
+            : ledger.detections(run, watch, countUpTo(run, watch, afterSequence), limit));
+  }
+
+  List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
+    List<RecordedDetection> page =
+        watch == null
+            ? ledger.detections(run, skip, limit)
+            : ledger.detections(run, watch, skip, limit);
+    return reported(page).stream().map(Headline::of).toList();
+  }
+
+  /** How many of a watch's detections have at most this sequence number. */
+  private long countUpTo(String run, String watch, long sequence) {
+    long low = 0;
+    long high = Math.min(sequence, ledger.run(run).watch(watch).detections());
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (ledger.detections(run, watch, middle, 1).get(0).sequence() <= sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static List<Reported> reported(List<RecordedDetection> page) {
+    return page.stream().map(found -> new Reported(found.sequence(), found.detection())).toList();
+  }
+}

@@ -1,0 +1,126 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.api.Status;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checking.Placement;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.store.StoreStatus;
+import io.cutwatch.watch.Names;
+import io.cutwatch.wire.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the cluster's status from its nodes. It needs no majority. */
+final class StatusSurvey {
+  private final LedgerView ledger;
+  private final Peers peers;
+  private final Map<Address, NodeHealth> health;
+
+  private StatusSurvey(LedgerView ledger, Peers peers) {
+    this.ledger = ledger;
+    this.peers = peers;
+    health = peers.ask(peers.addresses(), Peer::health);
+  }
+
+  static Status take(LedgerView ledger, Peers peers) {
+    var survey = new StatusSurvey(ledger, peers);
+    return new Status(
+        peers.addresses().stream().map(survey::node).toList(),
+        survey.hosts(),
+        ledger.runs().stream()
+            .filter(run -> !run.facts().finished() || Placement.needsChecking(run))
+            .map(survey::run)
+            .toList());
+  }
+
+  private Status.Node node(Address address) {
+    NodeHealth node = health.get(address);
+    if (node == null) {
+      return new Status.Node(address.toString(), false, false, 0, 0, 0, 0, List.of("no answer"));
+    }
+    List<String> problems = new ArrayList<>();
+    if (!node.quorum().inTouch()) {
+      problems.add("not in touch with a majority of the nodes");
+    }
+    if (!node.quorum().waitingFor().isEmpty()) {
+      problems.add("its ledger waits for " + node.quorum().waitingFor());
+    }
+    if (node.store().problem() != null) {
+      problems.add(node.store().problem());
+    }
+    for (NodeHealth.Checking checker : node.checkers()) {
+      if (checker.problem() != null) {
+        problems.add("run " + Names.excerpt(checker.run()) + ": " + checker.problem());
+      }
+    }
+    return new Status.Node(
+        address.toString(),
+        true,
+        node.quorum().leader(),
+        node.store().diskBytes(),
+        node.diskFreeBytes(),
+        node.heapUsedBytes(),
+        node.store().missingCopies(),
+        problems);
+  }
+
+  private List<Status.Host> hosts() {
+    Map<String, Status.Host> hosts = new TreeMap<>();
+    ledger.hosts().forEach(host -> hosts.put(host, new Status.Host(host, false, 0)));
+    for (NodeHealth node : health.values()) {
+      for (StoreStatus.Host host : node.store().hosts()) {
+        hosts.put(host.host(), new Status.Host(host.host(), true, host.unconfirmedBytes()));
+      }
+    }
+    return List.copyOf(hosts.values());
+  }
+
+  private Status.Run run(Run run) {
+    List<Address> checkers =
+        health.entrySet().stream()
+            .filter(node -> node.getValue().checking(run.name()) != null)
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<String, WatchProgress> progress = peers.progress(run.name(), checkers);
+    // A checking node has every history, so the others need not be asked.
+    List<Peer.Held> histories =
+        peers.histories(run.name(), checkers.isEmpty() ? health.keySet() : checkers);
+    return new Status.Run(
+        run.name(),
+        run.facts().finished(),
+        run.watches().stream().map(w -> watch(w, checkers, progress.get(w.name()))).toList(),
+        histories.stream().map(StatusSurvey::process).toList());
+  }
+
+  private static Status.Watch watch(
+      Watch watch, List<Address> checkers, @Nullable WatchProgress progress) {
+    if (progress == null) {
+      String waitingFor = Placement.needsChecking(watch) ? "a checker" : "";
+      return new Status.Watch(watch.name(), List.of(), 0, waitingFor, watch.detections());
+    }
+    return new Status.Watch(
+        watch.name(),
+        checkers.stream().map(Address::toString).toList(),
+        progress.lagBytes(),
+        progress.waitingFor(),
+        watch.detections());
+  }
+
+  private static Status.Process process(Peer.Held held) {
+    Long lagMillis =
+        held.aliveMicros() == 0
+            ? null
+            : Math.max(0, System.currentTimeMillis() - held.aliveMicros() / 1_000);
+    return new Status.Process(
+        held.process(), HistoryIds.format(held.history()), held.length(), lagMillis);
+  }
+}

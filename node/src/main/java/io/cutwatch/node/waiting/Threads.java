@@ -1,0 +1,40 @@
+package io.cutwatch.node.waiting;
+
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.model.BadInputException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Waiting, as the whole node does it. */
+public final class Threads {
+  private Threads() {}
+
+  /** Waits for the ledger. Giving up also stops the ledger from trying. */
+  public static <T> T await(CompletableFuture<T> future, Duration timeout) {
+    try {
+      return future.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).get();
+    } catch (InterruptedException e) {
+      future.cancel(false);
+      throw interrupted(e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof BadInputException refusal) {
+        throw refusal;
+      }
+      if (e.getCause() instanceof TimeoutException) {
+        throw new UnavailableException("not in touch with a majority of the nodes");
+      }
+      throw new UnavailableException("the ledger failed: " + e.getCause());
+    } catch (CancellationException e) {
+      throw new UnavailableException("the node is stopping");
+    }
+  }
+
+  public static DebuggerException interrupted(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new DebuggerException("interrupted", cause);
+  }
+}

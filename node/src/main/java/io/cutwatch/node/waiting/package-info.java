@@ -1,0 +1,2 @@
+/** Waiting for the ledger or a peer, and giving up. */
+package io.cutwatch.node.waiting;

@@ -1,0 +1,111 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest {
+  private final HeldLedger ledger = new HeldLedger();
+  private final Outbox outbox = new Outbox(ledger, "r", Duration.ZERO, () -> {});
+  private long nowNanos = System.nanoTime();
+
+  @BeforeEach
+  void startRun() {
+    var watches =
+        List.of(new WatchSpec("loud", "f[$k]@a", null), new WatchSpec("quiet", "g@a", null));
+    ledger.real.submit(new Command.StartRun("r", List.of("a"), List.of(), watches, 0)).join();
+    ledger.real.submit(new Command.FinishRun("r", null, List.of(), 0)).join();
+    ledger.view().run("r").watches().forEach(watch -> outbox.open(watch.name(), watch.id()));
+  }
+
+  @Test
+  void aConclusionNeverOvertakesADetectionThatFailedToCommit() {
+    outbox.detected(detection("loud", 1));
+    outbox.concluded(
+        new Conclusion("loud", ledger.view().run("r").facts().version(), List.of(), List.of()));
+    pump();
+    ledger.failNext();
+    pump();
+    pump();
+    assertThat(ledger.held).hasSize(1);
+    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+    pump();
+    assertThat(ledger.commitNext()).isInstanceOf(Command.Conclude.class);
+    pump();
+    assertThat(outbox.isEmpty()).isTrue();
+  }
+
+  @Test
+  void aFloodFillsOnlyItsOwnWatch() {
+    for (int instance = 0; outbox.hasRoom("loud"); instance++) {
+      outbox.detected(detection("loud", instance));
+    }
+    pump();
+    assertThat(outbox.hasRoom("quiet")).isTrue();
+    outbox.detected(detection("quiet", 0));
+    pump();
+    ledger.commitNext();
+    ledger.commitNext();
+    assertThat(ledger.view().run("r").watch("quiet").detections()).isEqualTo(1);
+    assertThat(outbox.hasRoom("loud")).isFalse();
+  }
+
+  @Test
+  void aMarkWaitsForEarlierFindingsOnly() {
+    outbox.detected(detection("loud", 1));
+    BooleanSupplier mark = outbox.mark();
+    pump();
+    outbox.detected(detection("loud", 2));
+    assertThat(mark.getAsBoolean()).isFalse();
+    ledger.commitNext();
+    pump();
+    assertThat(mark.getAsBoolean()).isTrue();
+    assertThat(outbox.isEmpty()).isFalse();
+  }
+
+  @Test
+  void whatAnotherCheckerHasCommittedIsNotSentAgain() {
+    long id = ledger.view().run("r").watch("loud").id();
+    ledger.real.record("r", id, List.of(detection("loud", 1))).join();
+    outbox.detected(detection("loud", 1));
+    pump();
+    assertThat(ledger.held).isEmpty();
+  }
+
+  @Test
+  void aSecondRacerCommitsOnlyWhatTheFirstHasLeftForTooLong() {
+    long id = ledger.view().run("r").watch("loud").id();
+    var second = new Outbox(ledger, "r", Duration.ofNanos(100), () -> {});
+    second.open("loud", id);
+    second.detected(detection("loud", 1));
+    second.detected(detection("loud", 2));
+    second.pump(nowNanos);
+    ledger.real.record("r", id, List.of(detection("loud", 1))).join();
+    nowNanos = System.nanoTime();
+    second.pump(nowNanos);
+    second.pump(nowNanos + 99);
+    assertThat(ledger.held).isEmpty();
+    second.pump(nowNanos + 100);
+    assertThat(((Command.RecordDetections) ledger.commitNext()).detections()).hasSize(1);
+    assertThat(ledger.view().run("r").detections()).isEqualTo(2);
+  }
+
+  private void pump() {
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    outbox.pump(nowNanos);
+  }
+
+  private static Detection detection(String watch, int instance) {
+    return new Detection(
+        watch, "%032x".formatted(instance), Map.of(), List.of(), null, null, List.of());
+  }
+}
