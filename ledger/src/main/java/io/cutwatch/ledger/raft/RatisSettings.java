@@ -26,6 +26,7 @@ final class RatisSettings {
     GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf(Rpc.MAX_MESSAGE_BYTES));
     failOverQuickly(properties);
     commitQuickly(properties);
+    appendOneBatchAtATime(properties);
     boundMemoryAndDisk(properties);
     // A loss of power may tear the last entry. VoterDisk has told that from damage by now.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
@@ -51,10 +52,19 @@ final class RatisSettings {
     RaftConfigKeys.Rpc.setType(properties, new PromptGrpc());
   }
 
+  /**
+   * A follower that chains its appends acknowledges, without writing it, a batch that starts where
+   * one still being written does, even if it is longer or of another term. And one failure fails
+   * the rest of the chain for good. Without the chain, a second batch in flight could overtake.
+   */
+  private static void appendOneBatchAtATime(RaftProperties properties) {
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 1);
+  }
+
   private static void boundMemoryAndDisk(RaftProperties properties) {
     Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
     Log.Appender.setBufferElementLimit(properties, 64);
-    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 4);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 1024));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("16MB"));
