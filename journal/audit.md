@@ -28,6 +28,12 @@ It found no wrong detection or verdict. It found four ways to stop the ledger fo
 | `all-disks-full` | Written to test that fix, it hung as well. A candidate that cannot store its vote ends its election thread and starts no timer, so with room again there were three candidates and no election | the node restarts its Raft server when the file is empty, or when it stands on a full disk |
 | `members-change` | `cluster leave` returned with two voters left and the spare not yet seated. Replacing the next node took the majority | it waits up to 6 s for the seat to be filled |
 
+Once, on an overloaded machine, a founder kept only entry 0 after a change of leader and never caught up. Reading
+Ratis 3.2.2 showed two faults in the way that a follower chains its appends. It acknowledges, without writing it, a
+batch that starts at the same index as one still being written, which could lose a commit. And one failed append
+fails all later ones. The ledger now turns the chain off and keeps one batch in flight. The p50 delay in `node-paused` was
+21 ms before and after. That this was the cause is not proven: 316 more foundings with the old setting did not repeat it.
+
 In `node-unreachable`, a leader that could call out but not be called held up detections for 2.0 s, until it
 noticed and handed over. The leader now collects its followers' entries over its own connections.
 
@@ -43,3 +49,5 @@ On separate machines, `soak --series` died when all nodes lost power, because it
   might therefore have heard of their ends. The scenario now excuses its first half second.
 - The audit first ran `verify` on every detection. That rereads the histories for each, and 826 of them took 85 s on a
   busy machine. It now verifies one watch; the oracle checks every clock anyway.
+- In `flood`, the other watches' p99 delay was 1,033 ms once detections came at over 30,000 a second. The ledger was
+  on time, and the streams were behind it. The recorder was rewriting each event under one lock; without that, the same seed gave 169 ms.
