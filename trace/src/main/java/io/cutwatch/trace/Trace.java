@@ -1,6 +1,5 @@
 package io.cutwatch.trace;
 
-import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Watch;
@@ -30,13 +29,10 @@ public final class Trace {
   }
 
   /**
+   * Now and then tells {@code progress} the line that it is on.
+   *
    * @throws BadInputException naming the file, the line and the cause
    */
-  public static Trace read(Path file) {
-    return read(file, line -> {});
-  }
-
-  /** Like {@link #read(Path)}, and now and then tells {@code progress} the line that it is on. */
   public static Trace read(Path file, IntConsumer progress) {
     try (InputStream in = Files.newInputStream(file)) {
       return read(in, file.toString(), progress);
@@ -46,10 +42,6 @@ public final class Trace {
   }
 
   /** Reads JSON Lines in one pass. {@code file} names them in errors. */
-  public static Trace read(InputStream in, String file) throws IOException {
-    return read(in, file, line -> {});
-  }
-
   public static Trace read(InputStream in, String file, IntConsumer progress) throws IOException {
     TraceBuilder builder = new TraceBuilder(file, progress);
     new LineReader(file, builder::add).readAll(in);

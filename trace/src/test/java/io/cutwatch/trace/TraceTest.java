@@ -130,7 +130,7 @@ class TraceTest {
                 : syntax[random.nextInt(syntax.length)];
       }
       try {
-        Trace trace = Trace.read(new ByteArrayInputStream(bytes), "t");
+        Trace trace = Trace.read(new ByteArrayInputStream(bytes), "t", line -> {});
         assertThat(TracePlayer.play(trace, List.of(), "r", StampKind.DIRECT, percent -> {}))
             .hasSameSizeAs(trace.roster());
       } catch (BadInputException e) {
@@ -146,7 +146,7 @@ class TraceTest {
   }
 
   private static Trace read(String text) throws IOException {
-    return Trace.read(new ByteArrayInputStream(text.getBytes(UTF_8)), "t");
+    return Trace.read(new ByteArrayInputStream(text.getBytes(UTF_8)), "t", line -> {});
   }
 
   private static List<PlayedHistory> play(String text, StampKind kind) throws IOException {

@@ -28,7 +28,7 @@ public interface Peer {
   /** A fresh checkpoint of the run, if the node is checking it. */
   Loan offer(String run);
 
-  /** As {@code Lender#pages}. */
+  /** As {@code Lender.pages}. */
   byte[] pages(String run, long edition, long offset);
 
   /** Empty if the node is not checking the run. */
