@@ -19,7 +19,7 @@ class Probe:
     """One process's connection to Cutwatch, from open_probe.
 
     Every method is thread-safe, and none waits for the debugger. Don't call one from a signal
-    handler. A forked child must open its own probe; in it, this one records nothing.
+    handler or a finalizer. A forked child must open its own probe; in it, this one records nothing.
     """
 
     def __init__(self, recorder: Recorder | None, enabled: bool = True) -> None:
@@ -66,9 +66,10 @@ class Probe:
     def close(self) -> None:
         """Ends the history. Call it after the last receive."""
         with self._lock:
-            if self._recorder:
-                self._recorder.close()
-            self._recorder = None
+            # Let go first: after a KeyboardInterrupt in here, any further record would be corrupt.
+            recorder, self._recorder = self._recorder, None
+            if recorder:
+                recorder.close()
 
     def __enter__(self) -> "Probe":
         return self

@@ -1,13 +1,15 @@
 """The probe's edges. PythonProbeTest, in Java, holds its spools to the real reader."""
 
 import os
+import signal
 import tempfile
 import unittest
 from pathlib import Path
 from unittest import mock
 
-from cutwatch import Probe, open_probe
+from cutwatch import Probe, open_probe, writer_lock
 from cutwatch.history import Writer
+from cutwatch.spool_file import SpoolFile
 
 UNREADABLE = b"\xff"
 
@@ -89,6 +91,28 @@ class ProbeTest(unittest.TestCase):
             os._exit(0 if probe.stamp() == UNREADABLE else 1)
         self.assertEqual(os.waitpid(child, 0)[1], 0)
         self.assertEqual(self.histories()[0].read_bytes(), before)
+
+    def test_a_child_can_open_though_forked_while_another_thread_was_opening(self) -> None:
+        with writer_lock._held_lock:
+            child = os.fork()
+            if child == 0:
+                try:
+                    signal.alarm(20)  # Turns a deadlock into a failure.
+                    self.open("child").close()
+                finally:
+                    os._exit(0)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(len(self.histories()), 1)
+
+    def test_nothing_is_written_after_an_interrupted_close(self) -> None:
+        probe = self.open("a")
+        flag = probe.flag("x")
+        with mock.patch.object(SpoolFile, "close", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, probe.close)
+        closed = self.histories()[0].read_bytes()
+        flag.set(True)
+        probe.close()
+        self.assertTrue(self.histories()[0].read_bytes() == closed, "a record follows the closing mark")
 
     def test_an_interrupted_call_leaves_a_gap(self) -> None:
         probe = self.open("a")
