@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `96b6c8e` is the brief's own design, end to end: `vector` stamps by default, three nodes and
+Commit `96b6c8e` is the first design, end to end: `vector` stamps by default, three nodes and
 the standard load. Later versions are timed against it with `soak`.
 
 ```sh
