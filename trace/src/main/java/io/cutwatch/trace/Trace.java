@@ -1,5 +1,6 @@
 package io.cutwatch.trace;
 
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Watch;
