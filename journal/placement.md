@@ -17,7 +17,7 @@ target of five times the live rate, 40 s of backlog takes 10 s.
 | **Two nodes race for a whole run, and a third steps in** | Chosen |
 
 The nodes are ranked for each run by a hash. The first two check it. Each of the others asks the nodes
-ahead of it for their health twice a second, steps in after a second in which fewer than two keep up,
+ahead of it for their health twice a second, steps in when fewer than two keep up (after 1 s if one is down, else 15 s),
 and steps out 15 s after they do again. At most three live nodes check a run, since a run that is too
 heavy for all of them would otherwise spread over the whole cluster. None of this is in the ledger: the
 earliest match is unique, so a wrong decision costs only time.
