@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** Records a simulated run for {@link ReplayRun}. Arguments: directory, shape, seconds, seed. */
 public final class RecordRun {
@@ -46,56 +47,62 @@ public final class RecordRun {
   private static void pile(World world, double seconds, Path directory) throws IOException {
     Flag busy = world.probe(0).flag("busy");
     Flag awake = world.probe(1).flag("awake");
-    long ticks = (long) (seconds * 1e6 / World.TICK_MICROS);
-    long intervals = 0;
-    long earliest = 0;
-    Runnable letter = () -> {};
-    for (long tick = 0; tick < ticks; tick++) {
-      for (int i = 0; i < PILE_INTERVALS_PER_TICK; i++, intervals++) {
-        busy.set(true);
-        busy.set(false);
-      }
-      if (tick == ticks / 2) {
-        letter = world.letter(0, 1);
-        earliest = intervals + 1;
-      }
-      world.tick();
-    }
-    letter.run();
+    Piled piled =
+        pileUp(
+            world,
+            seconds,
+            interval -> {
+              busy.set(true);
+              busy.set(false);
+            });
     awake.set(true);
     world.finish(directory);
     Map<String, String> watches =
         new TreeMap<>(Map.of("named", "busy@p0 AND awake@p1", "any", "busy@$a AND awake@$b"));
-    String cut = " null [" + earliest + ", 1]";
+    String cut = " null [" + (piled.heardOf + 1) + ", 1]";
     List<String> expected = List.of("named" + cut, "any" + cut);
-    new Recording(2, 1, 2 * intervals, watches, world.lengths, expected).write(directory);
+    new Recording(2, 1, 2 * piled.intervals, watches, world.lengths, expected).write(directory);
   }
 
   /** A million keys a second. The sleeper takes one that it knows to be free, and the next. */
   private static void hoard(World world, double seconds, Path directory) throws IOException {
     KeyedFlag busy = world.probe(0).keyedFlag("lock");
     KeyedFlag sleepy = world.probe(1).keyedFlag("lock");
+    Piled piled =
+        pileUp(
+            world,
+            seconds,
+            key -> {
+              busy.set(key, true);
+              busy.set(key, false);
+            });
+    sleepy.set(piled.heardOf - 1, true);
+    sleepy.set(piled.heardOf, true);
+    world.finish(directory);
+    Map<String, String> watches = Map.of("double-lock", "lock[$k]@$a AND lock[$k]@$b");
+    List<String> expected = List.of("double-lock " + piled.heardOf + " [1, 1]");
+    new Recording(2, 1, 2 * piled.intervals, watches, world.lengths, expected).write(directory);
+  }
+
+  private record Piled(long intervals, long heardOf) {}
+
+  /** Process 0 makes intervals, numbered from 0. Process 1 then gets a message sent halfway. */
+  private static Piled pileUp(World world, double seconds, LongConsumer interval) {
     long ticks = (long) (seconds * 1e6 / World.TICK_MICROS);
-    long keys = 0;
-    long firstUnknown = 0;
+    long intervals = 0;
+    long heardOf = 0;
     Runnable letter = () -> {};
     for (long tick = 0; tick < ticks; tick++) {
-      for (int i = 0; i < PILE_INTERVALS_PER_TICK; i++, keys++) {
-        busy.set(keys, true);
-        busy.set(keys, false);
+      for (int i = 0; i < PILE_INTERVALS_PER_TICK; i++) {
+        interval.accept(intervals++);
       }
       if (tick == ticks / 2) {
         letter = world.letter(0, 1);
-        firstUnknown = keys;
+        heardOf = intervals;
       }
       world.tick();
     }
     letter.run();
-    sleepy.set(firstUnknown - 1, true);
-    sleepy.set(firstUnknown, true);
-    world.finish(directory);
-    Map<String, String> watches = Map.of("double-lock", "lock[$k]@$a AND lock[$k]@$b");
-    List<String> expected = List.of("double-lock " + firstUnknown + " [1, 1]");
-    new Recording(2, 1, 2 * keys, watches, world.lengths, expected).write(directory);
+    return new Piled(intervals, heardOf);
   }
 }
