@@ -19,6 +19,8 @@ DEFAULT_STAMPS = "direct"
 
 _DEFAULT_LIMIT = 1 << 30
 _LEAST_LIMIT = 16 << 10
+_RANDOM_ID_BITS = 36
+_GROUP_HISTORIES = 12
 
 
 def open_probe(
@@ -80,11 +82,18 @@ def _claim_history(directory: Path, process: str, direct: bool) -> tuple[Path, i
     prefix = _hashed(process)
     earlier = (spool_file.continuable(path, process, direct) for path in directory.glob(f"{prefix}-*.spool"))
     newest_first = [history for _, history in sorted(filter(None, earlier), reverse=True)]
-    for history in [*newest_first, secrets.randbits(8 * encoding.ID_BYTES)]:
+    for history in [*newest_first, _new_id(directory)]:
         path = directory / f"{prefix}-{history:012x}.spool"
         if lock := WriterLock.acquire(path):
             return path, history, lock
     raise OSError(f"cannot lock a new history in {directory}")
+
+
+def _new_id(directory: Path) -> int:
+    """Stores keep together the histories whose ids differ only in the random bits."""
+    earlier = sum(1 for _ in directory.glob("*.lock"))
+    group = int(_hashed(f"{spool_file.boot()}{ascii(directory)}"), 16) + earlier // _GROUP_HISTORIES
+    return (group << _RANDOM_ID_BITS | secrets.randbits(_RANDOM_ID_BITS)) % (1 << 8 * encoding.ID_BYTES)
 
 
 def _run_directory(root: Path, run: str) -> Path:

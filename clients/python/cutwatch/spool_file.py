@@ -55,7 +55,7 @@ def sync_directory(path: Path) -> None:
 def create(path: Path, history: int, process: str, direct: bool) -> None:
     content = bytearray(_size(direct))
     _IDENTITY.pack_into(content, 0, _MAGIC, _VERSION, direct, history, time.time_ns() // 1_000_000)
-    for at, text in (_BOOT, _boot()), (_PROCESS, process):
+    for at, text in (_BOOT, boot()), (_PROCESS, process):
         field = _field(text)
         content[at : at + len(field)] = field
     write_durably(path, bytes(content))
@@ -70,11 +70,11 @@ def continuable(path: Path, process: str, direct: bool) -> tuple[int, int] | Non
     magic, version, kind, history, opened = _IDENTITY.unpack_from(header)
     if (magic, version, kind) != (_MAGIC, _VERSION, direct):
         return None
-    ours = header.startswith(_field(_boot()), _BOOT) and header.startswith(_field(process), _PROCESS)
+    ours = header.startswith(_field(boot()), _BOOT) and header.startswith(_field(process), _PROCESS)
     return (opened, history) if ours else None
 
 
-def _boot() -> str:
+def boot() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 

@@ -2,16 +2,25 @@ package io.cutwatch.wire;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * Which stores keep a history, by rendezvous hashing. It goes by address, so a node that comes back
- * under a new id moves no copies.
+ * Which stores keep a history, by rendezvous hashing of its group. It goes by address, so a node
+ * that comes back under a new id moves no copies. Thread-safe.
  */
 public final class Placement {
   public static final int COPIES = 3;
 
+  /** So many of a history's stores, those ranked first, get its bytes at every tick. */
+  public static final int PROMPT_COPIES = 2;
+
+  public static final int GROUPS = 1 << 12;
+
+  private static final int GROUP_SHIFT = 36;
+
   private final List<ClusterView.Member> members;
   private final List<Address> stores;
+  private final AtomicReferenceArray<List<Address>> byGroup = new AtomicReferenceArray<>(GROUPS);
 
   public Placement(List<ClusterView.Member> members) {
     this.members = members;
@@ -23,6 +32,16 @@ public final class Placement {
             .toList();
   }
 
+  /**
+   * Histories of one group are kept together. A probe puts its group into the top twelve bits of
+   * its id, so that a host ships to few stores. Ids that count up from 1, as in a trace, have no
+   * such bits, and are dealt out in turn.
+   */
+  public static int groupOf(long history) {
+    long top = history >>> GROUP_SHIFT;
+    return (int) (top == 0 ? history : top) & (GROUPS - 1);
+  }
+
   public List<Address> stores() {
     return stores;
   }
@@ -30,6 +49,13 @@ public final class Placement {
   /** How many stores must have synced a byte for it to be confirmed. */
   public int quorum() {
     return stores.size() == 1 ? 1 : 2;
+  }
+
+  /** The same on all nodes that see the same members, and different otherwise. */
+  public long fingerprint() {
+    return members.stream()
+        .mapToLong(member -> score(member.store(), member.id().hashCode()))
+        .sum();
   }
 
   public boolean isAt(String member, Address store) {
@@ -45,27 +71,21 @@ public final class Placement {
     return false;
   }
 
+  /** Up to three stores, in the order of their rank. */
   public List<Address> storesOf(long history) {
-    if (stores.size() <= COPIES) {
-      return stores;
+    int group = groupOf(history);
+    List<Address> found = byGroup.get(group);
+    if (found == null) {
+      Comparator<Address> byScore = Comparator.comparingLong(store -> score(store, group));
+      found = stores.stream().sorted(byScore.reversed()).limit(COPIES).toList();
+      byGroup.set(group, found);
     }
-    Address[] best = new Address[COPIES];
-    for (Address store : stores) {
-      Address candidate = store;
-      for (int rank = 0; rank < COPIES && candidate != null; rank++) {
-        Address holder = best[rank];
-        if (holder == null || score(candidate, history) > score(holder, history)) {
-          best[rank] = candidate;
-          candidate = holder;
-        }
-      }
-    }
-    return List.of(best);
+    return found;
   }
 
   /** The SplitMix64 finalizer. Every shipper and store must compute the same. */
-  private static long score(Address store, long history) {
-    long x = ((long) store.host().hashCode() << 32 | store.port()) + history * 0x9E3779B97F4A7C15L;
+  private static long score(Address store, long key) {
+    long x = ((long) store.host().hashCode() << 32 | store.port()) + key * 0x9E3779B97F4A7C15L;
     x = (x ^ x >>> 30) * 0xBF58476D1CE4E5B9L;
     x = (x ^ x >>> 27) * 0x94D049BB133111EBL;
     return x ^ x >>> 31;

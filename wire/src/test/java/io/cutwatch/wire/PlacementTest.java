@@ -24,6 +24,14 @@ class PlacementTest {
   }
 
   @Test
+  void historiesWhoseIdsStartAlikeShareTheirStores() {
+    Placement ten = placement(10);
+
+    assertThat(ten.storesOf(0xabc_000000001L)).isEqualTo(ten.storesOf(0xabc_fedcba987L));
+    assertThat(ten.storesOf(0xabc_000000001L)).isNotEqualTo(ten.storesOf(0xabd_000000001L));
+  }
+
+  @Test
   void onlyALoneStoreConfirmsByItself() {
     assertThat(placement(1).quorum()).isEqualTo(1);
     assertThat(placement(2).quorum()).isEqualTo(2);

@@ -2,6 +2,7 @@ package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.IdleProbe;
 import io.cutwatch.probe.internal.RecordingProbe;
@@ -20,6 +21,12 @@ final class ProbeOpener {
   private static final long PATIENCE_NANOS = 5_000_000_000L;
 
   private static final long POLL_NANOS = 1_000_000;
+
+  /** Stores keep together the histories whose ids differ only in so many low bits. */
+  private static final int RANDOM_ID_BITS = 36;
+
+  /** Larger groups mean fewer frames from a host, and smaller ones a more even load on stores. */
+  private static final int GROUP_HISTORIES = 12;
 
   private record Predecessor(SpoolEntry entry, SpoolFile file) {}
 
@@ -45,12 +52,20 @@ final class ProbeOpener {
         return probe;
       }
     }
-    SpoolEntry entry = SpoolEntry.of(run, process, Host.randomLong() & HistoryFormat.ID_MASK);
+    SpoolEntry entry = SpoolEntry.of(run, process, newId());
     Probe probe = writeTo(entry, null);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
     }
     return probe;
+  }
+
+  private long newId() throws IOException {
+    int earlier = PrivateFiles.list(run.directory(), "", ".lock").size();
+    long group =
+        Hash.of(0, Host.boot() + Host.name() + run.directory()) + earlier / GROUP_HISTORIES;
+    long random = Host.randomLong() >>> (Long.SIZE - RANDOM_ID_BITS);
+    return (group << RANDOM_ID_BITS | random) & HistoryFormat.ID_MASK;
   }
 
   private List<Predecessor> predecessorsNewestFirst() throws IOException {
