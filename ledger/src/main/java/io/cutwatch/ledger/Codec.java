@@ -17,7 +17,7 @@ public final class Codec {
   static final String UNKNOWN_VERSION =
       "not a version of the ledger's format that this program knows";
 
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
   private static final ObjectMapper MAPPER =
       SmileMapper.builder()
           .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
@@ -40,8 +40,12 @@ public final class Codec {
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
     try {
-      if (bytes.length < 2 || bytes[0] != VERSION) {
+      if (bytes.length < 2 || (bytes[0] != VERSION && bytes[0] != Version3.NUMBER)) {
         throw new IOException(UNKNOWN_VERSION);
+      }
+      if (bytes[0] == Version3.NUMBER) {
+        return MAPPER.treeToValue(
+            Version3.upgrade(MAPPER.readTree(bytes, 1, bytes.length - 1)), type);
       }
       return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
     } catch (IOException e) {

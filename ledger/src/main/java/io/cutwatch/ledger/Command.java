@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AbandonHost.class),
   @JsonSubTypes.Type(Command.RecordDetections.class),
   @JsonSubTypes.Type(Command.Conclude.class),
+  @JsonSubTypes.Type(Command.RaiseSpread.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
 })
@@ -104,11 +105,13 @@ public sealed interface Command {
   }
 
   /**
-   * Concludes one share of a watch; the whole watch is share 0 of 1. Submit it only once the
-   * share's detections are committed. It is dropped if the watch is gone or the facts have changed.
+   * Concludes one share of a watch. Submit it only once the share's detections are committed. It is
+   * dropped if the watch is gone or the facts have changed.
    */
-  record Conclude(String run, long watchId, int share, int shares, Conclusion conclusion)
-      implements Command {}
+  record Conclude(String run, long watchId, Conclusion conclusion) implements Command {}
+
+  /** Raises {@link Run#spread}. It is dropped if that is as high already, or the run is gone. */
+  record RaiseSpread(String run, int spread) implements Command {}
 
   /** Adds a node, or changes its addresses. */
   record PutMember(Member member) implements Command {}

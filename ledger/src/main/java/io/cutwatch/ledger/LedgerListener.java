@@ -5,7 +5,7 @@ package io.cutwatch.ledger;
  * Calls come one at a time, and must not block.
  */
 public interface LedgerListener {
-  /** The run was started or deleted, or its facts, watches or conclusions changed. */
+  /** The run was started or deleted, or its facts, watches, spread or conclusions changed. */
   default void runChanged(String run) {}
 
   /** The run has more detections. */

@@ -171,10 +171,15 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.AbandonHost abandon) {
       catalog.run(abandon.run()).abandonHost(abandon.host());
       return abandon.run();
+    } else if (command instanceof Command.RaiseSpread raise) {
+      if (!catalog.deletedRuns.contains(raise.run())) {
+        catalog.run(raise.run()).raiseSpread(raise.spread());
+      }
+      return raise.run();
     }
     var conclude = (Command.Conclude) command;
     if (!catalog.deletedRuns.contains(conclude.run())) {
-      catalog.run(conclude.run()).conclude(conclude);
+      catalog.run(conclude.run()).conclude(conclude.watchId(), conclude.conclusion());
     }
     return conclude.run();
   }
@@ -285,19 +290,6 @@ public final class LedgerState implements LedgerView {
       last = record.watch(watch).detections;
     }
     return detections.pageOfWatch(runId, series, skip, last, limit);
-  }
-
-  @Override
-  public Optional<RecordedDetection> detection(String run, String watch, String instance) {
-    long sequence = 0;
-    synchronized (this) {
-      RunRecord record = catalog.run(run);
-      for (long watchId : record.watch(watch).ids) {
-        long place = detections.sequenceOfInstance(record.id, watchId, instance);
-        sequence = place > record.detections ? sequence : Math.max(sequence, place);
-      }
-    }
-    return sequence == 0 ? Optional.empty() : detections(run, sequence - 1, 1).stream().findFirst();
   }
 
   @Override

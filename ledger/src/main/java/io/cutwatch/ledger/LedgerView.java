@@ -40,9 +40,6 @@ public interface LedgerView {
   /** The watch's detections in the order of their commits, leaving out the first {@code skip}. */
   List<RecordedDetection> detections(String run, String watch, long skip, int limit);
 
-  /** The instance's detection; if the watch was re-armed, its latest. */
-  Optional<RecordedDetection> detection(String run, String watch, String instance);
-
   /** Whether a detection of this instance would be dropped: it has one, or the watch is gone. */
   boolean isSettled(String run, long watchId, String instance);
 }

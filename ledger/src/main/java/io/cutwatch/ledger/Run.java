@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param watches in the order in which they were added
  * @param detections the sequence number of the latest detection, or 0
+ * @param spread over how many shares its checking is spread. It starts at 1, and never falls
  */
 public record Run(
     String name,
@@ -18,7 +19,9 @@ public record Run(
     @Nullable Long finishedMicros,
     RunFacts facts,
     List<Watch> watches,
-    long detections) {
+    long detections,
+    int spread) {
+  public static final int MAX_SPREAD = 1024;
 
   public Optional<Watch> findWatch(String watch) {
     return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();

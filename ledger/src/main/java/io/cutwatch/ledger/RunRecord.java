@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
@@ -54,6 +55,7 @@ final class RunRecord {
   private final List<Loss> losses = new ArrayList<>();
   private long factsVersion = 1;
   private long lastWatchId;
+  private int spread = 1;
   private transient @Nullable RunFacts facts;
 
   @JsonCreator
@@ -162,21 +164,23 @@ final class RunRecord {
     return watchId <= lastWatchId && findWatch(watchId) == null;
   }
 
-  void conclude(Command.Conclude command) {
-    if (command.share() < 0 || command.share() >= command.shares()) {
-      throw new BadInputException(
-          "there is no share " + command.share() + " of " + command.shares());
+  void raiseSpread(int wanted) {
+    Refusals.checkCount("shares", wanted, Run.MAX_SPREAD);
+    spread = Math.max(spread, wanted);
+  }
+
+  void conclude(long watchId, Conclusion part) {
+    if (part.share() < 0 || part.share() >= part.shares()) {
+      throw new BadInputException("there is no share " + part.share() + " of " + part.shares());
     }
-    WatchRecord watch = findWatch(command.watchId());
-    if (watch == null
-        || finishedMicros == null
-        || command.conclusion().factsVersion() != factsVersion) {
+    WatchRecord watch = findWatch(watchId);
+    if (watch == null || finishedMicros == null || part.factsVersion() != factsVersion) {
       return;
     }
     // "Never held" is the one answer that must not rest on a checker's word alone.
     boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
-    if (whole || !command.conclusion().gaps().isEmpty()) {
-      watch.conclude(command.share(), command.shares(), command.conclusion());
+    if (whole || !part.gaps().isEmpty()) {
+      watch.conclude(part);
     } else {
       throw new BadInputException("a conclusion lacks the gaps of run \"" + name + '"');
     }
@@ -286,6 +290,6 @@ final class RunRecord {
 
   Run toRun() {
     List<Watch> current = watches.values().stream().map(WatchRecord::toWatch).toList();
-    return new Run(name, startedMicros, finishedMicros, facts(), current, detections);
+    return new Run(name, startedMicros, finishedMicros, facts(), current, detections, spread);
   }
 }

@@ -3,12 +3,8 @@ package io.cutwatch.ledger;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.Gap;
-import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchSpec;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,27 +49,18 @@ final class WatchRecord {
     conclusion = null;
   }
 
-  void conclude(int share, int shares, Conclusion part) {
-    // A checker may have concluded with a gap that was merely late, and conclude again without it.
-    if (conclusion != null && conclusion.gaps().stream().allMatch(Gap::lost)) {
+  /** A checker may conclude with a gap that is merely late, and conclude again without it. */
+  void conclude(Conclusion part) {
+    if (conclusion != null && conclusion.isFinal()) {
       return;
     }
-    Map<Integer, Conclusion> parts = concludedShares.computeIfAbsent(shares, n -> new TreeMap<>());
-    parts.put(share, part);
-    if (parts.size() == shares) {
-      conclusion = merge(part.factsVersion(), parts.values());
+    Map<Integer, Conclusion> parts =
+        concludedShares.computeIfAbsent(part.shares(), shares -> new TreeMap<>());
+    // A racer that is behind must not undo a final part: its checker would not say it again.
+    parts.merge(part.share(), part, (known, latest) -> known.isFinal() ? known : latest);
+    if (parts.size() == part.shares()) {
+      conclusion = Conclusion.merge(List.copyOf(parts.values()));
     }
-  }
-
-  private Conclusion merge(long factsVersion, Collection<Conclusion> parts) {
-    List<Gap> gaps = parts.stream().flatMap(part -> part.gaps().stream()).distinct().toList();
-    Map<String, TermCount> terms = new LinkedHashMap<>();
-    for (Conclusion part : parts) {
-      for (TermCount count : part.terms()) {
-        terms.merge(count.term(), count, (a, b) -> a.held() >= b.held() ? a : b);
-      }
-    }
-    return new Conclusion(spec.name(), factsVersion, gaps, List.copyOf(terms.values()));
   }
 
   Watch toWatch() {

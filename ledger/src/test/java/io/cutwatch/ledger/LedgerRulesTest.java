@@ -12,6 +12,7 @@ import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
 import io.cutwatch.model.WatchSpec;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -80,8 +81,7 @@ class LedgerRulesTest {
     assertThat(view.detections(RUN, 0, 10))
         .extracting(RecordedDetection::sequence)
         .containsExactly(1L, 2L);
-    assertThat(view.detection(RUN, "both", first.instance()).orElseThrow().detection())
-        .isEqualTo(first);
+    assertThat(view.detections(RUN, 0, 1).get(0).detection()).isEqualTo(first);
     assertThat(both().verdict()).isEqualTo(Verdict.DETECTED);
   }
 
@@ -156,6 +156,51 @@ class LedgerRulesTest {
   }
 
   @Test
+  void theGapsOfSharesAreMergedAndARacerCannotReopenAFinalShare() {
+    start(ROSTER);
+    commit(new Command.FinishRun(RUN, null, List.of(), 2));
+    var lost = new Gap("a", "abandoned", true, null, null, null);
+    Gap late = Gap.late("b", "still on its way");
+    commit(conclusion(0, 2, lost));
+    commit(conclusion(0, 2, lost, late));
+    commit(conclusion(1, 2, late, lost));
+    assertThat(both().conclusion().gaps()).containsExactly(lost, late);
+    commit(conclusion(1, 2));
+    assertThat(both().conclusion().gaps()).containsExactly(lost);
+    refused(conclusion(2, 2), "no share 2 of 2");
+  }
+
+  @Test
+  void sharesThatWereConcludedForOtherFactsDoNotCount() {
+    start(ROSTER);
+    commit(new Command.FinishRun(RUN, null, List.of(), 2));
+    commit(conclusion(0, 2));
+    commit(new Command.ListHistories(RUN, "h", List.of(new Listed(1, "a", 10, 0)), false));
+    commit(conclusion(1, 2));
+    assertThat(both().conclusion()).isNull();
+  }
+
+  @Test
+  void theSpreadOnlyRisesAndLeavesTheFactsAlone() {
+    start(ROSTER);
+    RunFacts before = facts();
+    List<Integer> seen = new ArrayList<>();
+    ledger.addListener(
+        new LedgerListener() {
+          @Override
+          public void runChanged(String run) {
+            seen.add(view.run(run).spread());
+          }
+        });
+    assertThat(view.run(RUN).spread()).isEqualTo(1);
+    commit(new Command.RaiseSpread(RUN, 4));
+    commit(new Command.RaiseSpread(RUN, 2));
+    refused(new Command.RaiseSpread(RUN, Run.MAX_SPREAD + 1), "at most");
+    assertThat(seen).containsOnly(4);
+    assertThat(facts()).isEqualTo(before);
+  }
+
+  @Test
   void abandoningIsFinal() {
     commit(new Command.RegisterHost("gone"));
     start(ROSTER);
@@ -184,7 +229,7 @@ class LedgerRulesTest {
       state.apply(UUID.randomUUID(), Codec.decode(Codec.encode(command), Command.class));
     }
     var done = new Conclusion("both", state.run(RUN).facts().version(), List.of(), List.of());
-    state.apply(UUID.randomUUID(), new Command.Conclude(RUN, 1, 0, 1, done));
+    state.apply(UUID.randomUUID(), new Command.Conclude(RUN, 1, done));
 
     var restored = new LedgerState(table);
     restored.restore(state.saveCatalog(), () -> {});
@@ -221,9 +266,10 @@ class LedgerRulesTest {
     ledger.record(RUN, both().id(), detections).join();
   }
 
-  private Command conclusion(int share, int shares) {
-    var conclusion = new Conclusion("both", facts().version(), List.of(), List.of());
-    return new Command.Conclude(RUN, both().id(), share, shares, conclusion);
+  private Command conclusion(int share, int shares, Gap... gaps) {
+    var conclusion =
+        new Conclusion("both", facts().version(), List.of(gaps), List.of(), share, shares);
+    return new Command.Conclude(RUN, both().id(), conclusion);
   }
 
   private Watch both() {

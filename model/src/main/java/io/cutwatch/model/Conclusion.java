@@ -3,9 +3,29 @@ package io.cutwatch.model;
 import java.util.List;
 
 /**
- * A watch has been checked against all that a finished run has, and every detection handed over.
+ * A share of a watch has been checked against all that a finished run has, and every detection
+ * handed over. The whole watch is share 0 of 1.
  *
  * @param factsVersion the {@link RunFacts#version} that it holds for
  * @param gaps empty only if nothing is missing
  */
-public record Conclusion(String watch, long factsVersion, List<Gap> gaps, List<TermCount> terms) {}
+public record Conclusion(
+    String watch, long factsVersion, List<Gap> gaps, List<TermCount> terms, int share, int shares) {
+  public Conclusion(String watch, long factsVersion, List<Gap> gaps, List<TermCount> terms) {
+    this(watch, factsVersion, gaps, terms, 0, 1);
+  }
+
+  /** The conclusion of the whole watch, from those of all the shares of one split. */
+  public static Conclusion merge(List<Conclusion> shares) {
+    return new Conclusion(
+        shares.get(0).watch,
+        shares.get(0).factsVersion,
+        shares.stream().flatMap(share -> share.gaps.stream()).distinct().toList(),
+        TermCount.highest(shares.stream().flatMap(share -> share.terms.stream())));
+  }
+
+  /** Nothing that is still to arrive can change it. */
+  public boolean isFinal() {
+    return gaps.stream().allMatch(Gap::lost);
+  }
+}

@@ -1,5 +1,9 @@
 package io.cutwatch.model;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,4 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param suggestion for a term that never held, the nearest flag that the run has, spelled as in a
  *     watch
  */
-public record TermCount(String term, long held, @Nullable String suggestion) {}
+public record TermCount(String term, long held, @Nullable String suggestion) {
+  /** Every share of a watch counts all of a term's rises, so the highest count is the latest. */
+  static List<TermCount> highest(Stream<TermCount> counts) {
+    Map<String, TermCount> terms = new LinkedHashMap<>();
+    counts.forEach(count -> terms.merge(count.term, count, (a, b) -> a.held >= b.held ? a : b));
+    return List.copyOf(terms.values());
+  }
+}

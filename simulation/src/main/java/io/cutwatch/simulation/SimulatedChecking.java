@@ -145,7 +145,6 @@ final class SimulatedChecking implements Findings {
   @Override
   public void concluded(Conclusion conclusion) {
     long watchId = Objects.requireNonNull(watchIds.get(conclusion.watch()));
-    outbox.add(
-        () -> world.ledger.apply(new Command.Conclude(World.RUN, watchId, 0, 1, conclusion)));
+    outbox.add(() -> world.ledger.apply(new Command.Conclude(World.RUN, watchId, conclusion)));
   }
 }

@@ -104,7 +104,9 @@ public final class WatchChecker {
         && (context.hasSkipped() || (matchers.isEmpty() && !run.opened().isEmpty()))) {
       gaps.add(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
     }
-    Conclusion latest = new Conclusion(name(), run.facts().version(), gaps, counts());
+    Conclusion latest =
+        new Conclusion(
+            name(), run.facts().version(), gaps, counts(), assignment.share(), assignment.shares());
     if (!latest.equals(conclusion)) {
       conclusion = latest;
       findings.concluded(latest);
@@ -118,7 +120,8 @@ public final class WatchChecker {
       lag += BYTES_PER_EVENT * matcher.eventsBehind();
       waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
     }
-    return new WatchProgress(name(), lag, waitingFor, gaps(runGaps), counts());
+    return new WatchProgress(
+        name(), lag, waitingFor, gaps(runGaps), counts(), assignment.share(), assignment.shares());
   }
 
   /** A few intervals around the latest near miss. */

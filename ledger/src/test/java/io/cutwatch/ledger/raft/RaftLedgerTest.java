@@ -52,9 +52,9 @@ class RaftLedgerTest extends ClusterFixture {
         List.of(Findings.of(WATCH, 1, 1000, true), Findings.of(WATCH, 2, 10_000, false));
     cluster.done(cluster.node(1).record(RUN, TestCluster.WATCH_ID, wide));
     cluster.done(cluster.node(2).barrier());
-    for (Detection detection : wide) {
-      var found = cluster.node(2).view().detection(RUN, WATCH, detection.instance());
-      assertThat(found.orElseThrow().detection().equals(detection)).isTrue();
+    for (int i = 0; i < wide.size(); i++) {
+      Detection found = cluster.node(2).view().detections(RUN, i, 1).get(0).detection();
+      assertThat(found.equals(wide.get(i))).isTrue();
     }
   }
 

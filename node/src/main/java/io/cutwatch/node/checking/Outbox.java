@@ -208,7 +208,7 @@ final class Outbox implements Findings, AutoCloseable {
       }
       if (queue.peek() instanceof Conclusion conclusion) {
         sent = 1;
-        batch = ledger.submit(new Command.Conclude(run, watchId, 0, 1, conclusion));
+        batch = ledger.submit(new Command.Conclude(run, watchId, conclusion));
       } else {
         List<Detection> detections =
             queue.stream()

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.Gap;
 import io.cutwatch.wire.Address;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,7 +38,7 @@ public final class Placement {
   /** History that is merely late may still arrive, and bring detections. */
   public static boolean needsChecking(Watch watch) {
     Conclusion conclusion = watch.conclusion();
-    return conclusion == null || !conclusion.gaps().stream().allMatch(Gap::lost);
+    return conclusion == null || !conclusion.isFinal();
   }
 
   /** The nodes that come before {@code self} for a run, in an order that all nodes derive alike. */

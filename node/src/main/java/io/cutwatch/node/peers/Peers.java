@@ -46,6 +46,10 @@ public final class Peers implements AutoCloseable {
     tls = credential == null ? null : credential.sslContext().getSocketFactory();
   }
 
+  public Address self() {
+    return self;
+  }
+
   public Peer local() {
     return local;
   }
@@ -93,13 +97,14 @@ public final class Peers implements AutoCloseable {
         .toList();
   }
 
-  /** Each watch of a run, on the checker that is furthest along with it. */
+  /** Each watch of a run, over all of its shares and checkers. */
   public Map<String, WatchProgress> progress(String run, Collection<Address> nodes) {
     return ask(nodes, peer -> peer.progress(run)).values().stream()
         .flatMap(List::stream)
         .collect(
-            Collectors.toMap(
-                WatchProgress::watch, p -> p, (a, b) -> a.lagBytes() <= b.lagBytes() ? a : b));
+            Collectors.groupingBy(
+                WatchProgress::watch,
+                Collectors.collectingAndThen(Collectors.toList(), WatchProgress::merge)));
   }
 
   /** Reads from this node's copy, or else from any other. */

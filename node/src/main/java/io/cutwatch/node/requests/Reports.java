@@ -19,7 +19,6 @@ import io.cutwatch.node.peers.Peers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes reports. A verdict comes from the ledger alone; checkers only add what is missing now. */
@@ -50,11 +49,8 @@ final class Reports {
 
   private Map<String, WatchProgress> progress(String run) {
     NodeHealth.Checking here = peers.local().health().checking(run);
-    if (here == null || here.behind()) {
-      return peers.progress(run, peers.addresses());
-    }
-    return peers.local().progress(run).stream()
-        .collect(Collectors.toMap(WatchProgress::watch, p -> p));
+    boolean allHere = here != null && !here.behind() && ledger.run(run).spread() == 1;
+    return peers.progress(run, allHere ? List.of(peers.self()) : peers.addresses());
   }
 
   private WatchReport report(Run run, Watch watch, @Nullable WatchProgress progress, int limit) {
