@@ -63,8 +63,9 @@ class SoakIT {
   }
 
   @Test
-  void directStampsGiveRightAnswersWhileANodeFails() throws Exception {
-    JsonNode figures = rightAnswers("--stamps direct --seconds 5 --pairs 0 --faults nodes");
+  void directStampsGiveRightAnswersWhileANodeFailsAndAProcessPauses() throws Exception {
+    JsonNode figures =
+        rightAnswers("--stamps direct --seconds 9 --pause 1 --pairs 0 --faults nodes");
     assertThat(figures.get("faults").asInt()).isPositive();
     assertThat(figures.get("stamp_bytes").asDouble()).isEqualTo(16);
   }

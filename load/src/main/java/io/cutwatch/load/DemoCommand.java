@@ -119,7 +119,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     @Override
-    public synchronized void progressed(Window period, List<Delay> delays) {
+    public synchronized void progressed(Window period, List<Delay> delays, int unreported) {
       seconds += PERIOD_SECONDS;
       if (detections == 0) {
         say(

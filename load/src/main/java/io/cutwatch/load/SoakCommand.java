@@ -7,6 +7,7 @@ import io.cutwatch.load.rig.Workspace;
 import io.cutwatch.load.soak.Figures;
 import io.cutwatch.load.soak.Soak;
 import io.cutwatch.load.soak.TimeSeries;
+import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Option;
       "  cutwatch soak --seconds 60 --seed 7 --faults nodes --json"
     })
 public final class SoakCommand implements Callable<Integer> {
+  /** A paused process must be awake again in time for the split brain. */
+  private static final int PAUSE_MARGIN_SECONDS = 4;
+
   /** What can be made to fail. */
   enum Faults {
     NONE,
@@ -55,6 +59,12 @@ public final class SoakCommand implements Callable<Integer> {
   private Faults faults = Faults.NONE;
 
   @Option(
+      names = "--pause",
+      paramLabel = "SECONDS",
+      description = "Stop one watched process for this long, in the middle of the measured time.")
+  private int pauseSeconds;
+
+  @Option(
       names = "--pairs",
       paramLabel = "N",
       description =
@@ -73,7 +83,8 @@ public final class SoakCommand implements Callable<Integer> {
   @Option(
       names = "--series",
       paramLabel = "FILE",
-      description = "Also write a CSV row for every 5 s of the main run.")
+      description =
+          "Also write a CSV row for every 5 s of the main run, and FILE.plants with each delay.")
   private @Nullable Path seriesFile;
 
   @Mixin private ScratchOption scratch = new ScratchOption();
@@ -109,16 +120,31 @@ public final class SoakCommand implements Callable<Integer> {
       throw new BadInputException(
           "--faults breaks only nodes that soak starts, so not with --cluster");
     }
+    Workload load = workload.toWorkload();
     Soak.Plan plan =
-        new Soak.Plan(workload.toWorkload(), stamps, perJvm, pairs, faults == Faults.NODES);
+        new Soak.Plan(load, stamps, perJvm, pairs, faults == Faults.NODES, pause(load));
     Figures figures;
-    try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile);
+    try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile, load.rate());
         Workspace workspace = scratch.open();
         Rig rig = openRig(workspace)) {
       figures = new Soak(rig, plan, series, SoakCommand::log).run();
     }
     System.out.print(json ? figures.toJson() : figures.toText());
     return figures.allRight() ? ExitStatus.OK : ExitStatus.FAILED;
+  }
+
+  private Soak.@Nullable Pause pause(Workload load) {
+    int seconds = (int) (load.windowMillis() / 1000);
+    WorkloadOptions.requireWithin(
+        "--pause", pauseSeconds, 0, Math.max(0, seconds - 2 * PAUSE_MARGIN_SECONDS));
+    if (pauseSeconds == 0) {
+      return null;
+    }
+    if (perJvm > 1) {
+      throw new BadInputException("--pause stops a whole OS process, so not with --per-jvm");
+    }
+    int from = (seconds - pauseSeconds) / 2;
+    return new Soak.Pause(from, from + pauseSeconds);
   }
 
   private Rig openRig(Workspace workspace) throws IOException, InterruptedException {

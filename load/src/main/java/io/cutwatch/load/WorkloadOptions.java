@@ -2,6 +2,7 @@ package io.cutwatch.load;
 
 import io.cutwatch.load.tidewater.Payload;
 import io.cutwatch.load.tidewater.Shape;
+import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.BadInputException;
@@ -13,6 +14,8 @@ import picocli.CommandLine.Option;
 /** The options of {@code soak} that decide what the service does. */
 final class WorkloadOptions {
   private static final int WEEK_SECONDS = 7 * 24 * 3600;
+  private static final int STANDARD_WATCHES = 20;
+  private static final int WATCHES_PER_SCALE = 12;
   private static final int PLANTS = 1_200;
   private static final int PLANTS_PER_SECOND = 10;
 
@@ -63,8 +66,9 @@ final class WorkloadOptions {
   @Option(
       names = "--watch-count",
       paramLabel = "N",
-      description = "How many watches (default: 20). Further ones are narrow.")
-  private int watches = Workload.STANDARD_NARROW_WATCHES + Watches.OTHER_WATCHES;
+      description =
+          "How many watches (default: 12 times the scale, and at least 20). Further ones are narrow.")
+  private @Nullable Integer watchCount;
 
   @Option(
       names = "--warm-up",
@@ -80,7 +84,12 @@ final class WorkloadOptions {
     requireWithin("--seconds", seconds, 1, WEEK_SECONDS);
     requireWithin("--warm-up", warmUp, 0, 3600);
     requireWithin("--lag", lagSeconds, 1, 300);
-    requireWithin("--watch-count", watches, Watches.OTHER_WATCHES + 1, 1000);
+    int watches =
+        watchCount != null
+            ? watchCount
+            : Math.max(STANDARD_WATCHES, (int) Math.round(WATCHES_PER_SCALE * scale));
+    int otherWatches = Watches.others(new Topology(scale, shape)).size();
+    requireWithin("--watch-count", watches, otherWatches + 1, 2000);
     long lagMillis = shape == Shape.LAGGING ? lagSeconds * 1000L : 0;
     double wanted =
         Math.min(MAX_PLANTS, Math.max(PLANTS, PLANTS_PER_SECOND * seconds)) * Math.ceil(scale);
@@ -96,7 +105,7 @@ final class WorkloadOptions {
         lagMillis + warmUp * 1000L,
         seconds * 1000L,
         (int) Math.min(wanted, possible),
-        watches - Watches.OTHER_WATCHES);
+        watches - otherWatches);
   }
 
   static void requireWithin(String option, double value, double least, double most) {

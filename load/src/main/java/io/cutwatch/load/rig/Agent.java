@@ -1,6 +1,7 @@
 package io.cutwatch.load.rig;
 
 import io.cutwatch.load.rig.AgentWire.Request;
+import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
@@ -95,20 +96,22 @@ public final class Agent implements AutoCloseable {
       throw new IOException("the soak and the agent are different versions of Cutwatch");
     }
     return switch (request.call()) {
-      case MEASURE -> {
-        host.measure(AgentWire.fromText(request.addresses()));
-        yield null;
-      }
+      case MEASURE -> host.measure(request.nodes().stream().map(Address::parse).toList());
       case SHIPPER -> host.shipper();
-      case LAUNCH -> AgentWire.toText(host.launch(Objects.requireNonNull(request.share())));
+      case LAUNCH -> host.launch(Objects.requireNonNull(request.share()));
       case CONNECT -> {
-        host.connect(AgentWire.fromText(request.addresses()));
+        host.connect(request.peers());
         yield null;
       }
       case BEGIN -> {
-        host.begin(request.micros());
+        host.begin(request.number());
         yield null;
       }
+      case PAUSE, WAKE -> {
+        host.setPaused((int) request.number(), request.call() == AgentWire.Call.PAUSE);
+        yield null;
+      }
+      case CLOCK -> Mark.nowMicros();
       case SAMPLE -> host.sample();
       case STOP -> host.stop();
       case USAGE -> host.usage();

@@ -1,18 +1,18 @@
 package io.cutwatch.load.rig;
 
 import io.cutwatch.api.Json;
-import io.cutwatch.wire.Address;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The connection between a soak and an agent: calls of {@link Host}, as a length and then JSON. */
 final class AgentWire implements AutoCloseable {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   private static final int MAX_BYTES = 32 << 20;
 
   /** All that an agent can be asked to do. */
@@ -22,6 +22,9 @@ final class AgentWire implements AutoCloseable {
     LAUNCH,
     CONNECT,
     BEGIN,
+    PAUSE,
+    WAKE,
+    CLOCK,
     SAMPLE,
     STOP,
     USAGE
@@ -29,7 +32,12 @@ final class AgentWire implements AutoCloseable {
 
   /** A call, with the one argument that it takes, if any. */
   record Request(
-      int version, Call call, Host.@Nullable Share share, List<String> addresses, long micros) {}
+      int version,
+      Call call,
+      Host.@Nullable Share share,
+      List<String> nodes,
+      Map<Integer, String> peers,
+      long number) {}
 
   private final Socket socket;
   private final DataInputStream in;
@@ -43,12 +51,8 @@ final class AgentWire implements AutoCloseable {
     out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
   }
 
-  static List<String> toText(List<Address> addresses) {
-    return addresses.stream().map(Address::toString).toList();
-  }
-
-  static List<Address> fromText(List<String> addresses) {
-    return addresses.stream().map(Address::parse).toList();
+  void limitWait(int millis) throws IOException {
+    socket.setSoTimeout(millis);
   }
 
   void write(@Nullable Object value) throws IOException {

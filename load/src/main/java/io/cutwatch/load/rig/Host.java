@@ -5,6 +5,8 @@ import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs some of the service's processes, one run after another, and a shipper. */
@@ -22,19 +24,34 @@ interface Host extends AutoCloseable {
       int perJvm,
       List<Integer> processes) {}
 
-  /** From now on, measures those of the cluster's nodes that are on this machine. */
-  void measure(List<Address> members) throws IOException;
+  /**
+   * The processes of a share, once they listen.
+   *
+   * @param listening their addresses, in the share's order
+   * @param dialled the peers whose addresses they need
+   */
+  record Launched(List<String> listening, Set<Integer> dialled) {}
+
+  /** From now on, measures the cluster's nodes that are on this machine. Returns how many. */
+  int measure(List<Address> members) throws IOException;
 
   /** The name of its shipper, or null if it runs no processes and only measures nodes. */
   @Nullable String shipper() throws IOException;
 
-  /** Starts the processes, and returns where each listens. */
-  List<Address> launch(Share share) throws IOException;
+  Launched launch(Share share) throws IOException;
 
   /** Returns once its processes have all their connections, so call it on all hosts at once. */
-  void connect(List<Address> everyProcess) throws IOException;
+  void connect(Map<Integer, String> addressByPeer) throws IOException;
 
   void begin(long wallMicros) throws IOException;
+
+  /** Stops or wakes the OS process that holds this process of the service. */
+  void setPaused(int process, boolean paused) throws IOException;
+
+  /** How far its times may be from this machine's clock, to which they are converted. */
+  default long clockErrorMicros() {
+    return 0;
+  }
 
   Progress sample() throws IOException;
 

@@ -17,8 +17,8 @@ final class Hosts {
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Daemons.named("host-call"));
 
-  interface Call<T> {
-    T on(Host host) throws IOException;
+  interface Call<H, T> {
+    T on(H host) throws IOException;
   }
 
   interface Order {
@@ -37,7 +37,7 @@ final class Hosts {
   }
 
   /** Fails as soon as one host does, since the others may be waiting for that one. */
-  static <T> List<T> onEach(List<Host> hosts, Call<T> call) throws IOException {
+  static <H, T> List<T> onEach(List<H> hosts, Call<H, T> call) throws IOException {
     CompletionService<T> done = new ExecutorCompletionService<>(THREADS);
     List<Future<T>> calls = hosts.stream().map(host -> done.submit(() -> call.on(host))).toList();
     try {

@@ -1,9 +1,8 @@
 package io.cutwatch.load.rig;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cutwatch.launch.Launcher;
 import io.cutwatch.load.tidewater.Mark;
+import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -11,18 +10,18 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** This machine as a host: worker JVMs, a shipper, and meters on whichever nodes are here. */
 final class LocalHost implements Host {
   private static final String SPOOL = "spool";
-  private static final String WORKER_LOG = "service.log";
   private static final String SHIPPER_LOG = "shipper.log";
   private static final int HEAP_MEBIBYTES_PER_PROCESS = 384;
 
@@ -34,7 +33,7 @@ final class LocalHost implements Host {
   private final Map<String, NodeMeter> nodes = new TreeMap<>();
   private final ProcessMeter shipperMeter = new ProcessMeter();
   private @Nullable String shipper;
-  private List<Process> workers = List.of();
+  private List<WorkerProcess> workers = List.of();
   private CompletableFuture<?> allKilled = CompletableFuture.completedFuture(true);
 
   /** The service's processes will listen on {@code address}. */
@@ -55,13 +54,14 @@ final class LocalHost implements Host {
   }
 
   @Override
-  public synchronized void measure(List<Address> members) throws IOException {
+  public synchronized int measure(List<Address> members) throws IOException {
     for (Address node : members) {
       if (node.isLoopback()
           || NetworkInterface.getByInetAddress(InetAddress.getByName(node.host())) != null) {
         nodes.computeIfAbsent(node.toString(), name -> new NodeMeter(node));
       }
     }
+    return nodes.size();
   }
 
   @Override
@@ -73,33 +73,34 @@ final class LocalHost implements Host {
   }
 
   @Override
-  public List<Address> launch(Share share) throws IOException {
+  public Launched launch(Share share) throws IOException {
     close();
-    List<Process> started = new ArrayList<>();
+    List<WorkerProcess> started = new ArrayList<>();
     workers = started;
     ProcessBuilder command = workerCommand(share);
+    Topology topology = new Topology(share.workload().scale(), share.workload().shape());
     List<Integer> processes = share.processes();
     for (int from = 0; from < processes.size(); from += share.perJvm()) {
-      Process worker = workspace.start(command, WORKER_LOG, 0);
+      List<Integer> own =
+          processes.subList(from, Math.min(processes.size(), from + share.perJvm()));
+      WorkerProcess worker = new WorkerProcess(workspace, command, topology, own);
       started.add(worker);
-      String own =
-          processes.subList(from, Math.min(processes.size(), from + share.perJvm())).stream()
-              .map(Object::toString)
-              .collect(Collectors.joining(" "));
-      tell(worker, "listen " + address + " " + (share.run() != null) + " " + own);
+      worker.listen(address, share.run() != null);
     }
     // The peers of one that dies might wait for it for ever.
     allKilled =
         CompletableFuture.anyOf(
-                started.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new))
-            .thenRun(() -> started.forEach(worker -> worker.toHandle().destroyForcibly()));
-    List<Address> listening = new ArrayList<>();
-    for (String ports : answers()) {
-      for (String port : ports.split(" ", -1)) {
-        listening.add(new Address(address, Integer.parseInt(port)));
+                started.stream().map(WorkerProcess::onExit).toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> started.forEach(WorkerProcess::kill));
+    List<String> listening = new ArrayList<>();
+    Set<Integer> dialled = new HashSet<>();
+    for (WorkerProcess worker : started) {
+      for (String port : worker.answer().split(" ", -1)) {
+        listening.add(new Address(address, Integer.parseInt(port)).toString());
       }
+      dialled.addAll(worker.dialled());
     }
-    return listening;
+    return new Launched(listening, dialled);
   }
 
   private ProcessBuilder workerCommand(Share share) {
@@ -116,26 +117,36 @@ final class LocalHost implements Host {
   }
 
   @Override
-  public void connect(List<Address> everyProcess) throws IOException {
-    ask(
-        everyProcess.stream()
-            .map(process -> process.host() + " " + process.port())
-            .collect(Collectors.joining(" ", "connect ", "")));
+  public void connect(Map<Integer, String> addressByPeer) throws IOException {
+    for (WorkerProcess worker : workers) {
+      worker.connect(addressByPeer);
+    }
+    awaitAnswers();
   }
 
   @Override
   public void begin(long wallMicros) throws IOException {
-    ask("begin " + wallMicros);
+    tellAll("begin " + wallMicros);
+    awaitAnswers();
+  }
+
+  @Override
+  public void setPaused(int process, boolean paused) throws IOException {
+    for (WorkerProcess worker : workers) {
+      if (worker.holds(process)) {
+        worker.setPaused(paused);
+      }
+    }
   }
 
   @Override
   public Progress sample() throws IOException {
-    return Progress.sum(ask("sample").stream().map(Progress::parse).toList());
+    return progress("sample");
   }
 
   @Override
   public Progress stop() throws IOException {
-    Progress last = Progress.sum(ask("stop").stream().map(Progress::parse).toList());
+    Progress last = progress("stop");
     close();
     return last;
   }
@@ -156,41 +167,30 @@ final class LocalHost implements Host {
   /** Ends the current run's processes. The shipper lasts as long as the workspace. */
   @Override
   public void close() {
-    workers.forEach(Process::destroyForcibly);
+    workers.forEach(WorkerProcess::kill);
     workers.forEach(worker -> worker.onExit().join());
     allKilled.join();
     workers = List.of();
   }
 
-  private List<String> ask(String order) throws IOException {
-    for (Process worker : workers) {
-      tell(worker, order);
+  private Progress progress(String order) throws IOException {
+    tellAll(order);
+    List<Progress> parts = new ArrayList<>();
+    for (WorkerProcess worker : workers) {
+      parts.add(worker.progress());
     }
-    return answers();
+    return Progress.sum(parts);
   }
 
-  private void tell(Process worker, String order) throws IOException {
-    try {
-      worker.getOutputStream().write((order + "\n").getBytes(UTF_8));
-      worker.getOutputStream().flush();
-    } catch (IOException e) {
-      throw workerDied();
+  private void tellAll(String order) throws IOException {
+    for (WorkerProcess worker : workers) {
+      worker.tell(order);
     }
   }
 
-  private List<String> answers() throws IOException {
-    List<String> answers = new ArrayList<>();
-    for (Process worker : workers) {
-      String answer = worker.inputReader(UTF_8).readLine();
-      if (answer == null) {
-        throw workerDied();
-      }
-      answers.add(answer);
+  private void awaitAnswers() throws IOException {
+    for (WorkerProcess worker : workers) {
+      worker.answer();
     }
-    return answers;
-  }
-
-  private IOException workerDied() throws IOException {
-    return new IOException("a process of the service died. " + workspace.tailOf(WORKER_LOG));
   }
 }

@@ -39,6 +39,15 @@ public record Progress(int jvms, long micros, List<Long> counts, List<Mark> mark
     return new Progress(jvms, origin + offsets / jvms, counts, marks);
   }
 
+  /** The same with this added to every time. */
+  Progress shifted(long byMicros) {
+    List<Mark> moved =
+        marks.stream()
+            .map(m -> new Mark(m.subject(), m.process(), m.interval(), m.micros() + byMicros))
+            .toList();
+    return new Progress(jvms, micros + byMicros, counts, moved);
+  }
+
   @SuppressWarnings("EnumOrdinal") // Both ends are the same build.
   public long count(Counter counter) {
     return counts.get(counter.ordinal());

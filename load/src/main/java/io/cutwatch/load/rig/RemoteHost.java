@@ -2,11 +2,13 @@ package io.cutwatch.load.rig;
 
 import io.cutwatch.load.rig.AgentWire.Call;
 import io.cutwatch.load.rig.AgentWire.Request;
+import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class RemoteHost implements Host {
   private static final int CONNECT_TIMEOUT_MS = 10_000;
   private static final int ANSWER_TIMEOUT_MS = 300_000;
+  private static final int FIRST_CLOCK_READINGS = 8;
 
   private final Address agent;
   private final AgentWire wire;
+  private final ClockOffset clock = new ClockOffset();
 
   RemoteHost(Address agent, @Nullable Credential credential) throws IOException {
     Credential.requireBeyondLoopback(agent, credential);
@@ -35,10 +39,16 @@ final class RemoteHost implements Host {
     }
   }
 
+  /** For an agent that is asked only what it can answer at once. */
+  void beImpatient() throws IOException {
+    wire.limitWait(CONNECT_TIMEOUT_MS);
+  }
+
   @Override
-  public void measure(List<Address> members) throws IOException {
-    List<String> addresses = AgentWire.toText(members);
-    call(new Request(AgentWire.VERSION, Call.MEASURE, null, addresses, 0), Void.class);
+  public int measure(List<Address> members) throws IOException {
+    List<String> nodes = members.stream().map(Address::toString).toList();
+    Request request = new Request(AgentWire.VERSION, Call.MEASURE, null, nodes, Map.of(), 0);
+    return Objects.requireNonNull(call(request, Integer.class));
   }
 
   @Override
@@ -47,30 +57,56 @@ final class RemoteHost implements Host {
   }
 
   @Override
-  public List<Address> launch(Share share) throws IOException {
-    Request request = new Request(AgentWire.VERSION, Call.LAUNCH, share, List.of(), 0);
-    return AgentWire.fromText(List.of(Objects.requireNonNull(call(request, String[].class))));
+  public Launched launch(Share share) throws IOException {
+    for (int reading = 0; reading < FIRST_CLOCK_READINGS; reading++) {
+      readClock();
+    }
+    Request request = new Request(AgentWire.VERSION, Call.LAUNCH, share, List.of(), Map.of(), 0);
+    return Objects.requireNonNull(call(request, Launched.class));
   }
 
   @Override
-  public void connect(List<Address> everyProcess) throws IOException {
-    List<String> addresses = AgentWire.toText(everyProcess);
-    call(new Request(AgentWire.VERSION, Call.CONNECT, null, addresses, 0), Void.class);
+  public void connect(Map<Integer, String> addressByPeer) throws IOException {
+    call(
+        new Request(AgentWire.VERSION, Call.CONNECT, null, List.of(), addressByPeer, 0),
+        Void.class);
   }
 
   @Override
   public void begin(long wallMicros) throws IOException {
-    call(new Request(AgentWire.VERSION, Call.BEGIN, null, List.of(), wallMicros), Void.class);
+    call(request(Call.BEGIN, wallMicros + clock.aheadMicros()), Void.class);
+  }
+
+  @Override
+  public void setPaused(int process, boolean paused) throws IOException {
+    call(request(paused ? Call.PAUSE : Call.WAKE, process), Void.class);
+  }
+
+  @Override
+  public long clockErrorMicros() {
+    return clock.errorMicros();
   }
 
   @Override
   public Progress sample() throws IOException {
-    return Objects.requireNonNull(call(request(Call.SAMPLE), Progress.class));
+    return progress(Call.SAMPLE);
   }
 
   @Override
   public Progress stop() throws IOException {
-    return Objects.requireNonNull(call(request(Call.STOP), Progress.class));
+    return progress(Call.STOP);
+  }
+
+  private Progress progress(Call call) throws IOException {
+    Progress progress = Objects.requireNonNull(call(request(call), Progress.class));
+    readClock();
+    return progress.shifted(-clock.aheadMicros());
+  }
+
+  private void readClock() throws IOException {
+    long askedMicros = Mark.nowMicros();
+    long theirMicros = Objects.requireNonNull(call(request(Call.CLOCK), Long.class));
+    clock.add(askedMicros, theirMicros, Mark.nowMicros());
   }
 
   @Override
@@ -84,7 +120,11 @@ final class RemoteHost implements Host {
   }
 
   private static Request request(Call call) {
-    return new Request(AgentWire.VERSION, call, null, List.of(), 0);
+    return request(call, 0);
+  }
+
+  private static Request request(Call call, long number) {
+    return new Request(AgentWire.VERSION, call, null, List.of(), Map.of(), number);
   }
 
   /** The agent answers with a problem, or with null and then the result. */

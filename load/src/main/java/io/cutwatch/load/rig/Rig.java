@@ -11,7 +11,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster and the hosts that load it, ready for one run after another. */
@@ -27,7 +31,10 @@ public final class Rig implements AutoCloseable {
   private final List<Address> members;
   private final List<Host> all = new ArrayList<>();
   private final List<Host> running = new ArrayList<>();
+  private final List<Lookout> lookouts = new ArrayList<>();
   private final List<String> shippers = new ArrayList<>();
+  private final Service service = new Service(running);
+  private List<Host> withNodes = List.of();
 
   private Rig(Workspace workspace, ClusterAccess cluster, @Nullable LocalCluster ownCluster) {
     this.workspace = workspace;
@@ -61,18 +68,21 @@ public final class Rig implements AutoCloseable {
     all.add(here);
     if (agents.isEmpty()) {
       here.startShipper(cluster, ownCluster == null);
+      running.add(here);
     }
     var credential = cluster.credential();
-    for (Address agent : agents) {
-      all.add(new RemoteHost(agent, credential));
-    }
-    for (Host host : all) {
-      String shipper = host.shipper();
-      if (shipper != null) {
-        running.add(host);
-        shippers.add(shipper);
+    List<RemoteHost> remote = Hosts.onEach(agents, agent -> new RemoteHost(agent, credential));
+    List<Boolean> ships = Hosts.onEach(remote, host -> host.shipper() != null);
+    for (int at = 0; at < agents.size(); at++) {
+      if (ships.get(at)) {
+        all.add(remote.get(at));
+        running.add(remote.get(at));
+      } else {
+        remote.get(at).close();
+        lookouts.add(new Lookout(agents.get(at), credential, members));
       }
     }
+    shippers.addAll(Hosts.onEach(running, host -> Objects.requireNonNull(host.shipper())));
     if (running.isEmpty()) {
       throw new BadInputException("every agent only measures, so none can run the service");
     }
@@ -81,14 +91,15 @@ public final class Rig implements AutoCloseable {
 
   /** Until this is called, {@link #usage} covers only the shippers, and needs no other program. */
   public void measureNodes() throws IOException {
-    for (Host host : all) {
-      host.measure(members);
-    }
+    List<Integer> counts = Hosts.onEach(all, host -> host.measure(members));
+    withNodes =
+        IntStream.range(0, all.size()).filter(at -> counts.get(at) > 0).mapToObj(all::get).toList();
+    Hosts.onEach(lookouts, Lookout::start);
   }
 
   private void awaitShippers() throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(SHIPPER_TIMEOUT);
-    List<String> awaited = new ArrayList<>(shippers);
+    Set<String> awaited = new TreeSet<>(shippers);
     while (true) {
       debugger.status().hosts().stream()
           .filter(Status.Host::connected)
@@ -128,17 +139,26 @@ public final class Rig implements AutoCloseable {
   }
 
   public Service service() {
-    return new Service(running);
+    return service;
   }
 
   /** Thread-safe. It lacks the nodes that are on no host. */
   public Usage usage() throws IOException {
-    return Usage.merge(Hosts.onEach(all, Host::usage));
+    List<Usage> parts = Hosts.onEach(all, Host::usage);
+    parts.addAll(Hosts.onEach(lookouts, Lookout::usage));
+    return Usage.merge(parts);
+  }
+
+  /** Call it often, since the counters of a connection go when it closes. */
+  public void readNodeMeters() throws IOException {
+    Hosts.onEach(withNodes, Host::usage);
+    lookouts.forEach(Lookout::refresh);
   }
 
   @Override
   public void close() throws IOException {
     debugger.close();
+    lookouts.forEach(Lookout::close);
     for (Host host : all) {
       host.close();
     }

@@ -40,10 +40,10 @@ public final class Saboteur {
     long pid = cluster.pid(node);
     // What the node has used can be read only while it lives.
     rig.usage();
-    signal(fault == Fault.PAUSE ? "STOP" : "KILL", pid);
+    Signals.send(fault == Fault.PAUSE ? "STOP" : "KILL", pid);
     Thread.sleep(outage.toMillis());
     if (fault == Fault.PAUSE) {
-      signal("CONT", pid);
+      Signals.send("CONT", pid);
     } else {
       while (cluster.process(node).isPresent()) {
         Thread.sleep(POLL_MS);
@@ -77,11 +77,5 @@ public final class Saboteur {
   private boolean isWhole(Status status) {
     return status.nodes().stream().filter(node -> node.up() && node.missingCopies() == 0).count()
         == cluster.addresses().size();
-  }
-
-  private static void signal(String name, long pid) throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -s " + name + " " + pid).start().waitFor() != 0) {
-      throw new IOException("could not send SIG" + name + " to the node with process id " + pid);
-    }
   }
 }

@@ -4,16 +4,17 @@ import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The service on all of its hosts. Processes are dealt out in turn, so each host has every job. */
+/** The service on all of its hosts. */
 public final class Service {
-  /** Time for the order to begin to reach each process. */
-  private static final long NOTICE_MICROS_PER_PROCESS = 2_000;
+  /** Time for the order to begin to reach each host, and each process there. */
+  private static final long NOTICE_MICROS_PER_RECEIVER = 2_000;
 
   private static final long NOTICE_MICROS = 200_000;
 
@@ -31,26 +32,48 @@ public final class Service {
    */
   public long start(Workload workload, @Nullable String run, StampKind stamps, int perJvm)
       throws IOException {
-    int processes = new Topology(workload.scale(), workload.shape()).processes();
-    int used = Math.min(processes, available.size());
-    hosts = available.subList(0, used);
-    List<List<Address>> listening =
+    Topology topology = new Topology(workload.scale(), workload.shape());
+    List<List<Integer>> shares = Seating.of(topology, available.size());
+    hosts = available.subList(0, shares.size());
+    List<Integer> places = IntStream.range(0, hosts.size()).boxed().toList();
+    List<Host.Launched> launched =
         Hosts.onEach(
-            hosts,
-            host -> {
-              List<Integer> own =
-                  IntStream.iterate(hosts.indexOf(host), p -> p < processes, p -> p + used)
-                      .boxed()
-                      .toList();
-              return host.launch(new Host.Share(workload, run, stamps, perJvm, own));
-            });
-    List<Address> everyProcess =
-        IntStream.range(0, processes).mapToObj(p -> listening.get(p % used).get(p / used)).toList();
-    Hosts.tellEach(hosts, host -> host.connect(everyProcess));
+            places,
+            at ->
+                hosts
+                    .get(at)
+                    .launch(new Host.Share(workload, run, stamps, perJvm, shares.get(at))));
+    String[] addresses = new String[topology.processes()];
+    for (int at : places) {
+      for (int seat = 0; seat < shares.get(at).size(); seat++) {
+        addresses[shares.get(at).get(seat)] = launched.get(at).listening().get(seat);
+      }
+    }
+    Hosts.onEach(
+        places,
+        at -> {
+          Set<Integer> dialled = launched.get(at).dialled();
+          hosts
+              .get(at)
+              .connect(dialled.stream().collect(Collectors.toMap(p -> p, p -> addresses[p])));
+          return at;
+        });
     long beginMicros =
-        Mark.nowMicros() + NOTICE_MICROS + NOTICE_MICROS_PER_PROCESS * processes / used;
+        Mark.nowMicros()
+            + NOTICE_MICROS
+            + NOTICE_MICROS_PER_RECEIVER * (hosts.size() + shares.get(0).size());
     Hosts.tellEach(hosts, host -> host.begin(beginMicros));
     return beginMicros;
+  }
+
+  /** Stops or wakes the OS process that holds this process. */
+  public void setPaused(int process, boolean paused) throws IOException {
+    Hosts.tellEach(hosts, host -> host.setPaused(process, paused));
+  }
+
+  /** The most by which any host's times may be off, after their conversion to this clock. */
+  public long clockErrorMicros() {
+    return hosts.stream().mapToLong(Host::clockErrorMicros).max().orElse(0);
   }
 
   public Progress sample() throws IOException {

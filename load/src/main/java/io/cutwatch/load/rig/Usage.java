@@ -17,7 +17,31 @@ public record Usage(long micros, Map<String, Part> nodes, Map<String, Part> ship
    * @param wireBytes both ways over the connections that it has accepted, by what they are for
    */
   public record Part(
-      long cpuMicros, long residentBytes, long peakResidentBytes, Map<String, Long> wireBytes) {}
+      long cpuMicros, long residentBytes, long peakResidentBytes, Map<String, Long> wireBytes) {
+    static final Part NOTHING = new Part(0, 0, 0, Map.of());
+
+    /** Adds what was used between two readings. A count that fell has started again from 0. */
+    Part plusGrowth(Part before, Part now) {
+      Map<String, Long> bytes = new TreeMap<>(wireBytes);
+      now.wireBytes.forEach(
+          (purpose, count) ->
+              bytes.merge(
+                  purpose, growth(before.wireBytes.getOrDefault(purpose, 0L), count), Long::sum));
+      return new Part(
+          cpuMicros + growth(before.cpuMicros, now.cpuMicros),
+          now.residentBytes,
+          Math.max(peakResidentBytes, now.peakResidentBytes),
+          bytes);
+    }
+
+    Part withNothingResident() {
+      return new Part(cpuMicros, 0, peakResidentBytes, wireBytes);
+    }
+
+    private static long growth(long before, long now) {
+      return now < before ? now : now - before;
+    }
+  }
 
   /** The time is that of the first. A node that two hosts see counts once. */
   static Usage merge(List<Usage> hosts) {

@@ -43,6 +43,7 @@ public final class Figures {
     addSetting(plan, rig, main);
     addLoad(plan.workload(), main.window());
     addAnswers(main, faults);
+    put("clock_error_ms", rig.service().clockErrorMicros() / 1e3);
     addCpu(main.window(), rise, allMeasured);
     put("stamp_bytes", main.window().perMessage(Counter.STAMP_BYTES));
     put("traffic_share", allMeasured ? main.window().trafficShare() : null);
@@ -56,6 +57,9 @@ public final class Figures {
     if (!main.report().settled()) {
       notes.add(
           "the verdicts had not come " + Math.round(main.finishSeconds()) + " s after the finish");
+    }
+    if (main.nodesDown() > 0) {
+      notes.add(main.nodesDown() + " of the nodes were down at the end, and were not compared");
     }
     notes.addAll(answers.problems());
     fields.put("notes", notes);
@@ -73,7 +77,8 @@ public final class Figures {
     fields.put("os_processes", main.window().to().service().jvms());
     fields.put("hosts", rig.shippers().size());
     fields.put("nodes", rig.nodes().size());
-    fields.put("watches", workload.narrowWatches() + Watches.OTHER_WATCHES);
+    fields.put("watches", Watches.of(workload).size());
+    fields.put("accounts_locked", main.accountsLocked());
   }
 
   private void addLoad(Workload workload, Window window) {
@@ -130,6 +135,8 @@ public final class Figures {
     fields.put("messages_per_core_s", perCore);
     put("debugger_cores", allMeasured ? window.debuggerCores() : null);
     putEach("debugger_cores_by_part", window.debuggerCoresByPart());
+    put("node_cores_mean", window.meanNodeCores());
+    put("node_cores_max", window.busiestNodeCores());
     put("application_cores", window.serviceCores());
     put("application_rise_cores", rise == null ? null : rise.charged());
     put("application_rise_cores_min", rise == null ? null : rise.least());

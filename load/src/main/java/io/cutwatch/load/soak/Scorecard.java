@@ -68,6 +68,10 @@ final class Scorecard {
             .allMatch(e -> e.getValue().size() == (e.getKey() == Mark.SPLIT_BRAIN ? 3 : 2));
   }
 
+  synchronized int unreported() {
+    return (int) setMicros.keySet().stream().filter(m -> !reportedMicros.containsKey(m)).count();
+  }
+
   /** The service is about to stop, so what is still unreported was not found live. */
   synchronized void endLive() {
     setMicros.keySet().stream()

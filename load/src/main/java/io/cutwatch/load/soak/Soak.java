@@ -1,8 +1,9 @@
 package io.cutwatch.load.soak;
 
-import io.cutwatch.api.DebuggerException;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Topology;
+import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
@@ -24,7 +25,16 @@ public final class Soak {
    *
    * @param pairs 0 for the main run alone
    */
-  public record Plan(Workload workload, StampKind stamps, int perJvm, int pairs, boolean faults) {}
+  public record Plan(
+      Workload workload,
+      StampKind stamps,
+      int perJvm,
+      int pairs,
+      boolean faults,
+      @Nullable Pause pause) {}
+
+  /** When a watched process is stopped and woken, in seconds from the opening of the window. */
+  public record Pause(int fromSecond, int untilSecond) {}
 
   private final Rig rig;
   private final Plan plan;
@@ -65,6 +75,9 @@ public final class Soak {
                 rig.saboteur().orElseThrow(), rig.nodes().size(), plan.workload().seed(), log)
             : null;
     Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults));
+    if (series != null) {
+      series.addPlants(main.window().from().service().micros(), main.delays());
+    }
     if (without != null) {
       rises.add(Rise.of(without, main.opening()));
     }
@@ -84,6 +97,7 @@ public final class Soak {
   /** Adds the faults, the time series and news of progress. */
   private final class MainRun implements Trial.Observer {
     private final @Nullable NodeFaults faults;
+    private final DiskGauge disk = new DiskGauge(rig.debugger());
     private long openMicros;
 
     MainRun(@Nullable NodeFaults faults) {
@@ -103,27 +117,31 @@ public final class Soak {
       }
     }
 
-    /** Null while every node is down, which the run must outlive. */
-    private @Nullable Long diskBytes() {
-      try {
-        return Trial.diskBytes(rig.debugger().status());
-      } catch (DebuggerException e) {
-        return null;
+    @Override
+    public void secondPassed(int second) throws IOException {
+      Pause pause = plan.pause();
+      if (pause != null && (second == pause.fromSecond() || second == pause.untilSecond())) {
+        Topology topology = new Topology(plan.workload().scale(), plan.workload().shape());
+        int process = Watches.pausable(topology);
+        boolean pausing = second == pause.fromSecond();
+        rig.service().setPaused(process, pausing);
+        log.accept((pausing ? "paused " : "woke ") + topology.name(process));
       }
     }
 
     @Override
-    public void progressed(Window period, List<Delay> delays) throws IOException {
+    public void progressed(Window period, List<Delay> delays, int unreported) throws IOException {
       if (series != null) {
-        series.add(openMicros, period, delays, diskBytes());
+        series.add(openMicros, period, delays, unreported, disk.bytes());
       }
       log.accept(
           String.format(
               Locale.ROOT,
-              "%.0f s: %,.0f messages/s, %,d plants found",
+              "%.0f s: %,.0f messages/s, %,d plants found, %,d not yet",
               (period.to().service().micros() - openMicros) / 1e6,
               period.perSecond(Counter.DELIVERED),
-              delays.size()));
+              delays.size(),
+              unreported));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,11 +20,16 @@ public final class TimeSeries implements AutoCloseable {
 
   private static final String HEADINGS =
       "seconds,messages_per_s,detections,delay_p50_ms,delay_p99_ms,delay_max_ms,debugger_cores,"
-          + "application_cores,traffic_share,node_resident_bytes,shipper_resident_bytes,disk_bytes";
+          + "application_cores,traffic_share,node_resident_bytes,shipper_resident_bytes,disk_bytes,"
+          + "offered_per_s,unreported,busiest_node_cores,unix_seconds";
 
   private final Writer out;
+  private final Path plantsFile;
+  private final double offeredPerSecond;
 
-  public TimeSeries(Path file) throws IOException {
+  public TimeSeries(Path file, double offeredPerSecond) throws IOException {
+    this.offeredPerSecond = offeredPerSecond;
+    plantsFile = file.resolveSibling(file.getFileName() + ".plants");
     try {
       out = Files.newBufferedWriter(file);
     } catch (IOException e) {
@@ -32,7 +38,8 @@ public final class TimeSeries implements AutoCloseable {
     out.write(HEADINGS + "\n");
   }
 
-  void add(long openMicros, Window period, List<Delay> all, @Nullable Long diskBytes)
+  void add(
+      long openMicros, Window period, List<Delay> all, int unreported, @Nullable Long diskBytes)
       throws IOException {
     long from = period.from().service().micros();
     long to = period.to().service().micros();
@@ -51,9 +58,26 @@ public final class TimeSeries implements AutoCloseable {
             period.trafficShare(),
             mostResident(period.to().debugger().nodes()),
             mostResident(period.to().debugger().shippers()),
-            diskBytes);
+            diskBytes,
+            Math.round(offeredPerSecond),
+            unreported,
+            period.busiestNodeCores(),
+            to / 1e6);
     out.write(cells.map(TimeSeries::cell).collect(Collectors.joining(",", "", "\n")));
     out.flush();
+  }
+
+  /** Writes a second CSV file beside the first, for percentiles over any stretch of the run. */
+  void addPlants(long openMicros, List<Delay> delays) throws IOException {
+    Stream<String> rows =
+        delays.stream()
+            .sorted(Comparator.comparingLong(Delay::setMicros))
+            .map(
+                delay ->
+                    Math.round((delay.setMicros() - openMicros) / 1e3) / 1e3
+                        + ","
+                        + cell((delay.reportedMicros() - delay.setMicros()) / 1e3));
+    Files.write(plantsFile, Stream.concat(Stream.of("seconds,delay_ms"), rows).toList());
   }
 
   private static String cell(@Nullable Number number) {

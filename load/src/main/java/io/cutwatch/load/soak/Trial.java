@@ -56,8 +56,16 @@ public final class Trial {
 
     default void windowOpened(Snapshot first) throws IOException {}
 
-    /** The delays are all those of the run so far. */
-    default void progressed(Window period, List<Delay> delays) throws IOException {}
+    /** Counts from the opening of the window. */
+    default void secondPassed(int second) throws IOException {}
+
+    /**
+     * A period has ended.
+     *
+     * @param delays all those of the run so far
+     * @param unreported how many plants are still to be reported
+     */
+    default void progressed(Window period, List<Delay> delays, int unreported) throws IOException {}
 
     /** The service runs on until this returns. */
     default void windowClosed() throws IOException, InterruptedException {}
@@ -73,6 +81,7 @@ public final class Trial {
    * @param messages all that were delivered, outside the window too
    * @param historyBytes the length of all histories
    * @param diskBytes how much the nodes' disks grew in all
+   * @param nodesDown those that were down at the end, and so could not be asked for detections
    */
   public record Outcome(
       String run,
@@ -85,6 +94,8 @@ public final class Trial {
       long messages,
       long historyBytes,
       long diskBytes,
+      int nodesDown,
+      long accountsLocked,
       Usage finalUsage) {}
 
   private final Rig rig;
@@ -132,7 +143,11 @@ public final class Trial {
       double finishSeconds = (Mark.nowMicros() - finishMicros) / 1e6;
       Report report = debugger.report(run, 1);
       awaitStream(live, report);
-      compareEveryNode(run, report.settled() ? Long.MAX_VALUE : live.lastSequence());
+      Status status = debugger.status();
+      List<Status.Node> up = status.nodes().stream().filter(Status.Node::up).toList();
+      long lastSequence = report.settled() ? Long.MAX_VALUE : live.lastSequence();
+      up.parallelStream()
+          .forEach(node -> compare(Address.parse(node.address()), run, lastSequence));
       return new Outcome(
           run,
           window,
@@ -143,7 +158,9 @@ public final class Trial {
           finishSeconds,
           last.count(Counter.DELIVERED),
           debugger.histories(run).stream().mapToLong(StoredHistory::length).sum(),
-          diskBytes(debugger.status()) - diskBefore,
+          diskBytes(status) - diskBefore,
+          status.nodes().size() - up.size(),
+          last.count(Counter.ACCOUNTS_LOCKED),
           rig.usage());
     }
   }
@@ -172,21 +189,21 @@ public final class Trial {
     int period = observer.periodSeconds();
     for (int second = 1; openMicros + second * SECOND_MICROS < closeMicros; second++) {
       sleepUntil(openMicros + second * SECOND_MICROS);
+      observer.secondPassed(second);
       if (second == OPENING_SECONDS) {
         opening = new Window(first, snapshot());
       }
       if (period > 0 && second % period == 0) {
         Snapshot next = snapshot();
-        observer.progressed(new Window(previous, next), scorecard.delays());
+        observer.progressed(new Window(previous, next), scorecard.delays(), scorecard.unreported());
         previous = next;
       } else if (Mark.nowMicros() < closeMicros) {
-        // Often, since the counters of a connection go when it closes.
-        rig.usage();
+        rig.readNodeMeters();
       }
     }
     sleepUntil(closeMicros);
     Snapshot last = snapshot();
-    observer.progressed(new Window(previous, last), scorecard.delays());
+    observer.progressed(new Window(previous, last), scorecard.delays(), scorecard.unreported());
     observer.windowClosed();
     return new Window(first, last);
   }
@@ -219,18 +236,16 @@ public final class Trial {
     live.close();
   }
 
-  private void compareEveryNode(String run, long lastSequence) {
-    for (Address node : rig.nodes()) {
-      try (Debugger one = rig.debuggerAt(node)) {
-        List<Reported> kept = new ArrayList<>();
-        for (List<Reported> page = one.detections(run, null, 0, PAGE);
-            !page.isEmpty();
-            page = one.detections(run, null, kept.get(kept.size() - 1).sequence(), PAGE)) {
-          kept.addAll(page);
-        }
-        kept.removeIf(detection -> detection.sequence() > lastSequence);
-        scorecard.compareWithFinal(kept);
+  private void compare(Address node, String run, long lastSequence) {
+    try (Debugger one = rig.debuggerAt(node)) {
+      List<Reported> kept = new ArrayList<>();
+      for (List<Reported> page = one.detections(run, null, 0, PAGE);
+          !page.isEmpty();
+          page = one.detections(run, null, kept.get(kept.size() - 1).sequence(), PAGE)) {
+        kept.addAll(page);
       }
+      kept.removeIf(detection -> detection.sequence() > lastSequence);
+      scorecard.compareWithFinal(kept);
     }
   }
 

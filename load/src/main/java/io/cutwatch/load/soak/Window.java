@@ -20,12 +20,24 @@ public record Window(Snapshot from, Snapshot to) {
     return perSecond(Counter.CPU_MICROS) / 1e6;
   }
 
-  /** The cores that each node and shipper kept busy. */
+  /** The cores that each node kept busy, and the shippers together. */
   Map<String, Double> debuggerCoresByPart() {
     Map<String, Double> cores = new TreeMap<>();
-    addCores("node ", from.debugger().nodes(), to.debugger().nodes(), cores);
-    addCores("shipper ", from.debugger().shippers(), to.debugger().shippers(), cores);
+    nodeCores().forEach((node, busy) -> cores.put("node " + node, busy));
+    cores.put("shippers", sum(cores(from.debugger().shippers(), to.debugger().shippers())));
     return cores;
+  }
+
+  double busiestNodeCores() {
+    return nodeCores().values().stream().max(Double::compare).orElse(Double.NaN);
+  }
+
+  double meanNodeCores() {
+    return sum(nodeCores()) / nodeCores().size();
+  }
+
+  private Map<String, Double> nodeCores() {
+    return cores(from.debugger().nodes(), to.debugger().nodes());
   }
 
   double debuggerCores() {
@@ -46,16 +58,14 @@ public record Window(Snapshot from, Snapshot to) {
     return sum(trafficShareByPart());
   }
 
-  private void addCores(
-      String label,
-      Map<String, Usage.Part> before,
-      Map<String, Usage.Part> after,
-      Map<String, Double> cores) {
+  private Map<String, Double> cores(Map<String, Usage.Part> before, Map<String, Usage.Part> after) {
+    Map<String, Double> cores = new TreeMap<>();
     after.forEach(
         (name, part) -> {
           long micros = part.cpuMicros() - Objects.requireNonNull(before.get(name)).cpuMicros();
-          cores.put(label + name, micros / 1e6 / debuggerSeconds());
+          cores.put(name, micros / 1e6 / debuggerSeconds());
         });
+    return cores;
   }
 
   private static void addWireBytes(Usage usage, double weight, Map<String, Double> sums) {

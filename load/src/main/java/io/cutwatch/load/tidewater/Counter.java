@@ -13,6 +13,8 @@ public enum Counter {
   SOCKET_WRITES,
   FLAG_CHANGES,
   LOCK_CHANGES,
+  /** Accounts locked for the first time: the keys of the watches on locks. */
+  ACCOUNTS_LOCKED,
   /** The OS's account of the whole JVM. */
   CPU_MICROS
 }

@@ -21,6 +21,7 @@ final class Link {
   private static final int HEADER_BYTES = 13;
   private static final long LINGER_MICROS = 30_000;
   private static final int BATCH_BYTES = 4_096;
+  private static final int SLICE_BYTES = 128 << 10;
   private static final long UNSET = Long.MAX_VALUE;
   private static final byte[] NOTHING = {};
   private static final Kind[] KINDS = Kind.values();
@@ -83,13 +84,26 @@ final class Link {
       return;
     }
     try {
-      socket.write(unsent.flip());
-      unsent.compact();
-      tally.add(Counter.SOCKET_WRITES, 1);
+      write();
     } catch (IOException peerHasStopped) {
       unsent.clear();
     }
     writeByMicros = unsent.position() == 0 ? UNSET : 0;
+  }
+
+  /** In slices, since the JDK copies all that it is offered, however little the socket takes. */
+  private void write() throws IOException {
+    int end = unsent.position();
+    unsent.position(0);
+    do {
+      socket.write(unsent.limit(Math.min(end, unsent.position() + SLICE_BYTES)));
+      tally.add(Counter.SOCKET_WRITES, 1);
+    } while (!unsent.hasRemaining() && unsent.position() < end);
+    if (unsent.position() == 0) {
+      unsent.clear().position(end);
+    } else {
+      unsent.limit(end).compact();
+    }
   }
 
   /** Reads once and delivers the whole frames. Returns false once the peer has stopped. */

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A router's account locks. A lock goes to a coordinator chosen at random, with all the settlements
@@ -15,8 +16,12 @@ import java.util.Objects;
  * locked, and until then each either holds the lock or is silent, so neither can start after the
  * other's end. All other holders of the account come before both or after both, so this is the
  * instance's only match. Silent pairs need not overlap on any clock, Lamport's included.
+ *
+ * <p>In an enlarged service the router also audits an account now and then, between two holders.
  */
 final class LockTable implements Behaviour {
+  private static final int GRANTS_PER_AUDIT = 16;
+
   /** A plant whose coordinators have not both locked yet. */
   private static final class Plant {
     final int first;
@@ -37,6 +42,8 @@ final class LockTable implements Behaviour {
   private final int[] waiting;
   private final BitSet planted = new BitSet();
   private final Map<Integer, Plant> underWay = new HashMap<>();
+  private final BitSet everGranted = new BitSet();
+  private final Instruments.@Nullable KeyedSignal auditing;
   private final int quota;
   private final double phase;
 
@@ -56,6 +63,7 @@ final class LockTable implements Behaviour {
             peer -> topology.job(peer) == Job.COORDINATOR && topology.region(peer) == region);
     unanswered = new int[seat.accounts().count()];
     waiting = new int[seat.accounts().count()];
+    auditing = topology.isEnlarged() ? seat.instruments().keyedSignal(Watches.AUDITING) : null;
     int routers = topology.count(Job.ROUTER);
     int ordinal = topology.ordinal(seat.self());
     quota = (seat.workload().plants() + ordinal) / routers;
@@ -91,6 +99,14 @@ final class LockTable implements Behaviour {
   private void grantIfFree(int account) {
     if (unanswered[account] > 0 || waiting[account] == 0) {
       return;
+    }
+    if (!everGranted.get(account)) {
+      everGranted.set(account);
+      seat.tally().add(Counter.ACCOUNTS_LOCKED, 1);
+    }
+    if (auditing != null && seat.random().nextInt(GRANTS_PER_AUDIT) == 0) {
+      auditing.change(seat.accounts().number(account), true);
+      auditing.change(seat.accounts().number(account), false);
     }
     if (plantsMade < plantsDue && !planted.get(account)) {
       plant(account);

@@ -53,8 +53,12 @@ final class Member {
       }
     }
     // One flag is up nearly always, so that it nearly matches nearly always. One is up by halves.
-    all.add(new Pulse(seat, 0, Watches.IDLE, TICK_MICROS));
-    all.add(new Pulse(seat, 1, Watches.FLUSHING, 50_000));
+    all.add(new Pulse(seat, 0, Watches.IDLE, TICK_MICROS, 0, peer -> true));
+    int zone = topology.zone(seat.self());
+    int firstHolder = topology.process(Topology.Job.GATEWAY, topology.firstRegion(zone), 1);
+    all.add(
+        new Pulse(
+            seat, 1, Watches.FLUSHING, 50_000, firstHolder, peer -> topology.zone(peer) == zone));
     if (seat.workload().shape() == Shape.MESH) {
       all.add(new Relay(seat));
     }

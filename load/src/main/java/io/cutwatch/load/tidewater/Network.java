@@ -22,6 +22,10 @@ final class Network implements AutoCloseable {
   private static final int HELLO_TIMEOUT_MS = 60_000;
   private static final int SCRATCH_BYTES = 1 << 20;
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
+
+  /** Less than the whole, so that one paused peer does not stop what goes to the others. */
+  private static final int MAX_LINK_BACKLOG_BYTES = MAX_BACKLOG_BYTES / 2;
+
   private static final int MAX_DEFERRED = 100_000;
 
   private record Deferred(int to, Kind kind, int subject) {}
@@ -35,6 +39,7 @@ final class Network implements AutoCloseable {
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Selector selector = Selector.open();
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(SCRATCH_BYTES);
+  private final int[] peers;
   private final Link[] byPeer;
   private final boolean[] consumedLate;
   private final List<Link> links = new ArrayList<>();
@@ -58,8 +63,13 @@ final class Network implements AutoCloseable {
     this.instruments = instruments;
     this.tally = tally;
     this.random = random;
+    peers = topology.peers(self);
     byPeer = new Link[topology.processes()];
     consumedLate = new boolean[topology.processes()];
+  }
+
+  int[] peers() {
+    return peers;
   }
 
   /** Returns the port. */
@@ -70,10 +80,10 @@ final class Network implements AutoCloseable {
   /** Dials the peers with lower numbers, waits for the others, and stops listening. */
   void connect(IntFunction<InetSocketAddress> addressOf) throws IOException {
     int awaited = 0;
-    for (int peer = 0; peer < byPeer.length; peer++) {
-      if (topology.linked(self, peer) && peer > self) {
+    for (int peer : peers) {
+      if (peer > self) {
         awaited++;
-      } else if (topology.linked(self, peer)) {
+      } else {
         SocketChannel socket = SocketChannel.open(addressOf.apply(peer));
         socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, self));
         add(peer, socket);
@@ -106,7 +116,7 @@ final class Network implements AutoCloseable {
 
   void send(int to, Kind kind, int subject) {
     Link link = byPeer[to];
-    if (kind.bulk && (backlogBytes > MAX_BACKLOG_BYTES || deferred.size() > MAX_DEFERRED)) {
+    if (kind.bulk && isBackedUp(link)) {
       tally.add(Counter.SHED, 1);
     } else if (hushed) {
       deferred.add(new Deferred(to, kind, subject));
@@ -116,6 +126,12 @@ final class Network implements AutoCloseable {
       }
       link.append(kind, subject, workload.payload().nextSize(random), instruments.maxStampBytes());
     }
+  }
+
+  private boolean isBackedUp(Link link) {
+    return link.unsentBytes() > MAX_LINK_BACKLOG_BYTES
+        || backlogBytes > MAX_BACKLOG_BYTES
+        || deferred.size() > MAX_DEFERRED;
   }
 
   /** Puts off all sending, so that nobody can learn what this process does from now on. */

@@ -1,5 +1,7 @@
 package io.cutwatch.load.tidewater;
 
+import java.util.function.IntPredicate;
+
 /**
  * A flag that every process raises and lowers ten times a second, yet that is never up on all.
  *
@@ -24,15 +26,15 @@ final class Pulse implements Behaviour {
   private long passVetoMicros;
   private long lastTickMicros;
 
-  /** The process whose number is {@code id} starts with the veto. */
-  Pulse(Seat seat, int id, String name, long downMicros) {
+  /** The veto starts at {@code firstHolder}, and stays among the processes in {@code range}. */
+  Pulse(Seat seat, int id, String name, long downMicros, int firstHolder, IntPredicate range) {
     this.seat = seat;
     this.id = id;
     this.downMicros = downMicros;
     flag = seat.instruments().signal(name);
-    neighbours = seat.peers(peer -> !seat.topology().lags(seat.self(), peer));
+    neighbours = seat.peers(peer -> range.test(peer) && !seat.topology().lags(seat.self(), peer));
     nextChangeMicros = seat.random().nextLong(PERIOD_MICROS);
-    if (seat.self() == id) {
+    if (seat.self() == firstHolder) {
       vetoes = 1;
       mustPassVeto = true;
     }

@@ -26,9 +26,7 @@ record Seat(
   }
 
   int[] peers(IntPredicate wanted) {
-    return IntStream.range(0, topology.processes())
-        .filter(peer -> topology.linked(self, peer) && wanted.test(peer))
-        .toArray();
+    return IntStream.of(network.peers()).filter(wanted).toArray();
   }
 
   int[] peers(Topology.Job job) {

@@ -2,6 +2,7 @@ package io.cutwatch.load.tidewater;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The service's processes and their connections. A process is a number: the gateways come first,
@@ -9,11 +10,13 @@ import java.util.List;
  *
  * <p>A <em>region</em> has at most 600 processes and its own accounts, so that a process has about
  * as many peers at any scale. Receipts cross between regions, except in the {@link Shape#GROUPS}
- * shape, whose regions are small and apart.
+ * shape, whose regions are small and apart. From four regions up, they pair off into
+ * <em>zones</em>, which a process's name ends with so that a watch can select one.
  */
 @SuppressWarnings("EnumOrdinal") // The order of the jobs is the order of the processes.
 public final class Topology {
   static final int REPLICAS_PER_SHARD = 3;
+  private static final int REGIONS_PER_ZONE = 2;
   private static final int COORDINATORS_PER_REPLICA = 8;
   private static final int GATEWAYS_PER_COORDINATOR = 30;
   private static final int FOREIGN_GATEWAYS_PER_COORDINATOR = 6;
@@ -25,6 +28,8 @@ public final class Topology {
     REPLICA,
     COORDINATOR
   }
+
+  private static final Job[] JOBS = Job.values();
 
   private final Shape shape;
   private final int regions;
@@ -64,7 +69,15 @@ public final class Topology {
     return names;
   }
 
-  String name(int process) {
+  public String name(int process) {
+    return shortName(process) + zoneSuffix(zone(process));
+  }
+
+  String zoneSuffix(int zone) {
+    return zones() == 1 ? "" : "-zone" + zone;
+  }
+
+  private String shortName(int process) {
     int ordinal = ordinal(process);
     return switch (job(process)) {
       case GATEWAY -> "gateway-" + ordinal;
@@ -74,8 +87,26 @@ public final class Topology {
     };
   }
 
-  int regions() {
+  public int regions() {
     return regions;
+  }
+
+  int zones() {
+    return shape == Shape.GROUPS ? 1 : Math.max(1, regions / REGIONS_PER_ZONE);
+  }
+
+  /** The last zone takes an odd region. */
+  int zone(int process) {
+    return Math.min(zones() - 1, region(process) / REGIONS_PER_ZONE);
+  }
+
+  int firstRegion(int zone) {
+    return zone * REGIONS_PER_ZONE;
+  }
+
+  /** Whether this is the service at more than its standard size. */
+  boolean isEnlarged() {
+    return shape != Shape.GROUPS && regions > 1;
   }
 
   int count(Job job) {
@@ -87,7 +118,7 @@ public final class Topology {
   }
 
   Job job(int process) {
-    for (Job job : Job.values()) {
+    for (Job job : JOBS) {
       if (process < first[job.ordinal() + 1]) {
         return job;
       }
@@ -108,7 +139,7 @@ public final class Topology {
     return process(job, region * perRegion(job) + ordinalInRegion);
   }
 
-  int region(int process) {
+  public int region(int process) {
     return ordinal(process) / perRegion(job(process));
   }
 
@@ -132,6 +163,11 @@ public final class Topology {
   int routerOf(int shard) {
     int inRegion = shard % shardsPerRegion() % perRegion(Job.ROUTER);
     return process(Job.ROUTER, shard / shardsPerRegion(), inRegion);
+  }
+
+  /** The processes to which this one has a connection, in order. */
+  public int[] peers(int process) {
+    return IntStream.range(0, processes()).filter(peer -> linked(process, peer)).toArray();
   }
 
   /** Whether two processes have a connection. It carries messages both ways. */

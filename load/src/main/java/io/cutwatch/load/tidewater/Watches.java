@@ -15,14 +15,12 @@ public final class Watches {
   /** The watch that planted locks match. */
   public static final String DOUBLE_LOCK = "double-lock";
 
-  /** The watches that there are besides the narrow ones. */
-  public static final int OTHER_WATCHES = 6;
-
   public static final int SPLIT_SHARD = 0;
 
   static final String LEADER = "leader";
   static final String CATCHING_UP = "catching-up";
   static final String LOCK = "lock";
+  static final String AUDITING = "auditing";
   static final String LEASE = "lease";
   static final String IDLE = "idle";
   static final String FLUSHING = "flushing";
@@ -36,13 +34,36 @@ public final class Watches {
     for (int watch = 0; watch < workload.narrowWatches(); watch++) {
       watches.put(watch == 0 ? SPLIT_BRAIN : SPLIT_BRAIN + "-" + watch, narrow(topology, watch));
     }
+    watches.putAll(others(topology));
+    return watches;
+  }
+
+  /** The watches that there are besides the narrow ones. */
+  public static Map<String, String> others(Topology topology) {
+    Map<String, String> watches = new LinkedHashMap<>();
     watches.put(TWO_LEADERS, "leader[$shard]@$a AND leader[$shard]@$b");
     watches.put("early-successor", "leader[$shard]@$a AND catching-up[$shard]@$b");
     watches.put("all-idle", "ALL idle@*");
-    watches.put("all-flushing", "ALL flushing@*");
+    for (int zone = 0; zone < topology.zones(); zone++) {
+      String suffix = topology.zoneSuffix(zone);
+      watches.put("all-flushing" + suffix, "ALL flushing@*" + suffix);
+    }
     watches.put(DOUBLE_LOCK, "lock[$account]@$a AND lock[$account]@$b");
-    watches.put("lease-clash", "lease@gateway-0 AND lease@gateway-1 WITHIN 50ms");
+    if (topology.isEnlarged()) {
+      watches.put("audit-under-lock", "auditing[$account]@$a AND lock[$account]@$b");
+    }
+    watches.put(
+        "lease-clash",
+        "lease@%s AND lease@%s WITHIN 50ms"
+            .formatted(
+                topology.name(topology.process(Job.GATEWAY, 0)),
+                topology.name(topology.process(Job.GATEWAY, 1))));
     return watches;
+  }
+
+  /** The process that a soak may pause: one that the second narrow watch names. */
+  public static int pausable(Topology topology) {
+    return topology.replica(narrowShard(topology, 1), 1);
   }
 
   static String handoffFlag(int watch) {
@@ -50,12 +71,22 @@ public final class Watches {
   }
 
   static int handoffCoordinator(Topology topology, int watch) {
-    return topology.process(Job.COORDINATOR, watch % topology.count(Job.COORDINATOR));
+    return topology.process(
+        Job.COORDINATOR, spread(topology, watch, topology.perRegion(Job.COORDINATOR)));
+  }
+
+  private static int narrowShard(Topology topology, int watch) {
+    return spread(topology, watch, topology.shardsPerRegion());
+  }
+
+  /** Deals narrow watches out to the regions in turn. */
+  private static int spread(Topology topology, int watch, int perRegion) {
+    return watch % topology.regions() * perRegion + watch / topology.regions() % perRegion;
   }
 
   /** Only the first names both of the replicas a and b, which are the ones that usurp. */
   private static String narrow(Topology topology, int watch) {
-    int shard = watch % topology.shards();
+    int shard = narrowShard(topology, watch);
     return String.join(
         " AND ",
         leads(topology, shard, watch % 2),

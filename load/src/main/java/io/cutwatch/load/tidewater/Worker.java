@@ -9,7 +9,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,7 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  *
  * <pre>
  * listen ADDRESS PROBED PROCESS...    their ports
- * connect HOST PORT HOST PORT...      ok, once connected; the order gives every process's address
+ * connect PROCESS HOST PORT...        ok, once connected; it lists the peers to be dialled
  * begin WALL_MICROS                   ok
  * sample                              wall time, each {@link Counter}, each new {@link Mark}
  * stop                                as for sample, once the probes are closed
@@ -61,7 +64,8 @@ public final class Worker {
         return listen(words);
       }
       case "connect" -> {
-        onEach(member -> member.connect(peer -> addressOf(peer, words)));
+        Map<Integer, InetSocketAddress> addresses = addressesIn(words);
+        onEach(member -> member.connect(peer -> Objects.requireNonNull(addresses.get(peer))));
         awaitThreads();
         return "ok";
       }
@@ -95,8 +99,14 @@ public final class Worker {
     return ports.toString();
   }
 
-  private static InetSocketAddress addressOf(int process, String[] words) {
-    return new InetSocketAddress(words[1 + 2 * process], Integer.parseInt(words[2 + 2 * process]));
+  private static Map<Integer, InetSocketAddress> addressesIn(String[] words) {
+    Map<Integer, InetSocketAddress> addresses = new HashMap<>();
+    for (int word = 1; word < words.length; word += 3) {
+      addresses.put(
+          Integer.valueOf(words[word]),
+          new InetSocketAddress(words[word + 1], Integer.parseInt(words[word + 2])));
+    }
+    return addresses;
   }
 
   @SuppressWarnings("EnumOrdinal") // Both ends are the same build.

@@ -26,8 +26,6 @@ public record Workload(
   /** Messages a second at scale 1. */
   public static final double STANDARD_RATE = 1_500_000;
 
-  public static final int STANDARD_NARROW_WATCHES = 14;
-
   /** Each settlement raises and lowers one lock: 100,000 changes a second at the standard rate. */
   private static final double SETTLEMENTS_PER_MESSAGE = 50_000 / STANDARD_RATE;
 

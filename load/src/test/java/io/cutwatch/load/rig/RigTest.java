@@ -8,6 +8,7 @@ import io.cutwatch.load.tidewater.Counter;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Payload;
 import io.cutwatch.load.tidewater.Shape;
+import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
@@ -80,7 +81,12 @@ class RigTest {
           Host there = new RemoteHost(address, credential)) {
         Service service = new Service(List.of(here, there));
         service.start(TINY, null, StampKind.DIRECT, 2);
-        List<Mark> marks = new ArrayList<>();
+        // Both hosts answer while a process of each is stopped.
+        service.setPaused(0, true);
+        service.setPaused(1, true);
+        List<Mark> marks = new ArrayList<>(service.sample().marks());
+        service.setPaused(0, false);
+        service.setPaused(1, false);
         while (marks.stream().filter(mark -> mark.subject() == Mark.SPLIT_BRAIN).count() < 3) {
           Thread.sleep(100);
           marks.addAll(service.sample().marks());
@@ -93,6 +99,35 @@ class RigTest {
             .hasSizeGreaterThan(1);
       }
     }
+  }
+
+  @Test
+  void everyProcessHasOneSeatAndAHostHasFewRegions() {
+    Topology topology = new Topology(16.67, Shape.STANDARD);
+    List<List<Integer>> shares = Seating.of(topology, 940);
+    assertThat(shares.stream().flatMap(List::stream).distinct().count()).isEqualTo(10_030);
+    for (List<Integer> share : shares) {
+      assertThat(share).hasSizeBetween(10, 11);
+      assertThat(share.stream().map(topology::region).distinct()).hasSizeLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void clockOffsetTrustsTheQuickestRoundTripUntilTheClockIsSet() {
+    ClockOffset clock = new ClockOffset();
+    clock.add(0, 5_100, 200);
+    clock.add(1_000, 14_000, 10_000);
+    assertThat(List.of(clock.aheadMicros(), clock.errorMicros())).containsExactly(5_000L, 100L);
+    clock.add(20_000, 920_500, 21_000);
+    assertThat(clock.aheadMicros()).isEqualTo(900_000);
+  }
+
+  @Test
+  void usageGoesOnGrowingWhenAMachineIsReplaced() {
+    Usage.Part old = new Usage.Part(900, 50, 60, Map.of("store", 700L));
+    Usage.Part fresh = new Usage.Part(30, 10, 10, Map.of("store", 5L));
+    assertThat(old.plusGrowth(old, fresh).plusGrowth(fresh, fresh))
+        .isEqualTo(new Usage.Part(930, 10, 60, Map.of("store", 705L)));
   }
 
   @Test

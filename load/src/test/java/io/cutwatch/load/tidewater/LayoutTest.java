@@ -40,7 +40,6 @@ class LayoutTest {
     "0.05,MESH,1",
     "0.6,STANDARD,1",
     "1,STANDARD,1",
-    "2.5,STANDARD,1",
     "0.02,GROUPS,2",
     "1,GROUPS,10"
   })
@@ -52,6 +51,22 @@ class LayoutTest {
         .values()
         .forEach(text -> RosterCheck.check(ConditionParser.parse(text), topology.roster()));
     assertThat(components(topology)).isEqualTo(graphs);
+  }
+
+  @Test
+  void headroomScaleHasWatchesOverZonesAndOverAllOfOneGraph() {
+    Topology topology = new Topology(16.67, Shape.STANDARD);
+    List<String> roster = topology.roster();
+    assertThat(roster).hasSize(10_030).doesNotHaveDuplicates();
+    assertThat(components(topology)).isEqualTo(1);
+    Map<String, String> watches = Watches.of(workload(16.67, Shape.STANDARD, 1));
+    watches.values().forEach(text -> RosterCheck.check(ConditionParser.parse(text), roster));
+    assertThat(watches).containsEntry("all-idle", "ALL idle@*").containsKey("audit-under-lock");
+    for (int zone = 0; zone < 8; zone++) {
+      String suffix = "-zone" + zone;
+      assertThat(watches).containsEntry("all-flushing" + suffix, "ALL flushing@*" + suffix);
+      assertThat(roster.stream().filter(name -> name.endsWith(suffix))).hasSizeGreaterThan(1_000);
+    }
   }
 
   private static int components(Topology topology) {

@@ -1,0 +1,32 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.load.tidewater.Topology;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Which host runs which processes. A region fills neighbouring hosts, so that a host has as many
+ * peers in a large service as in a small one. Within a region the processes are dealt out in turn,
+ * so each host has a mix of jobs, and a shard's replicas are apart.
+ */
+final class Seating {
+  private Seating() {}
+
+  /** Each host's processes. There are fewer lists than hosts only if processes run out. */
+  static List<List<Integer>> of(Topology topology, int available) {
+    int processes = topology.processes();
+    int hosts = Math.min(processes, available);
+    int hostsPerRegion = (hosts + topology.regions() - 1) / topology.regions();
+    List<Integer> order =
+        IntStream.range(0, processes)
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(topology::region)
+                    .thenComparingInt(process -> process % hostsPerRegion))
+            .toList();
+    return IntStream.range(0, hosts)
+        .mapToObj(at -> order.subList(at * processes / hosts, (at + 1) * processes / hosts))
+        .toList();
+  }
+}
