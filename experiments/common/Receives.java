@@ -52,20 +52,24 @@ final class Receives {
 
   void read(int[] lengths, Listener others) {
     for (int process = 0; process < processes; process++) {
-      int length = lengths[process] - offsets[process];
-      buffer = length > buffer.length ? new byte[2 * length] : buffer;
-      histories.read(process + 1, offsets[process], buffer, length);
-      offsets[process] += length;
-      HistoryDecoder record = decoders[process];
-      record.feed(buffer, 0, length);
-      for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
-        if (type == HistoryDecoder.HEARD) {
-          add(process, record);
-        } else if (type == HistoryFormat.PEER) {
-          addPeer(process, (int) record.id() - 1);
-        } else {
-          others.record(process, type, record);
-        }
+      read(process, lengths[process], others);
+    }
+  }
+
+  void read(int process, int through, Listener others) {
+    int length = through - offsets[process];
+    buffer = length > buffer.length ? new byte[2 * length] : buffer;
+    histories.read(process + 1, offsets[process], buffer, length);
+    offsets[process] += length;
+    HistoryDecoder record = decoders[process];
+    record.feed(buffer, 0, length);
+    for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
+      if (type == HistoryDecoder.HEARD) {
+        add(process, record);
+      } else if (type == HistoryFormat.PEER) {
+        addPeer(process, (int) record.id() - 1);
+      } else {
+        others.record(process, type, record);
       }
     }
   }
