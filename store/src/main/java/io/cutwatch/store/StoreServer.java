@@ -5,6 +5,8 @@ import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.HostControl;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ public final class StoreServer implements AutoCloseable {
   private final Store store;
   private final Address address;
   private volatile @Nullable Throwable failure;
+  private volatile Consumer<Link> correspondents = Link::close;
 
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
       throws IOException {
@@ -35,7 +39,7 @@ public final class StoreServer implements AutoCloseable {
     try {
       var world = new Store.Environment(Clock.SYSTEM, disk, transport, this::newWorker, transport);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
-      address = transport.listen(config.listen(), store::accept);
+      address = transport.listen(config.listen(), this::accept);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -51,6 +55,35 @@ public final class StoreServer implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the store in " + config.directory(), e);
     }
+  }
+
+  /** Links that open with {@link Message.Correspond} only share the store's port. */
+  public void divertCorrespondents(Consumer<Link> to) {
+    correspondents = to;
+  }
+
+  private Link.Handler accept(Link link) {
+    Link.Handler own = store.accept(link);
+    return new Link.Handler() {
+      private boolean opened;
+
+      @Override
+      public void received(Message message) {
+        if (!opened && message instanceof Message.Correspond) {
+          correspondents.accept(link);
+        } else {
+          opened = true;
+          own.received(message);
+        }
+      }
+
+      @Override
+      public void closed() {
+        if (opened) {
+          own.closed();
+        }
+      }
+    };
   }
 
   private Worker newWorker(String name) {

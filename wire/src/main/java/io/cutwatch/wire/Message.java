@@ -3,12 +3,14 @@ package io.cutwatch.wire;
 import java.util.List;
 
 /**
- * What travels on a link to a store. The end that dials is a shipper or a following store.
+ * What travels on a link to a store. The end that dials is a shipper, a following store, or a node
+ * whose lanes have letters for this node's indexers.
  *
  * <pre>
  * shipper:  Ship, then Declare, Append, Request, SpoolUse   store: Welcome, View, Holdings, Reply
  * follower: Follow, then Follow, Fetch                      store: Welcome, Declare, Holdings,
  *                                                                  Fetched
+ * lanes:    Correspond, then OpenBox, Letters, CloseBox     node:  Welcome, Letters
  * </pre>
  *
  * <p>A link names a history by its <em>slot</em>: the number of histories declared on it before.
@@ -56,6 +58,21 @@ public sealed interface Message {
 
   /** A shipper's account of its spools. */
   record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes) implements Message {}
+
+  /** Opens a link for letters. Nothing more may be sent until the {@link Welcome} has come. */
+  record Correspond() implements Message {}
+
+  /** Letters from this box are for the indexer of this run. */
+  record OpenBox(long box, String run) implements Message {}
+
+  /** The lane behind this box has ended. */
+  record CloseBox(long box) implements Message {}
+
+  /** Questions of lanes, or the indexers' replies. */
+  record Letters(List<Letter> letters) implements Message {}
+
+  /** A letter from or to a lane's box. Only the checker knows what it means. */
+  record Letter(long box, byte[] bytes) {}
 
   /**
    * Bytes of a history, perhaps none.

@@ -11,6 +11,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,14 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     ByteBuf frame = to.alloc().ioBuffer(Integer.BYTES + length);
     to.writeAndFlush(
         frame.writeInt(length).writeBytes(encoder.array(), 0, length), to.voidPromise());
+  }
+
+  /** Gives up the channel, which stays open. */
+  Channel release() {
+    Channel released = Objects.requireNonNull(channel);
+    closed = true;
+    channel = null;
+    return released;
   }
 
   boolean isClosed() {

@@ -8,6 +8,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -86,6 +87,32 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
         address.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
   }
 
+  /**
+   * Takes over a link that another transport has accepted, while the far end waits for an answer.
+   * Call it on that transport's thread. The link is then of no use, and {@code accept} gets a new
+   * one.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A channel that cannot be registered is closed.
+  public void adopt(Link accepted, Function<Link, Link.Handler> accept) {
+    TcpLink old = (TcpLink) accepted;
+    Channel channel = old.release();
+    // Its timers belong to the old thread.
+    channel.pipeline().remove(IdleStateHandler.class);
+    ChannelFutureListener moved =
+        registered -> {
+          if (registered.isSuccess()) {
+            TcpLink link = new TcpLink(encoder);
+            channel.pipeline().addFirst(idleTimers()).replace(old, null, link);
+            link.attach(channel, accept.apply(link));
+          }
+        };
+    channel.deregister().addListener(done -> loop.register(channel).addListener(moved));
+  }
+
+  private static IdleStateHandler idleTimers() {
+    return new IdleStateHandler(SILENCE_MILLIS, PULSE_MILLIS, 0, MILLISECONDS);
+  }
+
   /** Call it on the transport's thread. */
   @Override
   public Link dial(Address address, Link.Handler handler) {
@@ -133,7 +160,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private void configure(Channel channel, TcpLink link, boolean client) {
     channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
     channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 1 << 18));
-    channel.pipeline().addLast(new IdleStateHandler(SILENCE_MILLIS, PULSE_MILLIS, 0, MILLISECONDS));
+    channel.pipeline().addLast(idleTimers());
     if (credential != null) {
       SSLEngine engine = credential.sslContext().createSSLEngine();
       engine.setUseClientMode(client);
