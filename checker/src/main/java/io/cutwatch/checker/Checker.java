@@ -4,8 +4,7 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
-import io.cutwatch.checker.index.Intake;
-import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.LocalIndex;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
 import io.cutwatch.checker.match.WatchChecker;
@@ -32,14 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the checker must be discarded.
  */
 public final class Checker {
-  private static final int BACKLOG_CHUNKS = 64;
-
-  /** Reading far ahead of a busy watch would push its blocks out of memory. */
-  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
-
   private final Scratch scratch;
-  private final RunIndex run;
-  private final Intake intake;
+  private final LocalIndex run;
   private final Handoffs handoffs;
   private final Findings findings;
   private final Map<String, WatchChecker> watches = new LinkedHashMap<>();
@@ -51,8 +44,7 @@ public final class Checker {
   public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
     this.findings = findings;
     scratch = new Scratch(file, memoryBytes - memoryBytes / 3);
-    run = new RunIndex(source, scratch, memoryBytes / 3);
-    intake = new Intake(run);
+    run = new LocalIndex(source, scratch, memoryBytes / 3);
     handoffs = new Handoffs(run);
   }
 
@@ -79,7 +71,7 @@ public final class Checker {
    * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
    */
   public void historyGrew(long history, long confirmedLength, long aliveMicros) {
-    intake.grew(history, confirmedLength, aliveMicros);
+    run.grew(history, confirmedLength, aliveMicros);
   }
 
   public void factsChanged(RunFacts facts) {
@@ -121,15 +113,15 @@ public final class Checker {
    * once. While the run is live, call it every few milliseconds even so: some work is put off.
    */
   public boolean step(long nowNanos) {
-    intake.read(busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS, nowNanos);
+    boolean more = run.read(busy, nowNanos);
     busy = false;
     for (WatchChecker watch : watches.values()) {
-      busy |= watch.step(nowNanos, intake.ripeness());
+      busy |= watch.step(nowNanos, run.ripeness());
     }
-    if (run.facts().finished() && !intake.hasBacklog()) {
+    if (run.facts().finished() && !run.hasBacklog()) {
       watches.forEach(this::concludeIfSettled);
     }
-    return busy || intake.hasBacklog();
+    return busy || more;
   }
 
   private void concludeIfSettled(String name, WatchChecker watch) {

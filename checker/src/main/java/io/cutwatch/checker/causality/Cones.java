@@ -1,8 +1,8 @@
 package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Heard;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import java.util.function.Supplier;
 
 /**
  * The cones of the last few points asked about. Proposing, deciding and proving a match all ask
@@ -11,15 +11,20 @@ import io.cutwatch.checker.index.Timeline;
 public final class Cones {
   static final int KEPT = 6;
 
-  private final RunIndex run;
+  private final Supplier<Cone> maker;
 
   /** The last used first. */
   private final Cone[] cones = new Cone[KEPT];
 
   private final long[] points = new long[KEPT];
 
-  public Cones(RunIndex run) {
-    this.run = run;
+  public Cones(Supplier<Cone> maker) {
+    this.maker = maker;
+  }
+
+  /** An empty cone, for the caller alone. */
+  public Cone create() {
+    return maker.get();
   }
 
   /** Good until a few other points have been asked for. Add nothing to it. */
@@ -29,7 +34,7 @@ public final class Cones {
     while (at < KEPT - 1 && cones[at] != null && points[at] != point) {
       at++;
     }
-    Cone cone = cones[at] == null ? new Cone(run) : cones[at];
+    Cone cone = cones[at] == null ? create() : cones[at];
     if (cones[at] == null || points[at] != point) {
       cone.clear();
       cone.add(timeline, time);

@@ -32,7 +32,7 @@ public final class Handoffs {
 
   public Handoffs(RunIndex run) {
     this.run = run;
-    cones = new Cones(run);
+    cones = new Cones(() -> new IndexedCone(run));
   }
 
   /** Where it searches when the quick ways fail. A run's watches share these too. */

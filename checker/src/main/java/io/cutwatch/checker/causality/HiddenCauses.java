@@ -1,6 +1,5 @@
 package io.cutwatch.checker.causality;
 
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +18,8 @@ public final class HiddenCauses {
   private boolean tainted;
   private Answer unseen = Answer.NO;
 
-  public HiddenCauses(RunIndex run) {
-    cone = new Cone(run);
+  public HiddenCauses(Cones cones) {
+    cone = cones.create();
   }
 
   public void clear() {

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.causality;
 
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +21,9 @@ public final class Starts {
   private boolean separate;
   private @Nullable Timeline awaited;
 
-  public Starts(RunIndex run, Cones cones) {
+  public Starts(Cones cones) {
     this.cones = cones;
-    joined = new Cone(run);
+    joined = cones.create();
   }
 
   public void clear(boolean brief, int processes) {

@@ -5,7 +5,6 @@ import io.cutwatch.checker.index.Blocks;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.scratch.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -36,8 +35,7 @@ final class Receives {
       if (block.startTime() < after) {
         return;
       }
-      if (block.summary() != Scratch.NULL) {
-        run.summaries().read(block.summary(), action);
+      if (blocks.readSummary(block, action)) {
         return;
       }
       block = blocks.get(block.number() - 1);

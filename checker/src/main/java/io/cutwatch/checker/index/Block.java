@@ -142,8 +142,13 @@ public final class Block {
     return startTime;
   }
 
+  /** Whether no block follows it yet. */
+  public boolean isLast() {
+    return endTime == Long.MAX_VALUE;
+  }
+
   /** Where the summary of all that earlier blocks heard is in scratch, if there is one. */
-  public long summary() {
+  long summary() {
     return start.summary();
   }
 
@@ -213,6 +218,10 @@ public final class Block {
     }
     String text = textAt(keys, event);
     return text != null ? text : Long.toString(words[wordOf(event) + DETAIL]);
+  }
+
+  long keyNumber(int event) {
+    return words[wordOf(event) + DETAIL];
   }
 
   @Nullable String note(int event) {

@@ -4,49 +4,24 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.probe.internal.HistoryFormat;
 
-/** Walks forward over the events of an opened timeline. The getters describe the next event. */
-public final class EventCursor {
-  private final Timeline timeline;
-  private Block block;
-  private int event;
+/** Walks forward over events of an opened timeline. The getters describe the next event. */
+public abstract class EventCursor {
+  protected Block block;
+  protected int event;
 
-  public EventCursor(Timeline timeline) {
-    this.timeline = timeline;
-    block = timeline.blocks().get(0);
+  protected EventCursor(Block block) {
+    this.block = block;
   }
 
-  /** Starts after so many events. If the next ones were lost, it starts with the first known. */
-  public EventCursor(Timeline timeline, long position) {
-    this.timeline = timeline;
-    block = timeline.blocks().after(position);
-    event = (int) Math.min(position - block.start.position(), block.eventCount());
-  }
-
-  public boolean hasNext() {
-    Blocks blocks = timeline.blocks();
-    while (event == block.eventCount()) {
-      if (block == blocks.tail()) {
-        return false;
-      }
-      block = blocks.after(blocks.startPosition(block.number + 1));
-      event = 0;
-    }
-    return true;
-  }
+  /** False if no further event is at hand just now. */
+  public abstract boolean hasNext();
 
   public void skip() {
     event++;
   }
 
-  public void skipAll() {
-    block = timeline.blocks().tail();
-    event = block.eventCount();
-  }
-
   /** Every event up to this time has been passed. */
-  public long through() {
-    return hasNext() ? time() - 1 : timeline.known();
-  }
+  public abstract long through();
 
   public long time() {
     return loaded().time(event);
@@ -63,6 +38,11 @@ public final class EventCursor {
 
   public String key() {
     return loaded().key(event);
+  }
+
+  /** Of a keyed flag: its key, or {@code HistoryDecoder.TEXT_KEY} if that was written as text. */
+  public long keyNumber() {
+    return loaded().keyNumber(event);
   }
 
   public boolean raises() {
@@ -82,19 +62,11 @@ public final class EventCursor {
     return loaded().type(event) == HistoryFormat.GAP;
   }
 
-  private Block loaded() {
-    if (block.isEvicted()) {
-      block = timeline.blocks().get(block.number);
-    }
+  protected Block loaded() {
     return block;
   }
 
-  public void save(Saver out) {
-    out.put(block.number).put(event);
-  }
+  public abstract void save(Saver out);
 
-  public void load(Loader in) {
-    block = timeline.blocks().get(in.nextLong());
-    event = in.nextInt();
-  }
+  public abstract void load(Loader in);
 }

@@ -7,29 +7,29 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /** Reads confirmed bytes into the index. */
-public final class Intake {
+final class Intake {
   private static final int CHUNK_BYTES = 4096;
 
-  private final RunIndex run;
+  private final LocalIndex run;
   private final byte[] chunk = new byte[CHUNK_BYTES];
   private final BitSet unread = new BitSet();
-  private final List<Timeline> grown = new ArrayList<>();
+  private final List<IndexedTimeline> grown = new ArrayList<>();
 
   /** Those with more than a chunk to read. The oldest goes first, so that they stay level. */
-  private final PriorityQueue<Timeline> backlog =
+  private final PriorityQueue<IndexedTimeline> backlog =
       new PriorityQueue<>(
-          Comparator.comparingLong(Timeline::known).thenComparingInt(Timeline::number));
+          Comparator.comparingLong(IndexedTimeline::known).thenComparingInt(Timeline::number));
 
   private long surveyedVersion = -1;
-  private final Ripeness ripeness;
+  private final RoundRipeness ripeness;
 
-  public Intake(RunIndex run) {
+  Intake(LocalIndex run) {
     this.run = run;
-    ripeness = new Ripeness(run);
+    ripeness = new RoundRipeness(run);
   }
 
-  public void grew(long history, long confirmedLength, long aliveMicros) {
-    Timeline timeline = run.timeline(history);
+  void grew(long history, long confirmedLength, long aliveMicros) {
+    IndexedTimeline timeline = run.timeline(history);
     if (timeline.supply().grew(confirmedLength, aliveMicros)) {
       run.changed();
     }
@@ -40,7 +40,7 @@ public final class Intake {
   }
 
   /** Reads a chunk of each history that was up to date, and so many chunks of the others. */
-  public void read(int backlogChunks, long nowNanos) {
+  void read(int backlogChunks, long nowNanos) {
     grown.forEach(this::readChunk);
     grown.clear();
     for (int left = backlogChunks; left > 0 && !backlog.isEmpty(); left--) {
@@ -54,7 +54,7 @@ public final class Intake {
         backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), backlog.size(), nowNanos);
   }
 
-  private void readChunk(Timeline timeline) {
+  private void readChunk(IndexedTimeline timeline) {
     timeline.readMore(chunk);
     run.changed();
     if (timeline.supply().unreadBytes() > 0) {
@@ -64,11 +64,11 @@ public final class Intake {
     }
   }
 
-  public boolean hasBacklog() {
+  boolean hasBacklog() {
     return !unread.isEmpty();
   }
 
-  public Ripeness ripeness() {
+  Ripeness ripeness() {
     return ripeness;
   }
 }

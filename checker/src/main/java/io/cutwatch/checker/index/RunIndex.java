@@ -1,6 +1,5 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
@@ -14,15 +13,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The timelines of one run, which all of its watches share. */
-public final class RunIndex {
+public abstract class RunIndex {
   /** When a process first raised a flag. */
-  public record FirstRaise(Timeline timeline, int flag, long position) {}
+  public record FirstRaise(Timeline timeline, int flag, long time) {}
 
-  private final HistorySource source;
   private final Scratch scratch;
-  private final BlockCache cache;
   private final Effort effort;
-  private final Summaries summaries;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier = new Frontier();
 
@@ -38,13 +34,25 @@ public final class RunIndex {
   private long version;
   private long wholeThrough;
 
-  public RunIndex(HistorySource source, Scratch scratch, long cacheBytes) {
-    this.source = source;
+  protected RunIndex(Scratch scratch) {
     this.scratch = scratch;
-    cache = new BlockCache(cacheBytes);
     effort = new Effort(scratch);
-    summaries = new Summaries(scratch, effort);
   }
+
+  protected abstract Timeline newTimeline(long history, int number);
+
+  /**
+   * Takes in some of what has come, and returns whether more is at hand.
+   *
+   * @param busy whether a watch has yet to get through what was read before
+   */
+  public abstract boolean read(boolean busy, long nowNanos);
+
+  /** Whether the cluster is known to have history that the watches have not been shown. */
+  public abstract boolean hasBacklog();
+
+  /** Which of the events that have been read are best taken now. */
+  public abstract Ripeness ripeness();
 
   public Timeline timeline(long history) {
     Timeline timeline = byHistory.get(history);
@@ -52,7 +60,7 @@ public final class RunIndex {
       if (timelines.size() == Heard.MAX_TIMELINES) {
         throw new IllegalStateException("a run can have " + Heard.MAX_TIMELINES + " histories");
       }
-      timeline = new Timeline(this, history, timelines.size());
+      timeline = newTimeline(history, timelines.size());
       timelines.add(timeline);
       byHistory.put(history, timeline);
       frontier.ensure(timelines.size());
@@ -128,7 +136,7 @@ public final class RunIndex {
     return version;
   }
 
-  void changed() {
+  public void changed() {
     version++;
   }
 
@@ -152,24 +160,12 @@ public final class RunIndex {
     return frontier;
   }
 
-  public Summaries summaries() {
-    return summaries;
-  }
-
   public Effort effort() {
     return effort;
   }
 
   public Scratch scratch() {
     return scratch;
-  }
-
-  HistorySource source() {
-    return source;
-  }
-
-  BlockCache cache() {
-    return cache;
   }
 
   public void save(Saver out) {
@@ -181,8 +177,7 @@ public final class RunIndex {
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
     frontier.save(out);
     out.put(firstHole).put(firstRaises.size());
-    firstRaises.forEach(
-        first -> out.put(first.timeline.number()).put(first.flag).put(first.position));
+    firstRaises.forEach(first -> out.put(first.timeline.number()).put(first.flag).put(first.time));
   }
 
   public void load(Loader in) {

@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
  * some point: Fowler and Zwaenepoel's dependency vector. In scratch it is a count, then that many
  * {@link Heard} words.
  */
-public final class Summaries {
+final class Summaries {
   private final Scratch scratch;
   private final Effort effort;
   private long[] latest = {};
@@ -22,7 +22,7 @@ public final class Summaries {
     this.effort = effort;
   }
 
-  public void read(long summary, LongConsumer action) {
+  void read(long summary, LongConsumer action) {
     int count = (int) scratch.get(summary);
     effort.spend(count);
     for (int i = 1; i <= count; i++) {

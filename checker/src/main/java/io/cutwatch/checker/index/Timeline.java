@@ -1,27 +1,7 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
-import static io.cutwatch.probe.internal.HistoryFormat.PEER;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
-import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
-import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
-
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.history.CorruptHistoryException;
-import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -30,105 +10,39 @@ import org.jspecify.annotations.Nullable;
  * What a checker knows of one history. It exists as soon as any stamp names the history, and has a
  * process name once its first record has been read. Times are Lamport times.
  */
-public final class Timeline {
-  private final RunIndex run;
+public abstract class Timeline {
+  final RunIndex run;
   private final long history;
   private final int number;
-  private final HistoryDecoder record = new HistoryDecoder();
   private final Supply supply = new Supply();
-  private final Blocks blocks;
   private final Breaks breaks;
 
-  private String process = "";
-  private boolean opened;
-  private boolean scripted;
-  private boolean ended;
-  private long known;
-  private long unstamped;
+  String process = "";
+  boolean opened;
+  boolean scripted;
+  boolean direct;
+  boolean ended;
+  long known;
+  long position;
+  long wall;
+  long unstamped;
 
   /** For each flag, how often it was raised, then how often lowered. */
-  private long[] changes = {};
+  long[] changes = {};
 
-  Timeline(RunIndex run, long history, int number) {
+  protected Timeline(RunIndex run, long history, int number) {
     this.run = run;
     this.history = history;
     this.number = number;
-    blocks = new Blocks(run, history, number);
     breaks = new Breaks(run.scratch());
   }
 
-  /** Reads the next unread bytes, as many as fit the buffer. */
-  void readMore(byte[] buffer) {
-    int length = (int) Math.min(buffer.length, supply.unreadBytes());
-    blocks.prefetch(length);
-    run.source().read(history, supply.readBytes(), buffer, length);
-    record.feed(buffer, 0, length);
-    Frontier frontier = run.frontier();
-    int accepted = 0;
-    long wallBefore = record.wall();
-    try {
-      for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
-        if (type == HistoryDecoder.HEARD) {
-          frontier.heard(blocks.addHeard(record), record.sentAt(), number, record.heardAt());
-        } else {
-          take(type, blocks.add(type, record, wallBefore));
-          wallBefore = record.wall();
-        }
-        accepted = record.offset();
-        known = record.time();
-        // Positions jump at a SKIP, and must be consecutive within a block.
-        if (blocks.tailIsFull() || type == SKIP) {
-          blocks.startBlock(supply.readBytes() + accepted, record);
-        }
-      }
-    } catch (CorruptHistoryException e) {
-      supply.corrupt(String.valueOf(e.getMessage()));
-      // A record that was refused is no sign of life.
-      record.resume(record.direct(), known, positionAt(known), wallBefore);
-    }
-    supply.advance(accepted, length);
-    frontier.readThrough(number, known);
-  }
-
-  private void take(int type, int flag) {
-    switch (type) {
-      case OPEN -> {
-        process = record.text();
-        opened = true;
-        scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-        blocks.open(record.offset(), record);
-        run.opened(this);
-      }
-      case PEER -> blocks.addPeer(run.timeline(record.id()).number);
-      case FLAG -> blocks.addFlag(run.flagNames().declare(record.text()));
-      case RAISE, RAISE_KEY -> {
-        if (changeCount(flag, true) == 0) {
-          run.firstRaises().add(new RunIndex.FirstRaise(this, flag, record.position()));
-        }
-        count(2 * flag);
-      }
-      case LOWER, LOWER_KEY -> count(2 * flag + 1);
-      case DAMAGE -> breaks.damaged(record.time(), record.wall());
-      case TAINT -> breaks.taint(record.time());
-      case GAP, RESUME, RESTART -> {
-        breaks.split(record.time(), type);
-        run.noteHole(breaks.firstHole());
-        ended = false;
-      }
-      case SKIP -> breaks.skippedTo(record.time());
-      case MARK -> ended |= record.argument() != MARK_ALIVE;
-      case UNSTAMPED -> unstamped += record.argument();
-      default -> {
-        // A note goes with its event.
-      }
-    }
-  }
-
-  private void count(int index) {
+  void count(int flag, boolean raised, long more) {
+    int index = 2 * flag + (raised ? 0 : 1);
     if (index >= changes.length) {
       changes = Arrays.copyOf(changes, index + 1);
     }
-    changes[index]++;
+    changes[index] += more;
   }
 
   public long changeCount(int flag, boolean raised) {
@@ -164,7 +78,7 @@ public final class Timeline {
 
   /** Whether what it heard must be followed further to make a clock. */
   public boolean isDirect() {
-    return record.direct();
+    return direct;
   }
 
   /** Every record up to this time has been read. */
@@ -194,12 +108,17 @@ public final class Timeline {
   }
 
   public long lastAliveWall() {
-    return ended || scripted ? record.wall() : Math.max(record.wall(), supply.lastSighting());
+    return ended || scripted ? wall : Math.max(wall, supply.lastSighting());
   }
 
   /** No later event has an earlier wall time than this. */
   public long latestWall() {
-    return record.wall();
+    return wall;
+  }
+
+  /** How many events there are up to {@link #known}. */
+  public long position() {
+    return position;
   }
 
   public long unstamped() {
@@ -210,9 +129,7 @@ public final class Timeline {
     return supply;
   }
 
-  public Blocks blocks() {
-    return blocks;
-  }
+  public abstract Blocks blocks();
 
   public Breaks breaks() {
     return breaks;
@@ -220,49 +137,49 @@ public final class Timeline {
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */
   public long positionAt(long time) {
-    Block block = blocks.at(time + 1);
+    Block block = blocks().at(time + 1);
     return block.start.position() + block.eventsThrough(time);
   }
 
   public long eventsAfter(long time) {
-    return time >= known ? 0 : record.position() - positionAt(time);
+    return time >= known ? 0 : position - positionAt(time);
   }
 
-  /** The time of the event after this position; if that is lost or unread, the least possible. */
-  public long timeAfter(long position) {
-    Block block = blocks.after(position);
-    long event = position - block.start.position();
+  /** The time of the event after so many; if that is lost or unread, the least possible. */
+  public long timeAfter(long passed) {
+    Block block = blocks().after(passed);
+    long event = passed - block.start.position();
     if (event < block.eventCount()) {
       return block.time((int) event);
     }
-    return block == blocks.tail() ? known + 1 : block.startTime() + 1;
+    return block.isLast() ? known + 1 : block.startTime() + 1;
   }
 
   /** The wall time of the last event at or before this time, or a later one that it had reached. */
   public long wallAt(long time) {
-    Block block = blocks.at(time);
+    Block block = blocks().at(time);
     int count = block.eventsThrough(time);
     return count == 0 ? block.start.wall() : block.wall(count - 1);
   }
 
   /** The last moment at which what the event at this time ends is known to have held. */
   public long lastAliveBefore(long eventTime) {
-    Block block = blocks.at(eventTime);
-    return block.lastAlive(block.eventsThrough(eventTime) - 1);
+    Block block = blocks().at(eventTime);
+    int count = block.eventsThrough(eventTime);
+    return count == 0 ? block.start.wall() : block.lastAlive(count - 1);
   }
 
   public @Nullable String noteAt(long eventTime) {
-    Block block = blocks.at(eventTime);
+    Block block = blocks().at(eventTime);
     return block.note(block.eventsThrough(eventTime) - 1);
   }
 
   void save(Saver out) {
     out.put(opened).put(process).put(scripted).put(ended).put(known).put(unstamped);
-    out.put(record.direct()).put(record.position()).put(record.wall());
+    out.put(direct).put(position).put(wall);
     out.put(changes, changes.length);
     supply.save(out);
     breaks.save(out);
-    blocks.save(out);
   }
 
   void load(Loader in) {
@@ -272,15 +189,11 @@ public final class Timeline {
     ended = in.nextBoolean();
     known = in.nextLong();
     unstamped = in.nextLong();
-    boolean direct = in.nextBoolean();
-    long position = in.nextLong();
-    long wall = in.nextLong();
-    if (opened) {
-      record.resume(direct, known, position, wall);
-    }
+    direct = in.nextBoolean();
+    position = in.nextLong();
+    wall = in.nextLong();
     changes = in.nextLongs();
     supply.load(in);
     breaks.load(in);
-    blocks.load(in, supply.readBytes());
   }
 }

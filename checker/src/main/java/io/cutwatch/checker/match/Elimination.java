@@ -48,8 +48,8 @@ final class Elimination {
     this.watch = watch;
     effort = watch.run().effort();
     limits = watch.limits();
-    starts = new Starts(watch.run(), watch.handoffs().cones());
-    hidden = new HiddenCauses(watch.run());
+    starts = new Starts(watch.handoffs().cones());
+    hidden = new HiddenCauses(watch.handoffs().cones());
   }
 
   /**

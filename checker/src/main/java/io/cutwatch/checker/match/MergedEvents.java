@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Ripeness;
@@ -34,7 +35,7 @@ final class MergedEvents {
 
     Feed(FirstRaise first) {
       timeline = first.timeline();
-      cursor = new EventCursor(timeline, first.position() - 1);
+      cursor = new BlockCursor(timeline, timeline.positionAt(first.time()) - 1);
     }
   }
 

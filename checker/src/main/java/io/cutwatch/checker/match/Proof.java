@@ -3,7 +3,6 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
@@ -21,13 +20,11 @@ public final class Proof {
 
   private record Member(Intervals head, String label, long until) {}
 
-  private final RunIndex run;
   private final Cones cones;
   private final List<Member> members = new ArrayList<>();
   private boolean bound;
 
-  Proof(RunIndex run, Cones cones, List<? extends Intervals> heads) {
-    this.run = run;
+  Proof(Cones cones, List<? extends Intervals> heads) {
     this.cones = cones;
     List<Intervals> sorted = new ArrayList<>(heads);
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
@@ -50,7 +47,7 @@ public final class Proof {
     if (members.size() <= MAX_FULL_CLOCKS) {
       return null;
     }
-    Cone past = new Cone(run);
+    Cone past = cones.create();
     members.forEach(member -> past.add(member.head.timeline(), member.head.start()));
     return clockOf(members, past);
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -33,7 +34,7 @@ final class StreamedIntervals implements Intervals {
     this.effort = effort;
     literals = part.toArray(Literal[]::new);
     timeline = literals[0].process();
-    cursor = new EventCursor(timeline);
+    cursor = new BlockCursor(timeline, 0);
     raised = new boolean[literals.length];
     startIfHolding(0);
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
@@ -23,6 +24,7 @@ final class Tally {
   private final List<Timeline> processes = new ArrayList<>();
   private final List<EventCursor> cursors = new ArrayList<>();
   private int processesSeen;
+  private int firstRaisesSeen;
   private long keyChanges;
 
   Tally(RunIndex run, Term term) {
@@ -35,13 +37,9 @@ final class Tally {
     if (!(term.key() instanceof Name key)) {
       return false;
     }
-    admit(run.opened().size());
+    follow(run.firstRaises().size());
     int flag = flag();
-    for (int i = 0; i < cursors.size(); i++) {
-      EventCursor cursor = cursors.get(i);
-      if (flag == FlagNames.NONE || processes.get(i).changeCount(flag, true) == 0) {
-        cursor.skipAll();
-      }
+    for (EventCursor cursor : cursors) {
       for (; cursor.hasNext(); cursor.skip()) {
         if (run.effort().exhausted()) {
           return true;
@@ -101,9 +99,16 @@ final class Tally {
       Timeline process = run.opened().get(processesSeen);
       if (covers(process.process())) {
         processes.add(process);
-        if (term.key() instanceof Name) {
-          cursors.add(new EventCursor(process));
-        }
+      }
+    }
+  }
+
+  private void follow(int firstRaises) {
+    for (; firstRaisesSeen < firstRaises; firstRaisesSeen++) {
+      RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen);
+      Timeline process = first.timeline();
+      if (first.flag() == flag() && covers(process.process())) {
+        cursors.add(new BlockCursor(process, process.positionAt(first.time()) - 1));
       }
     }
   }
@@ -116,12 +121,12 @@ final class Tally {
   }
 
   void save(Saver out) {
-    out.put(processesSeen).put(keyChanges);
+    out.put(firstRaisesSeen).put(keyChanges);
     cursors.forEach(cursor -> cursor.save(out));
   }
 
   void load(Loader in) {
-    admit(in.nextInt());
+    follow(in.nextInt());
     keyChanges = in.nextLong();
     cursors.forEach(cursor -> cursor.load(in));
   }

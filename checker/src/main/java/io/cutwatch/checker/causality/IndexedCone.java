@@ -1,0 +1,285 @@
+package io.cutwatch.checker.causality;
+
+import io.cutwatch.checker.index.Block;
+import io.cutwatch.checker.index.Blocks;
+import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cone in an index that has every history.
+ *
+ * <p>It scans what each process had heard, newest first, and never below the time in question,
+ * since a cause has a lower Lamport time than its effect. No record is scanned twice, and none
+ * behind a summary at all. With {@code direct} stamps every sender is scanned in turn; with {@code
+ * vector} stamps a point's own history already has its whole clock.
+ */
+public final class IndexedCone implements Cone {
+  /**
+   * How many records of one process are scanned before a newer stretch gets its turn. Short turns
+   * find a near cause soonest; but each costs several cache misses, so they grow as a search goes.
+   */
+  private static final int FIRST_TURN_RECORDS = 32;
+
+  private static final int MAX_GROWING_TURNS = 256;
+  private static final int TURN_EFFORT = 50;
+
+  private static final int MAX_WITNESSES = 8;
+
+  private final RunIndex run;
+  private final Frontier frontier;
+  private final long[] witnesses = new long[MAX_WITNESSES];
+  private final LongConsumer following = this::follow;
+  private final LongConsumer noting = this::note;
+  private final Stretches unscanned = new Stretches();
+
+  /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
+  private long[] reached = {};
+
+  private long[] queued = {};
+  private int[] touched = {};
+  private int touchedCount;
+
+  /** Those that the cone reaches further into than has been read. */
+  private final List<Timeline> dangling = new ArrayList<>();
+
+  private long danglingVersion;
+  private long newestPoint;
+
+  private int turns;
+
+  /** Anything before this time may be in the cone, by way of records that a spool dropped. */
+  private long droppedBefore;
+
+  private @Nullable Timeline awaited;
+
+  public IndexedCone(RunIndex run) {
+    this.run = run;
+    frontier = run.frontier();
+  }
+
+  @Override
+  public void clear() {
+    for (int i = 0; i < touchedCount; i++) {
+      reached[touched[i]] = 0;
+      queued[touched[i]] = 0;
+    }
+    touchedCount = 0;
+    unscanned.clear();
+    dangling.clear();
+    newestPoint = 0;
+    turns = 0;
+    droppedBefore = 0;
+  }
+
+  @Override
+  public boolean isCluttered() {
+    return unscanned.size() > 4 * reached.length + 1024;
+  }
+
+  @Override
+  public void add(Timeline timeline, long time) {
+    refresh();
+    if (time > newestPoint) {
+      newestPoint = time;
+      turns = 0;
+    }
+    reach(timeline.number(), time);
+    enqueue(timeline.number(), time);
+  }
+
+  @Override
+  public boolean reaches(Timeline timeline, long time) {
+    refresh();
+    int target = timeline.number();
+    if (reached[target] < time && time <= frontier.lastHeard(target)) {
+      search(target, time);
+    }
+    return reached[target] >= time;
+  }
+
+  private void search(int target, long time) {
+    int witnessCount = -1;
+    while (reached[target] < time && unscanned.topNewest() > time) {
+
+      witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
+      scanNewest(time);
+      for (int i = 0; i < witnessCount; i++) {
+        if (reached[Heard.timeline(witnesses[i])] >= Heard.time(witnesses[i])) {
+          follow(target, frontier.lastHeard(target));
+        }
+      }
+    }
+  }
+
+  /**
+   * A process that fell silent long ago is hard to find by going back. Whoever heard its last word
+   * is easy to find, unless that one fell silent too, and so on.
+   */
+  private int findWitnesses(int target) {
+    int count = 0;
+    long witness = frontier.lastHearer(target);
+    while (count < MAX_WITNESSES && Heard.time(witness) <= newestPoint) {
+      int hearer = Heard.timeline(witness);
+      if (!run.numbered(hearer).isDirect()) {
+        break;
+      }
+      witnesses[count++] = witness;
+      if (frontier.lastHeard(hearer) < Heard.time(witness)) {
+        break;
+      }
+      witness = frontier.lastHearer(hearer);
+    }
+    return count;
+  }
+
+  @Override
+  public Answer contains(Timeline timeline, long time) {
+    if (reaches(timeline, time)) {
+      return Answer.YES;
+    }
+    if (newestPoint <= run.wholeThrough()) {
+      return Answer.NO;
+    }
+    scanAbove(time);
+    return missingAbove(time);
+  }
+
+  /** Whatever a missing record refers to is older than the record. */
+  private Answer missingAbove(long time) {
+    Answer answer = droppedBefore > time ? Answer.LOST : Answer.NO;
+    for (int i = 0; i < dangling.size() && answer != Answer.LOST; i++) {
+      Timeline timeline = dangling.get(i);
+      if (reached[timeline.number()] > time) {
+        answer = timeline.isSpent() ? Answer.LOST : Answer.LATE;
+        awaited = timeline;
+      }
+    }
+    return answer;
+  }
+
+  @Override
+  public @Nullable Timeline awaited() {
+    return awaited;
+  }
+
+  @Override
+  public long reached(Timeline timeline) {
+    refresh();
+    return reached[timeline.number()];
+  }
+
+  @Override
+  public List<Timeline> complete() {
+    refresh();
+    scanAbove(0);
+    return Arrays.stream(touched, 0, touchedCount).mapToObj(run::numbered).toList();
+  }
+
+  private void scanAbove(long time) {
+    while (unscanned.topNewest() > time) {
+      scanNewest(time);
+    }
+  }
+
+  /** Catches up with what has been read since the last question. */
+  private void refresh() {
+    int timelines = run.all().size();
+    if (timelines > reached.length) {
+      reached = Arrays.copyOf(reached, timelines);
+      queued = Arrays.copyOf(queued, timelines);
+      touched = Arrays.copyOf(touched, timelines);
+    }
+    if (danglingVersion != run.version()) {
+      danglingVersion = run.version();
+      dangling.forEach(timeline -> enqueue(timeline.number(), reached[timeline.number()]));
+      dangling.removeIf(timeline -> reached[timeline.number()] <= timeline.known());
+    }
+  }
+
+  private void reach(int timeline, long time) {
+    if (time > reached[timeline]) {
+      if (reached[timeline] == 0) {
+        touched[touchedCount++] = timeline;
+      }
+      reached[timeline] = time;
+    }
+  }
+
+  private void note(long heard) {
+    reach(Heard.timeline(heard), Heard.time(heard));
+  }
+
+  private void follow(long heard) {
+    follow(Heard.timeline(heard), Heard.time(heard));
+  }
+
+  private void follow(int sender, long time) {
+    long before = reached[sender];
+    if (time > before) {
+      reach(sender, time);
+      if (time > frontier.known(sender) && before <= frontier.known(sender)) {
+        dangling.add(run.numbered(sender));
+      }
+      enqueue(sender, time);
+    }
+  }
+
+  private void enqueue(int timeline, long time) {
+    long newest = Math.min(time, frontier.known(timeline));
+    if (newest > queued[timeline]) {
+      unscanned.add(timeline, queued[timeline], newest);
+      queued[timeline] = newest;
+    }
+  }
+
+  /** Scans the newest stretch for one turn, stopping at the time in question. */
+  private void scanNewest(long floor) {
+    Timeline timeline = run.numbered(unscanned.topTimeline());
+    long after = unscanned.topAfter();
+    long newest = unscanned.topNewest();
+    unscanned.removeTop();
+    turns = Math.min(turns + 1, MAX_GROWING_TURNS);
+    run.effort().spend(TURN_EFFORT + turns);
+    boolean direct = timeline.isDirect();
+    if (direct && newest > run.wholeThrough()) {
+      droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
+    }
+    Blocks blocks = timeline.blocks();
+    Block block = blocks.at(newest);
+    int left = FIRST_TURN_RECORDS + 8 * turns;
+    long previous = 0;
+    for (int end = block.heardThrough(newest); ; end = block.heardCount()) {
+      for (int i = end - 1; i >= 0; i--) {
+        long at = block.heardAt(i);
+        if (at <= after) {
+          return;
+        }
+        // The entries of one vector clock share a time, and a turn cannot end among them.
+        if ((left-- <= 0 || at <= floor) && at != previous) {
+          unscanned.add(timeline.number(), after, at);
+          return;
+        }
+        previous = at;
+        if (direct) {
+          follow(block.heard(i));
+        } else {
+          note(block.heard(i));
+        }
+      }
+      if (block.startTime() < after) {
+        return;
+      }
+      if (blocks.readSummary(block, direct ? following : noting)) {
+        return;
+      }
+      block = blocks.get(block.number() - 1);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.scratch.Scratch;
+
+/** An index of histories whose bytes this node can read. */
+public final class LocalIndex extends RunIndex {
+  private static final int BACKLOG_CHUNKS = 64;
+
+  /** Reading far ahead of a busy watch would push its blocks out of memory. */
+  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
+
+  private final HistorySource source;
+  private final BlockCache cache;
+  private final Summaries summaries;
+  private final Intake intake = new Intake(this);
+
+  public LocalIndex(HistorySource source, Scratch scratch, long cacheBytes) {
+    super(scratch);
+    this.source = source;
+    cache = new BlockCache(cacheBytes);
+    summaries = new Summaries(scratch, effort());
+  }
+
+  /** So many bytes of a history are confirmed. */
+  public void grew(long history, long confirmedLength, long aliveMicros) {
+    intake.grew(history, confirmedLength, aliveMicros);
+  }
+
+  @Override
+  public boolean read(boolean busy, long nowNanos) {
+    intake.read(busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS, nowNanos);
+    return intake.hasBacklog();
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return intake.hasBacklog();
+  }
+
+  @Override
+  public Ripeness ripeness() {
+    return intake.ripeness();
+  }
+
+  @Override
+  protected Timeline newTimeline(long history, int number) {
+    return new IndexedTimeline(this, history, number);
+  }
+
+  @Override
+  public IndexedTimeline timeline(long history) {
+    return (IndexedTimeline) super.timeline(history);
+  }
+
+  Summaries summaries() {
+    return summaries;
+  }
+
+  HistorySource source() {
+    return source;
+  }
+
+  BlockCache cache() {
+    return cache;
+  }
+}
