@@ -4,8 +4,7 @@ import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.causality.Starts;
-import io.cutwatch.checker.index.Intake;
-import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.LocalIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 
@@ -13,8 +12,7 @@ import io.cutwatch.checker.scratch.Scratch;
 final class Product implements Way {
   private static final long MEMORY_BYTES = 256 << 20;
 
-  private final RunIndex run;
-  private final Intake intake;
+  private final LocalIndex run;
   private final Cones cones;
   private final Handoffs handoffs;
   private final boolean useHandoffs;
@@ -23,11 +21,10 @@ final class Product implements Way {
 
   Product(Histories histories, PageFile scratch, boolean useHandoffs) {
     this.useHandoffs = useHandoffs;
-    run = new RunIndex(histories::read, new Scratch(scratch, MEMORY_BYTES / 2), MEMORY_BYTES / 2);
-    intake = new Intake(run);
+    run = new LocalIndex(histories::read, new Scratch(scratch, MEMORY_BYTES / 2), MEMORY_BYTES / 2);
     handoffs = new Handoffs(run);
     cones = handoffs.cones();
-    starts = new Starts(run, cones);
+    starts = new Starts(cones);
     cut = new int[histories.count()];
     for (int process = 0; process < cut.length; process++) {
       run.timeline(process + 1);
@@ -37,10 +34,10 @@ final class Product implements Way {
   @Override
   public void read(int[] lengths) {
     for (int process = 0; process < lengths.length; process++) {
-      intake.grew(process + 1, lengths[process], 0);
+      run.grew(process + 1, lengths[process], 0);
     }
-    while (intake.hasBacklog()) {
-      intake.read(Integer.MAX_VALUE, 0);
+    while (run.hasBacklog()) {
+      run.read(false, 0);
     }
     if (starts.isCluttered()) {
       starts.clear(false, cut.length);
