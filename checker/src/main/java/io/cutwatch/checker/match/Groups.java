@@ -15,17 +15,21 @@ import java.util.function.LongConsumer;
  * held it, each with its track.
  *
  * <pre>
- * group:  six words for {@link Succession}, table, holders, {@link Turns}, flag, key
- * table:  (timeline + 1) * 2^40 + track, or 0
+ * group:    key's number, flag, holders, {@link Turns}, then the key's text if it has no number
+ * holders:  six words for {@link Succession}, table, size; made with the first track
+ * table:    (timeline + 1) * 2^40 + track, or 0
  * </pre>
  */
 final class Groups {
-  static final int SUCCESSION = 0;
+  private static final int NUMBER = 0;
+  private static final int FLAG = 1;
+  private static final int HOLDERS = 2;
+  static final int TURNS = 3;
+  private static final int TEXT = TURNS + Turns.WORDS;
+
   private static final int TABLE = 6;
-  private static final int HOLDERS = 7;
-  static final int TURNS = 8;
-  private static final int FLAG = TURNS + Turns.WORDS;
-  private static final int KEY = FLAG + 1;
+  private static final int SIZE = 7;
+  private static final int HOLDERS_WORDS = 8;
 
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
@@ -38,17 +42,32 @@ final class Groups {
     index = new HashIndex(scratch);
   }
 
-  long find(int flag, String key) {
-    return index.find(
-        Hashes.of(flag, key),
-        group -> scratch.get(group + FLAG) == flag && scratch.hasText(group + KEY, key));
+  long find(int flag, Key key) {
+    return index.find(key.hash(flag), group -> is(group, flag, key));
   }
 
-  long create(int flag, String key) {
-    long group = scratch.allocate(Arena.GROUPS, (long) KEY + Scratch.wordsFor(key));
+  private boolean is(long group, int flag, Key key) {
+    String text = key.spelling();
+    return scratch.get(group + NUMBER) == key.number()
+        && flag(group) == flag
+        && (text == null || scratch.hasText(group + TEXT, text));
+  }
+
+  /** The address of a word that most likely points to this group. */
+  long firstTried(int flag, Key key) {
+    return index.firstTried(key.hash(flag));
+  }
+
+  long create(int flag, Key key) {
+    String text = key.spelling();
+    long group =
+        scratch.allocate(Arena.GROUPS, TEXT + (text == null ? 0L : Scratch.wordsFor(text)));
+    scratch.set(group + NUMBER, key.number());
     scratch.set(group + FLAG, flag);
-    scratch.setText(group + KEY, key);
-    index.add(Hashes.of(flag, key), group);
+    if (text != null) {
+      scratch.setText(group + TEXT, text);
+    }
+    index.add(key.hash(flag), group);
     return group;
   }
 
@@ -57,34 +76,45 @@ final class Groups {
   }
 
   String key(long group) {
-    return scratch.getText(group + KEY);
+    long number = scratch.get(group + NUMBER);
+    return number < 0 ? scratch.getText(group + TEXT) : Long.toString(number);
+  }
+
+  /** Where the group's words for {@link Succession} are, or NULL if it has no track. */
+  long succession(long group) {
+    return scratch.get(group + HOLDERS);
   }
 
   /** NULL if the group is, or if that process never held it. */
   long track(long group, int timeline) {
-    long holders = group == NULL ? 0 : scratch.get(group + HOLDERS);
-    if (holders == 0) {
+    long holders = group == NULL ? NULL : scratch.get(group + HOLDERS);
+    if (holders == NULL) {
       return NULL;
     }
-    return scratch.get(slot(scratch.get(group + TABLE), capacity(holders), timeline))
-        & ADDRESS_MASK;
+    long capacity = capacity(scratch.get(holders + SIZE));
+    return scratch.get(slot(scratch.get(holders + TABLE), capacity, timeline)) & ADDRESS_MASK;
   }
 
   void addHolder(long group, int timeline, long track) {
+    if (scratch.get(group + HOLDERS) == NULL) {
+      scratch.set(group + HOLDERS, scratch.allocate(Arena.HOLDERS, HOLDERS_WORDS));
+    }
     long holders = scratch.get(group + HOLDERS);
-    long capacity = capacity(holders + 1);
-    if (capacity != capacity(holders)) {
+    long size = scratch.get(holders + SIZE);
+    long capacity = capacity(size + 1);
+    if (capacity != capacity(size)) {
       long table = scratch.allocate(Arena.HOLDERS, capacity);
       forEachEntry(group, entry -> scratch.set(slot(table, capacity, timelineOf(entry)), entry));
-      scratch.set(group + TABLE, table);
+      scratch.set(holders + TABLE, table);
     }
-    scratch.set(group + HOLDERS, holders + 1);
+    scratch.set(holders + SIZE, size + 1);
     long entry = (timeline + 1L) << ADDRESS_BITS | track;
-    scratch.set(slot(scratch.get(group + TABLE), capacity, timeline), entry);
+    scratch.set(slot(scratch.get(holders + TABLE), capacity, timeline), entry);
   }
 
   long holders(long group) {
-    return scratch.get(group + HOLDERS);
+    long holders = scratch.get(group + HOLDERS);
+    return holders == NULL ? 0 : scratch.get(holders + SIZE);
   }
 
   void forEachTrack(long group, IntPredicate timelines, LongConsumer action) {
@@ -102,8 +132,8 @@ final class Groups {
   }
 
   private void forEachEntry(long group, LongConsumer action) {
-    long table = scratch.get(group + TABLE);
-    for (long i = capacity(scratch.get(group + HOLDERS)) - 1; i >= 0; i--) {
+    long table = scratch.get(scratch.get(group + HOLDERS) + TABLE);
+    for (long i = capacity(holders(group)) - 1; i >= 0; i--) {
       long entry = scratch.get(table + i);
       if (entry != 0) {
         action.accept(entry);

@@ -5,8 +5,10 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
@@ -17,6 +19,7 @@ final class KeyIndex {
   private final Newcomer newcomer;
   private final Succession succession;
   private final Turns turns;
+  private final Prefetch prefetch;
   private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
@@ -29,6 +32,7 @@ final class KeyIndex {
   KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, boolean gated) {
     RunIndex run = watch.run();
     groups = new Groups(run.scratch());
+    prefetch = new Prefetch(run.scratch());
     tracks = new Tracks(run, groups, plan.choosesKeys());
     lastMiss = new LastMiss(run, groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
@@ -40,11 +44,30 @@ final class KeyIndex {
     }
   }
 
+  /** Loads what these changes will need into the processor's cache, many misses at a time. */
+  void prefetch(List<Change> changes) {
+    prefetch.clear();
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      if (change.raises()) {
+        prefetch.add(groups.firstTried(change.flag(), change.key()));
+      }
+    }
+    prefetch.follow(0);
+    prefetch.load(0);
+    prefetch.follow(Turns.NOTES);
+    prefetch.load(0);
+    prefetch.load(Turns.CHUNK_WORDS - 1);
+  }
+
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */
-  long raise(Timeline process, int flag, String key, long time, long wall) {
+  long raise(Change rise) {
+    Timeline process = rise.process();
+    int flag = rise.flag();
+    long time = rise.time();
     newcomer.arrive(process, time);
-    long group = groups.find(flag, key);
-    group = group == NULL ? groups.create(flag, key) : group;
+    long group = groups.find(flag, rise.key());
+    group = group == NULL ? groups.create(flag, rise.key()) : group;
     if (exclusive.get(flag) && turns.begin(group, process, time)) {
       return NULL;
     }
@@ -53,7 +76,7 @@ final class KeyIndex {
     if (tracks.isUp(track)) {
       return NULL;
     }
-    tracks.toggle(track, time, wall);
+    tracks.toggle(track, time, rise.wall());
     if (contested.get(flag)) {
       succession.admit(track);
     }
@@ -61,21 +84,23 @@ final class KeyIndex {
   }
 
   /** Tells {@code fell} of the track, if it was up. */
-  void lower(Timeline process, int flag, String key, long time, long wall, LongConsumer fell) {
-    long group = groups.find(flag, key);
-    if (group != NULL && !turns.end(group, process, time)) {
+  void lower(Change fall, LongConsumer fell) {
+    Timeline process = fall.process();
+    long group = groups.find(fall.flag(), fall.key());
+    if (group != NULL && !turns.end(group, process, fall.time())) {
       long track = groups.track(group, process.number());
       if (tracks.isUp(track)) {
-        tracks.toggle(track, time, wall);
+        tracks.toggle(track, fall.time(), fall.wall());
         fell.accept(track);
       }
     }
   }
 
-  void lowerAll(Timeline process, int flag, long time, long wall, LongConsumer fell) {
+  void lowerAll(Change clearing, int flag, LongConsumer fell) {
+    Timeline process = clearing.process();
     turns.enterOpen();
     for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.firstUp(process, flag)) {
-      tracks.toggle(up, time, wall);
+      tracks.toggle(up, clearing.time(), clearing.wall());
       fell.accept(up);
     }
   }
@@ -94,7 +119,7 @@ final class KeyIndex {
   }
 
   private long upToDateGroup(int flag, String key) {
-    long group = groups.find(flag, key);
+    long group = groups.find(flag, Key.of(key));
     turns.enterInTracks(group);
     return group;
   }

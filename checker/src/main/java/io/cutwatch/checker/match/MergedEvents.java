@@ -11,9 +11,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,29 +24,27 @@ final class MergedEvents {
   private static final int MAX_SKIPS = 1024;
 
   /** The events of one process, from when it first raised one of the flags. */
-  static final class Feed {
+  private static final class Feed {
+    final int number;
     final Timeline timeline;
     final EventCursor cursor;
-    private long nextTime;
-    private long rank;
-    private boolean queued;
+    long nextTime;
+    boolean queued;
 
-    Feed(FirstRaise first) {
+    Feed(int number, FirstRaise first) {
+      this.number = number;
       timeline = first.timeline();
       cursor = new BlockCursor(timeline, timeline.positionAt(first.time()) - 1);
     }
   }
-
-  private static final Comparator<Feed> OLDEST_FIRST =
-      (one, other) -> Long.compare(one.rank, other.rank);
 
   private final RunIndex run;
   private final BitSet flags;
   private final boolean byWall;
   private final List<Feed> feeds = new ArrayList<>();
   private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
-  private final PriorityQueue<Feed> ripe = new PriorityQueue<>(OLDEST_FIRST);
-  private final PriorityQueue<Feed> unripe = new PriorityQueue<>(OLDEST_FIRST);
+  private final RankHeap ripe = new RankHeap();
+  private final RankHeap unripe = new RankHeap();
   private long polledVersion = -1;
   private int firstRaisesSeen;
 
@@ -61,9 +57,9 @@ final class MergedEvents {
   /** Notices what has been read since the last call. */
   void poll(Ripeness ripeness) {
     if (!unripe.isEmpty()) {
-      List<Feed> waiting = new ArrayList<>(unripe);
-      unripe.clear();
-      waiting.forEach(feed -> queue(feed, ripeness));
+      for (int waiting : unripe.removeAll()) {
+        queue(feeds.get(waiting), ripeness);
+      }
     }
     if (polledVersion == run.version()) {
       return;
@@ -81,49 +77,53 @@ final class MergedEvents {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
       if (flags.get(first.flag()) && !byTimeline.containsKey(first.timeline().number())) {
-        Feed feed = new Feed(first);
+        Feed feed = new Feed(feeds.size(), first);
         feeds.add(feed);
         byTimeline.put(feed.timeline.number(), feed);
       }
     }
   }
 
-  /** The feed with the oldest ripe event, if any. Then call {@link #pass}. */
-  @Nullable Feed takeRipe() {
-    return ripe.poll();
+  boolean hasRipe() {
+    return !ripe.isEmpty();
   }
 
-  @Nullable Feed takeAny() {
-    return ripe.isEmpty() ? unripe.poll() : ripe.poll();
+  boolean hasUnripe() {
+    return !unripe.isEmpty();
   }
 
-  void pass(Feed feed, Ripeness ripeness) {
-    feed.cursor.skip();
+  /** Passes the oldest event, a ripe one if there is any. Null if it is of no interest. */
+  @Nullable Change take(Ripeness ripeness) {
+    Feed feed = feeds.get((ripe.isEmpty() ? unripe : ripe).removeTop());
+    EventCursor cursor = feed.cursor;
+    Change change = isOfInterest(cursor) ? Change.at(feed.timeline, cursor) : null;
+    cursor.skip();
     queue(feed, ripeness);
+    return change;
   }
 
   private void queue(Feed feed, Ripeness ripeness) {
     EventCursor cursor = feed.cursor;
     int skips = 0;
-    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor.flag()); skips++) {
+    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor); skips++) {
       cursor.skip();
     }
     run.effort().spend(skips);
     feed.queued = cursor.hasNext();
     if (feed.queued) {
       feed.nextTime = cursor.time();
-      feed.rank = byWall ? cursor.wall() : feed.nextTime;
       // A backlog is read in Lamport order, so only its end settles the wall clock's.
       boolean isRipe =
           (byWall && run.facts().finished())
               ? ripeness.isAllRipe()
               : ripeness.isRipe(feed.timeline, feed.nextTime);
-      (isRipe ? ripe : unripe).add(feed);
+      (isRipe ? ripe : unripe).add(feed.number, byWall ? cursor.wall() : feed.nextTime);
     }
   }
 
-  private boolean isOfInterest(int flag) {
-    return flag == FlagNames.NONE || flags.get(flag);
+  private boolean isOfInterest(EventCursor event) {
+    int flag = event.flag();
+    return flag == FlagNames.NONE ? event.clearsFlags() : flags.get(flag);
   }
 
   long through(Timeline timeline) {

@@ -17,17 +17,17 @@ import java.util.function.LongConsumer;
  * holders often never talk. A newcomer must then follow the barrier on that clock.
  */
 final class Succession {
-  private static final int BARRIER_TRACK = Groups.SUCCESSION;
-  private static final int BARRIER_TIME = Groups.SUCCESSION + 1;
-  private static final int FIRST_ACTIVE = Groups.SUCCESSION + 2;
+  private static final int BARRIER_TRACK = 0;
+  private static final int BARRIER_TIME = 1;
+  private static final int FIRST_ACTIVE = 2;
 
   /** Set once a newcomer has visited a track in vain, so that a new barrier is worth making. */
-  private static final int STALE = Groups.SUCCESSION + 3;
+  private static final int STALE = 3;
 
-  private static final int BARRIER_WALL = Groups.SUCCESSION + 4;
+  private static final int BARRIER_WALL = 4;
 
   /** In which of these two senses the inactive tracks went down before the barrier. */
-  private static final int SENSES = Groups.SUCCESSION + 5;
+  private static final int SENSES = 5;
 
   private static final int BY_CAUSE = 1;
   private static final int BY_WALL = 2;
@@ -53,41 +53,41 @@ final class Succession {
   }
 
   void visitedInVain(long track) {
-    scratch.set(tracks.group(track) + STALE, 1);
+    scratch.set(word(tracks.group(track), STALE), 1);
   }
 
   /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
   void advance(long track) {
     long group = tracks.group(track);
-    if (scratch.get(group + STALE) == 0) {
+    if (scratch.get(word(group, STALE)) == 0) {
       return;
     }
     if (!followsBarrier(group)) {
       groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
-      scratch.set(group + SENSES, 0);
+      scratch.set(word(group, SENSES), 0);
     }
-    long link = group + FIRST_ACTIVE;
+    long link = word(group, FIRST_ACTIVE);
     for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
       int sense = senseInWhichItIsOver(active);
       if (sense != 0) {
-        scratch.set(group + SENSES, scratch.get(group + SENSES) | sense);
+        scratch.set(word(group, SENSES), scratch.get(word(group, SENSES)) | sense);
         scratch.set(link, scratch.get(active + Tracks.SUCCESSION));
         scratch.set(active + Tracks.SUCCESSION, NULL);
       } else {
         link = active + Tracks.SUCCESSION;
       }
     }
-    scratch.set(group + BARRIER_TRACK, track);
-    scratch.set(group + BARRIER_TIME, tracks.lastTime(track));
-    scratch.set(group + BARRIER_WALL, newcomer.wall());
-    scratch.set(group + STALE, 0);
+    scratch.set(word(group, BARRIER_TRACK), track);
+    scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
+    scratch.set(word(group, BARRIER_WALL), newcomer.wall());
+    scratch.set(word(group, STALE), 0);
   }
 
   /** Whether it is plain that the newcomer follows the end of every holder. */
   boolean followsAll(long group) {
-    long only = scratch.get(group + FIRST_ACTIVE);
+    long only = groups.holders(group) == 0 ? NULL : scratch.get(word(group, FIRST_ACTIVE));
     return only == NULL
-        || (only == scratch.get(group + BARRIER_TRACK)
+        || (only == scratch.get(word(group, BARRIER_TRACK))
             && scratch.get(only + Tracks.SUCCESSION) == END
             && senseInWhichItIsOver(only) == BY_CAUSE);
   }
@@ -95,28 +95,28 @@ final class Succession {
   /** Every other holder of the track's key went down before this start of it. */
   void leaveOnly(long track, long start) {
     long group = tracks.group(track);
-    long former = scratch.get(group + FIRST_ACTIVE);
+    long former = scratch.get(word(group, FIRST_ACTIVE));
     if (former != NULL) {
       scratch.set(former + Tracks.SUCCESSION, NULL);
-      scratch.set(group + FIRST_ACTIVE, NULL);
+      scratch.set(word(group, FIRST_ACTIVE), NULL);
     }
     activate(group, track);
-    scratch.set(group + BARRIER_TRACK, track);
-    scratch.set(group + BARRIER_TIME, start);
-    scratch.set(group + SENSES, BY_CAUSE);
-    scratch.set(group + STALE, 0);
+    scratch.set(word(group, BARRIER_TRACK), track);
+    scratch.set(word(group, BARRIER_TIME), start);
+    scratch.set(word(group, SENSES), BY_CAUSE);
+    scratch.set(word(group, STALE), 0);
   }
 
   /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
   void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
     // If the barrier's holder needs no visit, it overlaps all the time, and asking would be slow.
-    long barrier = scratch.get(group + BARRIER_TRACK);
+    long barrier = scratch.get(word(group, BARRIER_TRACK));
     boolean useless = barrier != NULL && !wanted.test(tracks.timeline(barrier).number());
     if (useless || !followsBarrier(group)) {
       groups.forEachTrack(group, wanted, action);
       return;
     }
-    long active = scratch.get(group + FIRST_ACTIVE);
+    long active = scratch.get(word(group, FIRST_ACTIVE));
     for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
       if (wanted.test(tracks.timeline(active).number())) {
         action.accept(active);
@@ -135,25 +135,29 @@ final class Succession {
   }
 
   private boolean followsBarrier(long group) {
-    long senses = scratch.get(group + SENSES);
-    if ((senses & BY_WALL) != 0 && newcomer.wall() < scratch.get(group + BARRIER_WALL)) {
+    long senses = scratch.get(word(group, SENSES));
+    if ((senses & BY_WALL) != 0 && newcomer.wall() < scratch.get(word(group, BARRIER_WALL))) {
       return false;
     }
     if ((senses & BY_CAUSE) == 0) {
       return true;
     }
-    long track = scratch.get(group + BARRIER_TRACK);
+    long track = scratch.get(word(group, BARRIER_TRACK));
     // Its end comes first: that question is needed anyway, and a yes settles both.
     Timeline holder = tracks.timeline(track);
     return newcomer.follows(holder, tracks.lastTime(track))
-        || newcomer.follows(holder, scratch.get(group + BARRIER_TIME));
+        || newcomer.follows(holder, scratch.get(word(group, BARRIER_TIME)));
+  }
+
+  private long word(long group, int offset) {
+    return groups.succession(group) + offset;
   }
 
   private void activate(long group, long track) {
     if (scratch.get(track + Tracks.SUCCESSION) == NULL) {
-      long first = scratch.get(group + FIRST_ACTIVE);
+      long first = scratch.get(word(group, FIRST_ACTIVE));
       scratch.set(track + Tracks.SUCCESSION, first == NULL ? END : first);
-      scratch.set(group + FIRST_ACTIVE, track);
+      scratch.set(word(group, FIRST_ACTIVE), track);
     }
   }
 }

@@ -9,34 +9,41 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
-import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 
 /**
  * The intervals of a key whose holders are taking strict turns, before they go into tracks.
  *
- * <p>A watch for two holders of one key cannot match such an interval yet, so it is only noted in
- * the key's group, and full notes move to a chunk that is written in order. Tracks, which lie all
- * over the disk, are brought up to date in batches, or when something needs them.
+ * <p>A watch for two holders of one key cannot match such an interval yet. So the latest turn is
+ * kept in the key's group, earlier ones take a word each in its notes, and full notes move to a
+ * chunk that is written in order. Tracks, which lie all over the disk, are brought up to date in
+ * batches, or when something needs them.
  *
  * <pre>
- * in the group:  turns noted, newest chunk, the last few turns
- * chunk:         the chunk before, turns
- * turn:          {@link Heard holder and start}, end (or 0 while it is open)
+ * in the group:    turns so far, {@link Heard latest holder and start}, its end (0 if open), notes
+ * notes or chunk:  the chunk before, then earlier turns
+ * earlier turn:    holder, length, time from its end to the next start
  * </pre>
  */
 final class Turns {
-  private static final int PER_CHUNK = 7;
-  private static final int TURN_WORDS = 2;
-  static final int WORDS = 2 + PER_CHUNK * TURN_WORDS;
-
+  static final int WORDS = 4;
   private static final int COUNT = Groups.TURNS;
-  private static final int CHUNK = Groups.TURNS + 1;
-  private static final int LATEST = Groups.TURNS + 2;
+  private static final int LATEST = Groups.TURNS + 1;
+  private static final int LATEST_END = Groups.TURNS + 2;
+  static final int NOTES = Groups.TURNS + 3;
+
+  static final int CHUNK_WORDS = 16;
+  private static final int PER_CHUNK = CHUNK_WORDS - 1;
+
+  /** A turn that does not fit these goes straight into its track. */
+  private static final int PAUSE_BITS = 28;
+
+  private static final int LENGTH_BITS = HistoryDecoder.TIME_BITS - PAUSE_BITS;
 
   /** Bounds the work that an overlap has to catch up on. */
-  private static final int MAX_NOTED = 1024;
+  private static final int MAX_NOTED = 2048;
 
   private static final int MAX_OPEN = 1 << 16;
 
@@ -59,81 +66,110 @@ final class Turns {
 
   /** Notes the newcomer, and returns true, if it follows the end of every earlier holder. */
   boolean begin(long group, Timeline holder, long time) {
-    if (scratch.get(group + COUNT) == MAX_NOTED) {
-      enterInTracks(group);
-    }
     long count = scratch.get(group + COUNT);
-    boolean follows =
-        count == 0 ? succession.followsAll(group) : followsTurn(turn(group, count - 1));
+    boolean follows = count == 0 ? succession.followsAll(group) : followsLatest(group);
     if (!follows || open.size() == MAX_OPEN) {
       return false;
     }
-    if (count > 0) {
-      long before = turn(group, count - 1);
-      newcomer.missed(group, Heard.timeline(scratch.get(before)), scratch.get(before + 1));
+    if (count > 0 && !(count < MAX_NOTED && noteLatest(group, count - 1, time))) {
+      enterInTracks(group);
+      count = 0;
     }
-    if (count > 0 && count % PER_CHUNK == 0) {
-      moveToChunk(group);
-    }
-    scratch.set(turn(group, count), Heard.of(holder.number(), time));
-    scratch.set(turn(group, count) + 1, 0);
     scratch.set(group + COUNT, count + 1);
+    scratch.set(group + LATEST, Heard.of(holder.number(), time));
+    scratch.set(group + LATEST_END, 0);
     open.add(group);
     return true;
   }
 
-  /** Ends the last turn, and returns true, if that is this holder's and open. */
+  /** Ends the latest turn, and returns true, if that is this holder's. */
   boolean end(long group, Timeline holder, long time) {
-    long count = scratch.get(group + COUNT);
-    if (count == 0 || Heard.timeline(scratch.get(turn(group, count - 1))) != holder.number()) {
+    if (scratch.get(group + COUNT) == 0
+        || Heard.timeline(scratch.get(group + LATEST)) != holder.number()) {
       return false;
     }
     if (open.remove(group)) {
-      scratch.set(turn(group, count - 1) + 1, time);
+      scratch.set(group + LATEST_END, time);
     }
     return true;
   }
 
-  private boolean followsTurn(long turn) {
-    long end = scratch.get(turn + 1);
-    return end != 0 && newcomer.follows(run.numbered(Heard.timeline(scratch.get(turn))), end);
-  }
-
-  private static long turn(long group, long number) {
-    return group + LATEST + TURN_WORDS * (number % PER_CHUNK);
-  }
-
-  private void moveToChunk(long group) {
-    long chunk = scratch.allocate(Arena.TURNS, WORDS - 1);
-    for (int word = 0; word < WORDS - 1; word++) {
-      scratch.set(chunk + word, scratch.get(group + CHUNK + word));
+  private boolean followsLatest(long group) {
+    int holder = Heard.timeline(scratch.get(group + LATEST));
+    long end = scratch.get(group + LATEST_END);
+    boolean follows = end != 0 && newcomer.follows(run.numbered(holder), end);
+    if (follows) {
+      newcomer.missed(group, holder, end);
     }
-    scratch.set(group + CHUNK, chunk);
+    return follows;
+  }
+
+  /** Makes the latest turn the earlier one of this number, and returns true, if it fits a word. */
+  private boolean noteLatest(long group, long number, long nextStart) {
+    long latest = scratch.get(group + LATEST);
+    long end = scratch.get(group + LATEST_END);
+    long length = end - Heard.time(latest);
+    long pause = nextStart - end;
+    if (length >>> LENGTH_BITS != 0 || pause >>> PAUSE_BITS != 0) {
+      return false;
+    }
+    long notes = scratch.get(group + NOTES);
+    if (notes == NULL) {
+      notes = scratch.allocate(Arena.NOTES, CHUNK_WORDS);
+      scratch.set(group + NOTES, notes);
+    } else if (number > 0 && number % PER_CHUNK == 0) {
+      moveToChunk(notes);
+    }
+    scratch.set(
+        notes + 1 + number % PER_CHUNK,
+        Heard.of(Heard.timeline(latest), length << PAUSE_BITS | pause));
+    return true;
+  }
+
+  private void moveToChunk(long notes) {
+    long chunk = scratch.allocate(Arena.TURNS, CHUNK_WORDS);
+    for (int word = 0; word < CHUNK_WORDS; word++) {
+      scratch.set(chunk + word, scratch.get(notes + word));
+    }
+    scratch.set(notes, chunk);
   }
 
   /** Brings the group's tracks up to date. */
   void enterInTracks(long group) {
-    long count = group == NULL ? 0 : scratch.get(group + COUNT);
+    int count = group == NULL ? 0 : (int) scratch.get(group + COUNT);
     if (count == 0) {
       return;
     }
-    LongArrayList newestFirst = new LongArrayList();
-    for (long chunk = group + CHUNK; chunk != NULL; chunk = scratch.get(chunk)) {
-      newestFirst.addLong(chunk);
-    }
+    long[] starts = new long[count];
+    long[] ends = new long[count];
+    readTurns(group, starts, ends);
     long track = NULL;
-    long start = 0;
     for (int i = 0; i < count; i++) {
-      long chunk = newestFirst.getLong(newestFirst.size() - 1 - i / PER_CHUNK);
-      long turn = chunk + 1 + (long) TURN_WORDS * (i % PER_CHUNK);
-      start = Heard.time(scratch.get(turn));
-      track = tracks.findOrCreate(group, Heard.timeline(scratch.get(turn)));
-      tracks.addInterval(track, start, scratch.get(turn + 1));
+      int holder = Heard.timeline(starts[i]);
+      if (i == 0 || holder != Heard.timeline(starts[i - 1])) {
+        track = tracks.findOrCreate(group, holder);
+      }
+      tracks.addInterval(track, Heard.time(starts[i]), ends[i]);
     }
-    succession.leaveOnly(track, start);
+    succession.leaveOnly(track, Heard.time(starts[count - 1]));
     scratch.set(group + COUNT, 0);
-    scratch.set(group + CHUNK, NULL);
     open.remove(group);
+  }
+
+  /** Each start is a {@link Heard} word, with its holder. */
+  private void readTurns(long group, long[] starts, long[] ends) {
+    int last = starts.length - 1;
+    starts[last] = scratch.get(group + LATEST);
+    ends[last] = scratch.get(group + LATEST_END);
+    long chunk = scratch.get(group + NOTES);
+    for (int i = last - 1; i >= 0; i--) {
+      long turn = scratch.get(chunk + 1 + i % PER_CHUNK);
+      ends[i] = Heard.time(starts[i + 1]) - (turn & ((1L << PAUSE_BITS) - 1));
+      starts[i] = Heard.of(Heard.timeline(turn), ends[i] - (Heard.time(turn) >>> PAUSE_BITS));
+      if (i % PER_CHUNK == 0) {
+        chunk = scratch.get(chunk);
+      }
+    }
   }
 
   /** Puts every open turn into its track. */

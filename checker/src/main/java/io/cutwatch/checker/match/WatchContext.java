@@ -56,6 +56,10 @@ final class WatchContext {
     return limits;
   }
 
+  boolean ownsAll() {
+    return assignment.shares() == 1;
+  }
+
   /** Whether this checker has the instances with this hash. */
   boolean owns(long hash) {
     return Math.floorMod(hash, assignment.shares()) == assignment.share();

@@ -34,6 +34,11 @@ public final class HashIndex {
     }
   }
 
+  /** The address of the first value that {@link #find} would look at, for a {@link Prefetch}. */
+  public long firstTried(long hash) {
+    return size == 0 ? NULL : table + 2 * home(hash) + 1;
+  }
+
   public void add(long hash, long value) {
     if (4 * ++size > 3L << bits) {
       grow();
@@ -62,6 +67,7 @@ public final class HashIndex {
         place(scratch.get(entry), value);
       }
     }
+    scratch.release(old, oldEnd - old);
   }
 
   private void place(long hash, long value) {

@@ -16,6 +16,7 @@ public final class Scratch {
     GROUPS,
     HOLDERS,
     TRACKS,
+    NOTES,
     TURNS,
     INSTANCES
   }
@@ -59,6 +60,13 @@ public final class Scratch {
     return slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)];
   }
 
+  /** The word, or 0 if its page is not in memory. */
+  long peek(long address) {
+    int frame = frameOf[(int) (address >>> PAGE_SHIFT)] - 1;
+    int word = frame << PAGE_SHIFT | ((int) address & (PAGE_WORDS - 1));
+    return frame < 0 ? 0 : slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)];
+  }
+
   public void set(long address, long value) {
     int word = locate(address, USED | DIRTY);
     slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)] = value;
@@ -75,6 +83,17 @@ public final class Scratch {
     }
     arenaNext[arena.ordinal()] = address + words;
     return address;
+  }
+
+  /** The allocation will never be used again. If it has pages of its own, their disk is reused. */
+  void release(long address, long words) {
+    for (long left = words / PAGE_WORDS; left > 0; left--) {
+      int page = (int) ((address >>> PAGE_SHIFT) + left - 1);
+      if (frameOf[page] != 0) {
+        marks[frameOf[page] - 1] = 0;
+      }
+      file.discard(page);
+    }
   }
 
   public static int wordsFor(String text) {

@@ -62,6 +62,16 @@ final class ShadowedFile {
     file.write(offsetOf(slots[page]), bytes.clear());
   }
 
+  void discard(int page) {
+    if (page < slots.length && slots[page] != NO_SLOT) {
+      if (!frozen.get(slots[page])) {
+        taken.clear(slots[page]);
+        firstFree = Math.min(firstFree, slots[page]);
+      }
+      slots[page] = NO_SLOT;
+    }
+  }
+
   void save(Saver out) {
     file.sync();
     latestCheckpoint = slotsInUse();

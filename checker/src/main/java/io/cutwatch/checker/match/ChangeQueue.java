@@ -1,0 +1,105 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Ripeness;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The changes that a matcher is about to take. They are drawn in batches, so that their keys can be
+ * fetched from memory together, not one cache miss after another.
+ */
+final class ChangeQueue {
+  private static final int BATCH = 128;
+  private static final int DRAW_EFFORT = 10;
+
+  private final RunIndex run;
+  private final MergedEvents events;
+  private final Share share;
+  private final Allowance allowance = new Allowance();
+  private final List<Change> batch = new ArrayList<>();
+  private int next;
+  private long passed;
+
+  ChangeQueue(RunIndex run, MergedEvents events, Share share) {
+    this.run = run;
+    this.events = events;
+    this.share = share;
+  }
+
+  /** Notices what has been read since the last call. */
+  void poll(long nowNanos, Ripeness ripeness) {
+    events.poll(ripeness);
+    allowance.earn(nowNanos);
+  }
+
+  boolean hasDrawn() {
+    return next < batch.size();
+  }
+
+  /** Once the last batch is taken, draws the next. Returns false if no event was due. */
+  boolean draw(Ripeness ripeness) {
+    batch.clear();
+    next = 0;
+    int unripe = ripeness.isOverdue() && !run.facts().finished() ? allowance.eventsLeft() : 0;
+    int drawn = 0;
+    for (; drawn < BATCH && (events.hasRipe() || (drawn < unripe && events.hasUnripe())); drawn++) {
+      Change change = events.take(ripeness);
+      if (change != null && share.needs(change)) {
+        batch.add(change);
+      }
+    }
+    allowance.spend(drawn);
+    run.effort().spend((long) DRAW_EFFORT * drawn);
+    passed += drawn - batch.size();
+    return drawn > 0;
+  }
+
+  List<Change> batch() {
+    return batch;
+  }
+
+  Change take() {
+    passed++;
+    return batch.get(next++);
+  }
+
+  /** How many events have been taken, or passed over. */
+  long passed() {
+    return passed;
+  }
+
+  /** Every change up to this time has been taken. */
+  long through(Timeline timeline) {
+    for (int i = next; i < batch.size(); i++) {
+      if (batch.get(i).process() == timeline) {
+        return batch.get(i).time() - 1;
+      }
+    }
+    return events.through(timeline);
+  }
+
+  boolean isDrained() {
+    return !hasDrawn() && events.isDrained();
+  }
+
+  long eventsBehind() {
+    return batch.size() - next + events.eventsBehind();
+  }
+
+  void save(Saver out) {
+    events.save(out);
+    out.put(batch.size() - next);
+    batch.subList(next, batch.size()).forEach(change -> change.save(out));
+  }
+
+  void load(Loader in) {
+    events.load(in);
+    for (int left = in.nextInt(); left > 0; left--) {
+      batch.add(Change.load(in, run));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.cutwatch.checker.scratch;
+
+import java.util.Arrays;
+
+/**
+ * Brings many scattered words into the processor's cache. Java has no instruction for that, but
+ * loads that do not depend on each other overlap. It changes nothing, and reads no page from disk.
+ */
+public final class Prefetch {
+  private final Scratch scratch;
+  private long[] addresses = new long[16];
+  private int count;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long loaded;
+
+  public Prefetch(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  public void clear() {
+    count = 0;
+  }
+
+  public void add(long address) {
+    if (count == addresses.length) {
+      addresses = Arrays.copyOf(addresses, 2 * count);
+    }
+    addresses[count++] = address;
+  }
+
+  /** Loads the word at this offset from each address. */
+  public void load(int offset) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += scratch.peek(addresses[i] + offset);
+    }
+    loaded = sum;
+  }
+
+  /** Replaces each address by the one that is stored at this offset from it, or by NULL. */
+  public void follow(int offset) {
+    for (int i = 0; i < count; i++) {
+      addresses[i] = scratch.peek(addresses[i] + offset);
+    }
+  }
+}
