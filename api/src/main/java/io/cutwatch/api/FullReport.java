@@ -26,7 +26,7 @@ public final class FullReport {
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       // A report that breaks off must not pass for a whole one.
       json.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT);
-      openWithFieldsExcept("watches", report, json);
+      openWithFieldsExcept("watches", report.withGapsUpTo(0), json);
       for (WatchReport watch : report.watches()) {
         openWithFieldsExcept("detections", watch, json);
         writeDetections(debugger, run, watch, json);

@@ -9,9 +9,22 @@ import java.util.List;
  * @param settled the run has finished, no host is awaited, and every watch has been checked against
  *     all that there is
  * @param lastSequence the sequence number of the run's latest detection, or 0
+ * @param offRoster processes that hosts have listed, though the roster lacks them. Variables bind
+ *     them, and {@code ALL} leaves them out
  */
 public record Report(
-    String run, boolean finished, boolean settled, long lastSequence, List<WatchReport> watches) {
+    String run,
+    boolean finished,
+    boolean settled,
+    long lastSequence,
+    List<WatchReport> watches,
+    List<String> offRoster) {
+  /** The same with no more than so many gaps for each watch. */
+  public Report withGapsUpTo(int limit) {
+    List<WatchReport> shortened = watches.stream().map(watch -> watch.withGapsUpTo(limit)).toList();
+    return new Report(run, finished, settled, lastSequence, shortened, offRoster);
+  }
+
   /** The most pressing verdict of any watch. */
   public Verdict verdict() {
     return watches.stream()

@@ -28,8 +28,17 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    */
   public record Host(String name, boolean connected, long spoolBytes) {}
 
-  /** A run that is being checked. */
-  public record Run(String name, boolean finished, List<Watch> watches, List<Process> processes) {}
+  /**
+   * A run that is being checked.
+   *
+   * @param offRoster processes that have a history, though the roster lacks them
+   */
+  public record Run(
+      String name,
+      boolean finished,
+      List<Watch> watches,
+      List<Process> processes,
+      List<String> offRoster) {}
 
   /**
    * A watch, on the checker that is furthest along with it.

@@ -21,4 +21,10 @@ public record WatchReport(
     List<Gap> gaps,
     List<TermCount> terms,
     long detectionCount,
-    List<Reported> detections) {}
+    List<Reported> detections) {
+  WatchReport withGapsUpTo(int limit) {
+    List<Gap> first = gaps.subList(0, Math.min(limit, gaps.size()));
+    return new WatchReport(
+        name, condition, sinceMicros, verdict, first, terms, detectionCount, detections);
+  }
+}

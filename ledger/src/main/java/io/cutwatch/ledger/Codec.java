@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.WatchProgress;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,8 @@ public final class Codec {
           .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+          .addMixIn(Conclusion.class, SharedGaps.class)
+          .addMixIn(WatchProgress.class, SharedGaps.class)
           .build();
 
   private Codec() {}

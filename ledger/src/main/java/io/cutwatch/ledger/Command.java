@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AbandonHost.class),
   @JsonSubTypes.Type(Command.RecordDetections.class),
   @JsonSubTypes.Type(Command.Conclude.class),
+  @JsonSubTypes.Type(Command.ConcludeAll.class),
   @JsonSubTypes.Type(Command.RaiseSpread.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
@@ -109,6 +110,9 @@ public sealed interface Command {
    * dropped if the watch is gone or the facts have changed.
    */
   record Conclude(String run, long watchId, Conclusion conclusion) implements Command {}
+
+  /** Made by {@link ConclusionBatches}. If one is refused, those before it stand. */
+  record ConcludeAll(String run, List<Conclude> conclusions) implements Command {}
 
   /** Raises {@link Run#spread}. It is dropped if that is as high already, or the run is gone. */
   record RaiseSpread(String run, int spread) implements Command {}

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +20,7 @@ public final class LedgerState implements LedgerView {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerState.class);
   private static final String ACCEPTED = "";
 
-  private final List<LedgerListener> listeners = new CopyOnWriteArrayList<>();
+  private final Listeners listeners = new Listeners();
   private final DetectionTable detections;
   private Catalog catalog = new Catalog();
 
@@ -57,7 +56,7 @@ public final class LedgerState implements LedgerView {
           outcome = malformed(command, e);
         }
         // Findings are harmless to repeat, and would crowd out the requests that are not.
-        if (!(command instanceof Command.Conclude)) {
+        if (!(command instanceof Command.Conclude || command instanceof Command.ConcludeAll)) {
           catalog.remember(request, outcome);
         }
       }
@@ -176,6 +175,9 @@ public final class LedgerState implements LedgerView {
         catalog.run(raise.run()).raiseSpread(raise.spread());
       }
       return raise.run();
+    } else if (command instanceof Command.ConcludeAll all) {
+      all.conclusions().forEach(this::changeRun);
+      return all.run();
     }
     var conclude = (Command.Conclude) command;
     if (!catalog.deletedRuns.contains(conclude.run())) {
@@ -185,15 +187,7 @@ public final class LedgerState implements LedgerView {
   }
 
   private void tell(List<Consumer<LedgerListener>> news) {
-    for (Consumer<LedgerListener> item : news) {
-      for (LedgerListener listener : listeners) {
-        try {
-          item.accept(listener);
-        } catch (RuntimeException e) {
-          LOG.error("A listener of the ledger failed", e);
-        }
-      }
-    }
+    news.forEach(item -> item.accept(listeners));
   }
 
   /** Everything that is not in the table. */
@@ -237,6 +231,12 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized Run run(String name) {
     return catalog.run(name).toRun();
+  }
+
+  @Override
+  public synchronized long factsVersion(String run) {
+    RunRecord record = catalog.runs.get(run);
+    return record == null ? 0 : record.factsVersion();
   }
 
   @Override

@@ -25,6 +25,9 @@ public interface LedgerView {
   /** Throws a {@link BadInputException} if there is no such run. */
   Run run(String name);
 
+  /** The version of the run's facts, which costs less than the run; 0 if there is no such run. */
+  long factsVersion(String run);
+
   /** The names of the runs that were deleted. They are never used again. */
   List<String> deletedRuns();
 

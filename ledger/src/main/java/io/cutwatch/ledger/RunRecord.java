@@ -18,9 +18,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +57,8 @@ final class RunRecord {
   private long lastWatchId;
   private int spread = 1;
   private transient @Nullable RunFacts facts;
+  private transient @Nullable Map<Long, WatchRecord> watchesById;
+  private transient @Nullable Set<Object> lost;
 
   @JsonCreator
   RunRecord(
@@ -76,7 +78,8 @@ final class RunRecord {
       List<String> processes = givenRoster.stream().distinct().toList();
       Refusals.checkCount("processes", processes.size(), Refusals.MAX_ROSTER);
       if (roster == null) {
-        watches.values().forEach(watch -> checkWatch(watch.spec, processes));
+        Set<String> members = new HashSet<>(processes);
+        watches.values().forEach(watch -> checkWatch(watch.spec, members));
         roster = processes;
         factsChanged();
       } else if (!Set.copyOf(roster).equals(Set.copyOf(processes))) {
@@ -101,6 +104,7 @@ final class RunRecord {
   void addWatches(List<WatchSpec> specs) {
     Set<String> names = new HashSet<>();
     List<WatchSpec> fresh = new ArrayList<>();
+    Set<String> members = roster == null ? null : new HashSet<>(roster);
     for (WatchSpec spec : specs) {
       Refusals.checkName("watch", spec.name());
       if (!names.add(spec.name())) {
@@ -108,7 +112,7 @@ final class RunRecord {
       }
       WatchRecord existing = watches.get(spec.name());
       if (existing == null) {
-        checkWatch(spec, roster);
+        checkWatch(spec, members);
         fresh.add(spec);
       } else if (!existing.spec.equals(spec)) {
         throw new BadInputException(
@@ -121,6 +125,7 @@ final class RunRecord {
       watch.arm(++lastWatchId, spec);
       watches.put(spec.name(), watch);
     }
+    watchesById = null;
   }
 
   private static void checkWatch(WatchSpec spec, @Nullable Collection<String> roster) {
@@ -137,6 +142,7 @@ final class RunRecord {
   void removeWatches(List<String> names) {
     names.forEach(this::watch);
     names.forEach(watches::remove);
+    watchesById = null;
   }
 
   void rearm(String watchName, long sinceMicros) {
@@ -144,6 +150,7 @@ final class RunRecord {
     var spec = new WatchSpec(watchName, watch.spec.condition(), sinceMicros);
     if (!spec.equals(watch.spec)) {
       watch.arm(++lastWatchId, spec);
+      watchesById = null;
     }
   }
 
@@ -156,7 +163,10 @@ final class RunRecord {
   }
 
   @Nullable WatchRecord findWatch(long watchId) {
-    return watches.values().stream().filter(w -> w.id() == watchId).findFirst().orElse(null);
+    if (watchesById == null) {
+      watchesById = watches.values().stream().collect(Collectors.toMap(WatchRecord::id, w -> w));
+    }
+    return watchesById.get(watchId);
   }
 
   /** A copy that is behind may not have seen the watch yet; that is not the same as gone. */
@@ -204,14 +214,18 @@ final class RunRecord {
     if (complete && finishedMicros == null) {
       throw new BadInputException("run \"" + name + "\" is not finished");
     }
+    int changes = 0;
     for (Listed history : histories) {
       Listed known = listed.get(history.history());
       if (known == null
           || history.length() > known.length()
           || (history.length() == known.length() && history.aliveMicros() > known.aliveMicros())) {
         listed.put(history.history(), history);
-        factsChanged();
+        changes++;
       }
+    }
+    if (changes > 0) {
+      factsChanged(changes);
     }
     if (complete) {
       confirm(host);
@@ -226,16 +240,17 @@ final class RunRecord {
   }
 
   void lose(Loss loss) {
-    boolean known =
-        losses.stream()
-            .anyMatch(
-                other ->
-                    Objects.equals(other.history(), loss.history())
-                        && (loss.history() != null || other.process().equals(loss.process())));
-    if (!known) {
+    if (lost == null) {
+      lost = losses.stream().map(RunRecord::subject).collect(Collectors.toCollection(HashSet::new));
+    }
+    if (lost.add(subject(loss))) {
       losses.add(loss);
       factsChanged();
     }
+  }
+
+  private static Object subject(Loss loss) {
+    return loss.history() == null ? loss.process() : loss.history();
   }
 
   void abandonHost(String host) {
@@ -250,6 +265,7 @@ final class RunRecord {
     if (state != HostState.ABANDONED) {
       hosts.put(host, HostState.ABANDONED);
       losses.add(new Loss(null, Gap.WHOLE_RUN, "host \"" + host + "\" was abandoned"));
+      lost = null;
       factsChanged();
     }
   }
@@ -262,8 +278,17 @@ final class RunRecord {
     }
   }
 
+  long factsVersion() {
+    return factsVersion;
+  }
+
   private void factsChanged() {
-    factsVersion++;
+    factsChanged(1);
+  }
+
+  /** Stored conclusions name a version, so replaying the log must always count alike. */
+  private void factsChanged(int changes) {
+    factsVersion += changes;
     facts = null;
     watches.values().forEach(WatchRecord::reopen);
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +22,13 @@ public record Gap(
 
   public static Gap late(String process, String reason) {
     return new Gap(process, reason, false, null, null, null);
+  }
+
+  /** Each gap of the lists, once. Shares of a watch mostly have the same, and maybe thousands. */
+  static List<Gap> union(List<List<Gap>> lists) {
+    List<Gap> first = lists.get(0);
+    return lists.stream().allMatch(first::equals)
+        ? first
+        : lists.stream().flatMap(List::stream).distinct().toList();
   }
 }

@@ -1,6 +1,9 @@
 package io.cutwatch.model;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,15 @@ public record RunFacts(
     List<Listed> listed,
     List<Loss> losses) {
   public static final RunFacts NONE = new RunFacts(0, null, false, List.of(), List.of(), List.of());
+
+  /** Those of these processes that the roster lacks, in order. None while it is not known. */
+  public List<String> offRoster(Stream<String> processes) {
+    if (roster == null) {
+      return List.of();
+    }
+    Set<String> members = new HashSet<>(roster);
+    return processes.filter(p -> !p.isEmpty() && !members.contains(p)).distinct().sorted().toList();
+  }
 
   /**
    * A history as its host listed it. If the byte at {@code length} closes or seals it, it is final.

@@ -62,7 +62,7 @@ public record WatchProgress(
         worst.watch,
         worst.lagBytes,
         waitingFor,
-        split.stream().flatMap(share -> share.gaps.stream()).distinct().toList(),
+        Gap.union(split.stream().map(WatchProgress::gaps).toList()),
         TermCount.highest(split.stream().flatMap(share -> share.terms.stream())),
         0,
         1);

@@ -1,7 +1,5 @@
 package io.cutwatch.node;
 
-import io.cutwatch.history.CorruptHistoryException;
-import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Checkers;
@@ -12,7 +10,7 @@ import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
-import java.io.UncheckedIOException;
+import io.cutwatch.store.StoreStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +22,7 @@ final class LocalPeer implements Peer {
   private final Histories histories;
   private final Checkers checkers;
   private final Insights insights;
+  private final ProcessNames names;
   private final Supplier<NodeHealth.Quorum> quorum;
 
   LocalPeer(
@@ -35,6 +34,7 @@ final class LocalPeer implements Peer {
     this.insights = insights;
     this.directory = directory;
     this.histories = histories;
+    names = new ProcessNames(histories);
     this.checkers = checkers;
     this.quorum = quorum;
   }
@@ -46,8 +46,13 @@ final class LocalPeer implements Peer {
         quorum.get(),
         directory.toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        histories.status(),
+        NodeHealth.Store.of(histories.status()),
         checkers.health());
+  }
+
+  @Override
+  public List<StoreStatus.Host> hosts() {
+    return histories.status().hosts();
   }
 
   @Override
@@ -84,20 +89,8 @@ final class LocalPeer implements Peer {
         run, (ignored, id, length, alive) -> unnamed.add(new Held(id, "", length, alive)));
     return unnamed.stream()
         .filter(held -> held.length() > 0)
-        .map(h -> new Held(h.history(), processOf(run, h), h.length(), h.aliveMicros()))
+        .map(h -> new Held(h.history(), names.of(run, h), h.length(), h.aliveMicros()))
         .toList();
-  }
-
-  /** Empty while the history's first record is not all here, or if it is damaged. */
-  private String processOf(String run, Held held) {
-    int length = (int) Math.min(held.length(), HistoryDecoder.MAX_RECORD_BYTES);
-    try {
-      var decoder = new HistoryDecoder();
-      decoder.feed(read(run, held.history(), 0, length), 0, length);
-      return decoder.next() == HistoryDecoder.INCOMPLETE ? "" : decoder.text();
-    } catch (CorruptHistoryException | UncheckedIOException e) {
-      return "";
-    }
   }
 
   @Override

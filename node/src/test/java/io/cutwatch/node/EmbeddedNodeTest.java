@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutwatch.api.FullReport;
 import io.cutwatch.api.Json;
+import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
@@ -15,6 +16,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.report.TextReport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +53,31 @@ class EmbeddedNodeTest {
       assertThat(node.report("r", 0).watches())
           .extracting(WatchReport::verdict)
           .containsExactly(Verdict.DETECTED, Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aProcessOffTheRosterBindsVariablesAndIsNamed(@TempDir Path root) {
+    Path spool = root.resolve("spool");
+    var two = new WatchSpec("two", "up@$x AND up@$y", null);
+    var all = new WatchSpec("all", "ALL up@*", null);
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", new RunStart(List.of("a"), List.of(), List.of(two, all)));
+      for (String process : List.of("a", "stray")) {
+        try (Probe probe = Probe.builder(process).run("r").spool(spool).open()) {
+          probe.flag("up").set(true);
+        }
+      }
+      TestCluster.eventually(
+          "status names it", () -> node.status().runs().get(0).offRoster().contains("stray"));
+      node.finishRun("r", RunFinish.of(null));
+      assertThat(node.awaitVerdicts("r", TestCluster.PATIENCE)).isTrue();
+      Report report = node.report("r", 1);
+      assertThat(report.offRoster()).containsExactly("stray");
+      assertThat(TextReport.summary(report)).contains("Not on the roster", "stray");
+      assertThat(report.watches())
+          .extracting(watch -> watch.detections().get(0).detection().cut().size())
+          .containsExactly(2, 1);
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.List;
 
 /** What a report says of each watch, in which order, and how much of a long list it shows. */
 final class Layout {
+  private static final int NAMED_OFF_ROSTER = 3;
+
   private final Page page;
   private final int maxRows;
 
@@ -36,7 +38,16 @@ final class Layout {
     return Units.count(report.watches().size(), "watch")
         + (counts.isEmpty() ? "" : ": " + String.join(", ", counts))
         + "."
-        + state;
+        + state
+        + (report.offRoster().isEmpty() ? "" : " " + offRoster(report.offRoster()));
+  }
+
+  static String offRoster(List<String> processes) {
+    List<String> shown = processes.stream().limit(NAMED_OFF_ROSTER).map(SafeText::of).toList();
+    int more = processes.size() - shown.size();
+    return "Not on the roster, so bound by variables but left out of ALL: "
+        + String.join(", ", shown)
+        + (more == 0 ? "." : " and " + Units.number(more) + " more.");
   }
 
   void watch(WatchReport watch) {

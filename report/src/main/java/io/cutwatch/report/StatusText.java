@@ -8,6 +8,7 @@ import java.util.Objects;
 /** A cluster's status as plain text. Of hosts and processes it shows those furthest behind. */
 public final class StatusText {
   private static final int MAX_ROWS = 8;
+  private static final int MAX_CHECKERS = 3;
 
   private StatusText() {}
 
@@ -17,7 +18,8 @@ public final class StatusText {
     for (Status.Run run : status.runs()) {
       text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
           .append(watches(run.watches()))
-          .append(processes(run.processes()));
+          .append(processes(run.processes()))
+          .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
     }
     return text.toString();
   }
@@ -64,7 +66,9 @@ public final class StatusText {
           watch.name(),
           Units.number(watch.detections()),
           Units.bytes(watch.lagBytes()),
-          String.join(" ", watch.checkers()),
+          watch.checkers().size() <= MAX_CHECKERS
+              ? String.join(" ", watch.checkers())
+              : Units.count(watch.checkers().size(), "node"),
           watch.waitingFor());
     }
     return table.text("  ");

@@ -156,6 +156,6 @@ class ReportsTest {
             List.of(new TermCount("leadr@east", 0, "leader")),
             0,
             List.of());
-    return new Report("nightly", true, true, 4, List.of(detected, incomplete));
+    return new Report("nightly", true, true, 4, List.of(detected, incomplete), List.of());
   }
 }

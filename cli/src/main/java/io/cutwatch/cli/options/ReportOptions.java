@@ -154,7 +154,8 @@ public final class ReportOptions {
               watch.detectionCount(),
               count == 0 ? List.of() : debugger.detections(run, watch.name(), after, count)));
     }
-    return new Report(run, whole.finished(), whole.settled(), whole.lastSequence(), watches);
+    return new Report(
+        run, whole.finished(), whole.settled(), whole.lastSequence(), watches, whole.offRoster());
   }
 
   private static WatchReport find(Report report, String name) {

@@ -2,9 +2,11 @@ package io.cutwatch.ledger.raft;
 
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.ConclusionBatches;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.PacedListeners;
 import io.cutwatch.ledger.raft.LedgerStatus.Role;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
@@ -47,6 +49,8 @@ public final class RaftLedger implements Ledger {
   private final Courier courier;
   private final Barriers barriers;
   private final Replica replica;
+  private final PacedListeners listeners = new PacedListeners();
+  private final ConclusionBatches conclusions;
   private final Acquaintances acquaintances;
   private final Supervisor supervisor;
   private final List<Thread> threads = new ArrayList<>();
@@ -59,6 +63,8 @@ public final class RaftLedger implements Ledger {
     courier = new Courier(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
+    replica.state().addListener(listeners);
+    conclusions = new ConclusionBatches(replica.state(), this::submit);
     acquaintances = new Acquaintances(config, rpc);
     supervisor =
         new Supervisor(
@@ -100,6 +106,9 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public CompletableFuture<Void> submit(UUID request, Command command) {
+    if (command instanceof Command.Conclude conclude) {
+      return conclusions.submit(conclude);
+    }
     byte[] entry = Codec.encode(new LogEntry(request, command));
     if (entry.length > LogEntry.MAX_BYTES) {
       return CompletableFuture.failedFuture(
@@ -131,12 +140,12 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public void addListener(LedgerListener listener) {
-    replica.state().addListener(listener);
+    listeners.add(listener);
   }
 
   @Override
   public void removeListener(LedgerListener listener) {
-    replica.state().removeListener(listener);
+    listeners.remove(listener);
   }
 
   /**
@@ -295,6 +304,7 @@ public final class RaftLedger implements Ledger {
   public void close() {
     stop.raise();
     submitter.close();
+    listeners.close();
     rpc.close();
     try {
       for (Thread thread : threads) {

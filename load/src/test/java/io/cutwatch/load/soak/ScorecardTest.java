@@ -51,7 +51,8 @@ class ScorecardTest {
 
   private Answers finish(WatchReport... watches) {
     return card.finish(
-        List.of(Watches.DOUBLE_LOCK, QUIET), new Report("r", true, true, 0, List.of(watches)));
+        List.of(Watches.DOUBLE_LOCK, QUIET),
+        new Report("r", true, true, 0, List.of(watches), List.of()));
   }
 
   private Answers finish() {

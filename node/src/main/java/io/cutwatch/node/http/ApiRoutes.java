@@ -75,7 +75,13 @@ public final class ApiRoutes implements Routes {
         "/api/rearm",
         change((d, r) -> d.rearmWatch(run(r), text(r, "watch"), number(r, "since_micros"))));
 
-    routes.get("/api/report", query(r -> debugger.report(run(r), limit(r))));
+    routes.get(
+        "/api/report",
+        query(
+            r ->
+                debugger
+                    .report(run(r), limit(r))
+                    .withGapsUpTo(count(r, "gaps", Integer.MAX_VALUE))));
     routes.get(
         "/api/detections",
         query(

@@ -57,6 +57,11 @@ public final class Metrics implements Routes {
   }
 
   private static void addRun(Status.Run run, Gauges gauges) {
+    gauges.add(
+        "run_off_roster",
+        "Processes that its roster lacks",
+        Labels.of("run", run.name()),
+        run.offRoster().size());
     for (Status.Watch watch : run.watches()) {
       Labels labels = Labels.of("run", run.name(), "watch", watch.name());
       gauges.add(

@@ -3,6 +3,7 @@ package io.cutwatch.node.http;
 import static io.cutwatch.node.http.Routes.answer;
 import static io.cutwatch.node.http.Routes.text;
 
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.node.peers.Peer;
 import io.javalin.config.RoutesConfig;
 
@@ -17,6 +18,7 @@ public final class PeerRoutes implements Routes {
   @Override
   public void addTo(RoutesConfig routes) {
     routes.get("/peer/health", request -> answer(request, local.health()));
+    routes.get("/peer/hosts", request -> answer(request, local.hosts()));
     routes.get("/peer/index", request -> answer(request, local.index(text(request, "run"))));
     routes.get(
         "/peer/explain", request -> answer(request, local.explain(Routes.question(request))));
@@ -30,7 +32,10 @@ public final class PeerRoutes implements Routes {
                     text(request, "run"),
                     Routes.number(request, "edition", 0),
                     Routes.number(request, "offset", 0))));
-    routes.get("/peer/progress", request -> answer(request, local.progress(text(request, "run"))));
+    // In the ledger's form, which writes the gaps that all watches share only once.
+    routes.get(
+        "/peer/progress",
+        request -> answer(request, Codec.encode(local.progress(text(request, "run")))));
     routes.get(
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
     routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));

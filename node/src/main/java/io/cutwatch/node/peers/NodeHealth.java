@@ -6,11 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's account of itself to its peers. */
 public record NodeHealth(
-    Quorum quorum,
-    long diskFreeBytes,
-    long heapUsedBytes,
-    StoreStatus store,
-    List<Checking> checkers) {
+    Quorum quorum, long diskFreeBytes, long heapUsedBytes, Store store, List<Checking> checkers) {
 
   /**
    * Its part in the ledger.
@@ -19,6 +15,13 @@ public record NodeHealth(
    * @param waitingFor in plain words; empty if all is well
    */
   public record Quorum(boolean inTouch, boolean leader, String waitingFor) {}
+
+  /** As in {@link StoreStatus}. */
+  public record Store(long diskBytes, int missingCopies, @Nullable String problem) {
+    public static Store of(StoreStatus status) {
+      return new Store(status.diskBytes(), status.missingCopies(), status.problem());
+    }
+  }
 
   /**
    * One of its checkers.

@@ -3,6 +3,7 @@ package io.cutwatch.node.peers;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.Loan;
+import io.cutwatch.store.StoreStatus;
 import java.util.List;
 
 /** What one node can say from its own state, without asking any other. It throws if it cannot. */
@@ -18,7 +19,11 @@ public interface Peer {
     NONE
   }
 
+  /** Small, whatever the cluster's size, since nodes keep asking each other for it. */
   NodeHealth health();
+
+  /** The shippers that are connected to it. */
+  List<StoreStatus.Host> hosts();
 
   Index index(String run);
 

@@ -1,10 +1,12 @@
 package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.Lender;
 import io.cutwatch.node.checkpoints.Loan;
+import io.cutwatch.store.StoreStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,6 +25,11 @@ public final class RemotePeer implements Peer {
   @Override
   public NodeHealth health() {
     return get(NodeHealth.class, "/peer/health");
+  }
+
+  @Override
+  public List<StoreStatus.Host> hosts() {
+    return List.of(get(StoreStatus.Host[].class, "/peer/hosts"));
   }
 
   @Override
@@ -50,7 +57,8 @@ public final class RemotePeer implements Peer {
 
   @Override
   public List<WatchProgress> progress(String run) {
-    return List.of(get(WatchProgress[].class, HttpNode.target("/peer/progress", "run", run)));
+    byte[] packed = get(byte[].class, HttpNode.target("/peer/progress", "run", run));
+    return List.of(Codec.decode(packed, WatchProgress[].class));
   }
 
   @Override

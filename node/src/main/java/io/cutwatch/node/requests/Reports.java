@@ -12,6 +12,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.NodeHealth;
@@ -44,7 +45,9 @@ final class Reports {
     int limit = Math.min(detectionsPerWatch, MAX_DETECTIONS / Math.max(1, run.watches().size()));
     List<WatchReport> watches =
         run.watches().stream().map(w -> report(run, w, progress.get(w.name()), limit)).toList();
-    return new Report(name, run.facts().finished(), isSettled(run), run.detections(), watches);
+    RunFacts facts = run.facts();
+    List<String> offRoster = facts.offRoster(facts.listed().stream().map(RunFacts.Listed::process));
+    return new Report(name, facts.finished(), isSettled(run), run.detections(), watches, offRoster);
   }
 
   private Map<String, WatchProgress> progress(String run) {

@@ -76,8 +76,8 @@ final class StatusSurvey {
   private List<Status.Host> hosts() {
     Map<String, Status.Host> hosts = new TreeMap<>();
     ledger.hosts().forEach(host -> hosts.put(host, new Status.Host(host, false, 0)));
-    for (NodeHealth node : health.values()) {
-      for (StoreStatus.Host host : node.store().hosts()) {
+    for (List<StoreStatus.Host> connected : peers.ask(health.keySet(), Peer::hosts).values()) {
+      for (StoreStatus.Host host : connected) {
         hosts.put(host.host(), new Status.Host(host.host(), true, host.unconfirmedBytes()));
       }
     }
@@ -91,14 +91,13 @@ final class StatusSurvey {
             .map(Map.Entry::getKey)
             .toList();
     Map<String, WatchProgress> progress = peers.progress(run.name(), checkers);
-    // A checking node has every history, so the others need not be asked.
-    List<Peer.Held> histories =
-        peers.histories(run.name(), checkers.isEmpty() ? health.keySet() : checkers);
+    List<Peer.Held> histories = peers.histories(run.name(), health.keySet());
     return new Status.Run(
         run.name(),
         run.facts().finished(),
         run.watches().stream().map(w -> watch(w, checkers, progress.get(w.name()))).toList(),
-        histories.stream().map(StatusSurvey::process).toList());
+        histories.stream().map(StatusSurvey::process).toList(),
+        run.facts().offRoster(histories.stream().map(Peer.Held::process)));
   }
 
   private static Status.Watch watch(

@@ -6,7 +6,6 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.Comparator;
@@ -85,7 +84,7 @@ class PlacementTest {
         new NodeHealth.Quorum(true, false, ""),
         0,
         0,
-        new StoreStatus(0, 0, 0, 0, null, List.of()),
+        new NodeHealth.Store(0, 0, null),
         List.of(new NodeHealth.Checking("r", behind, null, 0)));
   }
 }

@@ -6,7 +6,7 @@ import { showDetections } from "./detections.js";
 import { update } from "./dom.js";
 import { forgetExplanation, showExplanation } from "./explanation.js";
 import { linkTo, place } from "./place.js";
-import { showRuns, showWatches } from "./watches.js";
+import { GAPS_FETCHED, showRuns, showWatches } from "./watches.js";
 
 const RUN_REFRESH_MS = 1000;
 const STATUS_REFRESH_MS = 3000;
@@ -40,7 +40,7 @@ async function refreshRun() {
     const first = runs.findLast((run) => !run.finished) ?? runs.at(-1);
     return first && location.replace(linkTo({ run: first.name }));
   }
-  const report = await get("report", { run: here.run, limit: 0 });
+  const report = await get("report", { run: here.run, limit: 0, gaps: GAPS_FETCHED });
   if (isCurrent()) {
     showWatches(report, status, here);
     showExplanation(report, here);

@@ -4,6 +4,9 @@ import { badge, html, update } from "./dom.js";
 import { linkTo } from "./place.js";
 import { bytes, count, time } from "./units.js";
 
+// Each watch may have a gap for each of thousands of processes.
+export const GAPS_FETCHED = 20;
+
 const MAX_GAPS = 3;
 const USUAL_WHILE_LIVE = ["run not finished", "roster not known"];
 
@@ -31,12 +34,13 @@ export function showWatches(report, status, here) {
 function watchRow(report, watch, progress, here) {
   const chosen = watch.name === here.watch;
   const gaps = watch.gaps.filter((gap) => report.finished || !USUAL_WHILE_LIVE.includes(gap.reason));
+  const atLeast = watch.gaps.length === GAPS_FETCHED ? "at least " : "";
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
     watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,
     !report.settled && (chosen || progress?.lag_bytes > 0) && progress
       && `lag ${bytes(progress.lag_bytes)}`,
-    !chosen && gaps.length > 0 && count(gaps.length, "gap"),
+    !chosen && gaps.length > 0 && atLeast + count(gaps.length, "gap"),
     chosen && !report.settled && progress?.waiting_for && `waits for ${progress.waiting_for}`,
   ];
   const isWatching = watch.verdict === "incomplete" && !report.finished && gaps.length === 0;
@@ -50,7 +54,7 @@ function watchRow(report, watch, progress, here) {
     chosen && gaps.slice(0, MAX_GAPS).map((gap) =>
       html("div", { class: "gap" }, gap.process === "*" ? "" : `${gap.process}: `, gap.reason)),
     chosen && gaps.length > MAX_GAPS
-      && html("div", { class: "gap" }, `and ${count(gaps.length - MAX_GAPS, "more gap")}`),
+      && html("div", { class: "gap" }, `and ${atLeast}${count(gaps.length - MAX_GAPS, "more gap")}`),
     chosen && !report.finished && html("button", {
       "data-action": "rearm",
       "data-watch": watch.name,

@@ -1,0 +1,51 @@
+package io.cutwatch.node;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Peer;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Whose each history is. It remembers, or every status would read from each history's file. */
+final class ProcessNames {
+  private static final int MAX_REMEMBERED = 200_000;
+
+  private final Histories histories;
+  private final Map<Key, String> known = new ConcurrentHashMap<>();
+
+  private record Key(String run, long history) {}
+
+  ProcessNames(Histories histories) {
+    this.histories = histories;
+  }
+
+  /** Empty while the history's first record is not all here, or if it is damaged. */
+  String of(String run, Peer.Held held) {
+    var key = new Key(run, held.history());
+    String name = known.get(key);
+    if (name == null) {
+      name = read(run, held);
+      if (known.size() >= MAX_REMEMBERED) {
+        known.clear();
+      }
+      if (!name.isEmpty()) {
+        known.put(key, name);
+      }
+    }
+    return name;
+  }
+
+  private String read(String run, Peer.Held held) {
+    byte[] start = new byte[(int) Math.min(held.length(), HistoryDecoder.MAX_RECORD_BYTES)];
+    try {
+      histories.read(run, held.history(), 0, start, start.length);
+      var decoder = new HistoryDecoder();
+      decoder.feed(start, 0, start.length);
+      return decoder.next() == HistoryDecoder.INCOMPLETE ? "" : decoder.text();
+    } catch (CorruptHistoryException | UncheckedIOException e) {
+      return "";
+    }
+  }
+}
