@@ -10,11 +10,15 @@ import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
 import io.cutwatch.watch.Names;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
 /** The stored histories of a run, to derive the proofs of detections that were fetched before. */
 final class Proofs {
+  private static final Verification REMOVED =
+      new Verification(Verification.Outcome.UNPROVEN, "its watch has been removed");
+
   private final Verifier verifier;
   private final Map<String, String> conditions = new HashMap<>();
 
@@ -31,11 +35,19 @@ final class Proofs {
     return found.get(0);
   }
 
-  Verification verify(Detection detection) {
-    if (!conditions.containsKey(detection.watch())) {
-      return new Verification(Verification.Outcome.UNPROVEN, "its watch has been removed");
-    }
-    return verifier.verify(watchOf(detection), detection);
+  /** Gives the results in the same order. */
+  List<Verification> verify(List<Detection> detections) {
+    List<Verifier.Claim> claims =
+        detections.stream()
+            .filter(this::hasWatch)
+            .map(detection -> new Verifier.Claim(watchOf(detection), detection))
+            .toList();
+    Iterator<Verification> results = verifier.verify(claims).iterator();
+    return detections.stream().map(found -> hasWatch(found) ? results.next() : REMOVED).toList();
+  }
+
+  private boolean hasWatch(Detection detection) {
+    return conditions.containsKey(detection.watch());
   }
 
   Map<String, Long> clock(Detection detection, String process) {

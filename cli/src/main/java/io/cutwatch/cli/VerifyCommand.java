@@ -9,6 +9,8 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.verify.Verification;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -28,6 +30,9 @@ import picocli.CommandLine.Parameters;
     footer = {"  cutwatch verify nightly-41", "  cutwatch verify nightly-41 --detection 17"})
 final class VerifyCommand implements Callable<Integer> {
   private static final int PAGE = 1_000;
+
+  /** The histories are read anew for each batch, so a batch is as large as memory easily allows. */
+  private static final int BATCH_CLOCK_ENTRIES = 300_000;
 
   @Parameters(paramLabel = "RUN", converter = NameConverter.class)
   String run;
@@ -61,22 +66,44 @@ final class VerifyCommand implements Callable<Integer> {
         verify(debugger, List.of(Proofs.detection(debugger, run, number)));
         return status;
       }
-      List<Reported> page = debugger.detections(run, watch, 0, PAGE);
-      if (page.isEmpty()) {
+      List<Reported> batch = batchAfter(debugger, 0);
+      if (batch.isEmpty()) {
         Terminal.tell("there is no detection to verify");
       }
-      while (!page.isEmpty()) {
-        verify(debugger, page);
-        page = debugger.detections(run, watch, page.get(page.size() - 1).sequence(), PAGE);
+      while (!batch.isEmpty()) {
+        verify(debugger, batch);
+        batch = batchAfter(debugger, batch.get(batch.size() - 1).sequence());
       }
     }
     return status;
   }
 
+  private List<Reported> batchAfter(Debugger debugger, long sequence) {
+    List<Reported> batch = new ArrayList<>();
+    long after = sequence;
+    for (long entries = 0; entries < BATCH_CLOCK_ENTRIES; ) {
+      List<Reported> page = debugger.detections(run, watch, after, PAGE);
+      if (page.isEmpty()) {
+        break;
+      }
+      batch.addAll(page);
+      after = page.get(page.size() - 1).sequence();
+      entries +=
+          page.stream()
+              .flatMap(reported -> reported.detection().cut().stream())
+              .mapToLong(entry -> 1 + entry.clock().size())
+              .sum();
+    }
+    return batch;
+  }
+
   private void verify(Debugger debugger, List<Reported> detections) {
-    Proofs proofs = new Proofs(debugger, run);
+    Iterator<Verification> results =
+        new Proofs(debugger, run)
+            .verify(detections.stream().map(Reported::detection).toList())
+            .iterator();
     for (Reported reported : detections) {
-      Verification verification = proofs.verify(reported.detection());
+      Verification verification = results.next();
       print(
           new Result(
               reported.sequence(),

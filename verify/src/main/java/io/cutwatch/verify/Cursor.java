@@ -9,36 +9,60 @@ import static io.cutwatch.probe.internal.HistoryFormat.PEER;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Walks forward over one stored history, a buffer at a time. It starts on the first record. */
+/** Walks forward over one stored history. */
 final class Cursor {
-  /** Shared by the cursors on all histories, which a walk over a causal past has open at once. */
-  private static final int ALL_BUFFERS_BYTES = 64 << 20;
-
-  private static final int MAX_BUFFER_BYTES = 1 << 20;
+  /** All that a cursor needs to go on after some record. */
+  record Place(
+      long offset,
+      boolean direct,
+      long time,
+      long position,
+      long wall,
+      int peers,
+      int flags,
+      boolean ended) {}
 
   final HistoryDecoder record = new HistoryDecoder();
-  private final StoredRun run;
-  private final long history;
-  private final long length;
-  private final int bufferBytes;
-  private final List<Long> peers = new ArrayList<>();
-  private final List<String> flags = new ArrayList<>();
-  private long bufferOffset;
-  private long bufferEnd;
+  private final Tape tape;
+  private long windowOffset;
+  private long windowEnd;
+  private int peers;
+  private int flags;
   private long timeBefore;
   private int type;
   private boolean ended;
 
-  Cursor(StoredRun run, long history) {
-    this.run = run;
-    this.history = history;
-    length = run.lengths().getOrDefault(history, 0L);
-    int share = ALL_BUFFERS_BYTES / Math.max(1, run.lengths().size());
-    bufferBytes = Math.min(MAX_BUFFER_BYTES, Math.max(HistoryDecoder.MAX_RECORD_BYTES, share));
+  /** Starts on the record after this place, or with none, on the first. */
+  Cursor(Tape tape, @Nullable Place place) {
+    this.tape = tape;
+    if (place != null) {
+      record.resume(place.direct, place.time, place.position, place.wall);
+      windowOffset = place.offset;
+      windowEnd = place.offset;
+      peers = place.peers;
+      flags = place.flags;
+      ended = place.ended;
+    }
     next();
+  }
+
+  /** Just after the present record. */
+  long offset() {
+    return windowOffset + record.offset();
+  }
+
+  Place place() {
+    return new Place(
+        offset(),
+        record.direct(),
+        record.time(),
+        record.position(),
+        record.wall(),
+        peers,
+        flags,
+        ended);
   }
 
   /** False once the stored records are used up. The decoder then keeps its last numbers. */
@@ -58,14 +82,14 @@ final class Cursor {
   void next() {
     timeBefore = record.time();
     type = record.next();
-    if (type == INCOMPLETE && bufferEnd < length) {
+    if (type == INCOMPLETE && windowEnd < tape.length) {
       refill();
       type = record.next();
     }
-    if (type == PEER) {
-      peers.add(record.id());
-    } else if (type == FLAG) {
-      flags.add(record.text());
+    if (type == PEER && ++peers > tape.peerPlaces.size()) {
+      tape.addPeer(record.id());
+    } else if (type == FLAG && ++flags > tape.flags.size()) {
+      tape.flags.add(record.text());
     }
     if (hasRecord()) {
       ended = type == MARK && record.argument() != MARK_ALIVE;
@@ -73,30 +97,32 @@ final class Cursor {
   }
 
   private void refill() {
-    bufferOffset += record.offset();
-    bufferEnd = Math.min(length, bufferOffset + bufferBytes);
-    byte[] bytes = run.reader().read(history, bufferOffset, (int) (bufferEnd - bufferOffset));
-    record.feed(bytes, 0, bytes.length);
+    long offset = offset();
+    Tape.Window window = tape.windowAt(offset);
+    windowOffset = window.offset();
+    windowEnd = window.end();
+    record.feed(window.bytes(), (int) (offset - windowOffset), window.bytes().length);
   }
 
   /** Whether the records are used up, and there will never be more. */
   boolean isFinal() {
-    return !hasRecord() && ended && run.finished();
+    return !hasRecord() && ended && tape.finished;
   }
 
-  long peer() {
-    return declared(peers);
+  /** The sender's place in {@link Tape#peers}. */
+  int peer() {
+    return tape.peerPlaces.get(declared(peers));
   }
 
   String flag() {
-    return declared(flags);
+    return tape.flags.get(declared(flags));
   }
 
-  private <T> T declared(List<T> table) {
-    if (record.argument() >= table.size()) {
+  private int declared(int count) {
+    if (record.argument() >= count) {
       throw new CorruptHistoryException(
-          "history " + HistoryIds.format(history) + " uses a number that it never gave out");
+          "history " + HistoryIds.format(tape.history) + " uses a number that it never gave out");
     }
-    return table.get((int) record.argument());
+    return (int) record.argument();
   }
 }

@@ -2,9 +2,10 @@ package io.cutwatch.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.verify.Verification.Outcome;
 
-/** Ends a verification at the first thing that does not check out. */
+/** Something in a detection that does not check out. */
 final class Objection extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
@@ -21,6 +22,14 @@ final class Objection extends RuntimeException {
 
   static Objection unproven(String reason) {
     return new Objection(Outcome.UNPROVEN, reason);
+  }
+
+  static Objection unreadable(CorruptHistoryException cause) {
+    return unproven("a history cannot be read: " + cause.getMessage());
+  }
+
+  boolean refutes() {
+    return outcome == Outcome.REFUTED;
   }
 
   Verification verification() {

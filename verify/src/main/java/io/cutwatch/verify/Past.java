@@ -1,70 +1,87 @@
 package io.cutwatch.verify;
 
-import static io.cutwatch.history.HistoryDecoder.HEARD;
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
-
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
-/**
- * The causal past of some points, as a Lamport time for each history. Each history is read once,
- * from its start up to that time, and whatever it had heard by then raises the others.
- */
+/** The causal past of some points, as a Lamport time for each history. */
 final class Past {
+  private record Point(long history, long time) {}
+
+  private final LongFunction<Moments> histories;
   private final Map<Long, Long> reached = new HashMap<>();
   private final Map<Long, Long> damagedAt = new HashMap<>();
+  private final Queue<Point> unread =
+      new PriorityQueue<>(Comparator.comparingLong(Point::time).reversed());
   private long hiddenUpTo;
 
   /**
-   * @param points a Lamport time for each of some histories
-   * @param transitive false to read only those histories, which is enough for vector stamps
+   * It has only the points, a Lamport time for each of some histories, until it is told to read.
    */
-  Past(StoredRun run, Map<Long, Long> points, boolean transitive) {
-    reached.putAll(points);
-    Map<Long, Cursor> cursors = new HashMap<>();
-    Set<Long> behind = new LinkedHashSet<>(points.keySet());
-    while (!behind.isEmpty()) {
-      long history = behind.iterator().next();
-      behind.remove(history);
-      long upTo = transitive ? reached(history) : points.getOrDefault(history, 0L);
-      Cursor cursor =
-          transitive
-              ? cursors.computeIfAbsent(history, id -> new Cursor(run, id))
-              : new Cursor(run, history);
-      read(history, cursor, upTo, transitive ? behind : new HashSet<>());
+  Past(LongFunction<Moments> histories, Map<Long, Long> points) {
+    this.histories = histories;
+    points.forEach(this::raise);
+  }
+
+  /** Reads only the points' own histories, which is enough for vector stamps. */
+  Past readPoints() {
+    List.copyOf(unread).forEach(this::read);
+    return this;
+  }
+
+  Past readAll() {
+    return readUntil(history -> false);
+  }
+
+  /** Reads just enough to tell how much it has of these histories. */
+  Past readFor(Collection<Long> wanted) {
+    Set<Long> unsettled = new HashSet<>(wanted);
+    return readUntil(history -> unsettled.remove(history) && unsettled.isEmpty());
+  }
+
+  /**
+   * Latest first. A record has heard only what is older than itself, so nothing can raise a history
+   * once its turn has come, and each is read once.
+   */
+  private Past readUntil(LongPredicate isLast) {
+    for (Point point = unread.poll(); point != null; point = unread.poll()) {
+      if (point.time == reached(point.history)) {
+        if (isLast.test(point.history)) {
+          break;
+        }
+        read(point);
+      }
+    }
+    return this;
+  }
+
+  private void read(Point point) {
+    Moments history = histories.apply(point.history);
+    Moment moment = history.at(point.time);
+    for (int peer = 0; peer < moment.heard.length; peer++) {
+      if (moment.heard[peer] > 0) {
+        raise(history.tape.peers.get(peer), moment.heard[peer]);
+      }
+    }
+    hiddenUpTo = Math.max(hiddenUpTo, moment.missingUpTo - 1);
+    if (moment.damagedAt > 0) {
+      damagedAt.put(point.history, moment.damagedAt);
     }
   }
 
-  private void read(long history, Cursor cursor, long upTo, Set<Long> raised) {
-    for (; cursor.hasRecord(); cursor.next()) {
-      int type = cursor.type();
-      long time = type == HEARD ? cursor.record.heardAt() : cursor.record.time();
-      if (type == SKIP && cursor.timeBefore() < upTo) {
-        missing(history, Math.min(time, upTo));
-      }
-      if (time > upTo) {
-        return;
-      }
-      if (type == DAMAGE) {
-        damagedAt.put(history, time);
-      } else if (type == HEARD && cursor.record.sentAt() > reached(cursor.peer())) {
-        reached.put(cursor.peer(), cursor.record.sentAt());
-        raised.add(cursor.peer());
-      }
+  private void raise(long history, long time) {
+    if (time > reached(history)) {
+      reached.put(history, time);
+      unread.add(new Point(history, time));
     }
-    if (cursor.record.time() < upTo) {
-      missing(history, upTo);
-    }
-  }
-
-  /** A missing record has heard only what is older than itself, and it may be a DAMAGE. */
-  private void missing(long history, long upTo) {
-    hiddenUpTo = Math.max(hiddenUpTo, upTo - 1);
-    damagedAt.put(history, upTo);
   }
 
   /** The latest time of the history that is known to be in this past. */
@@ -77,9 +94,8 @@ final class Past {
     return hiddenUpTo;
   }
 
-  /** Whether this past has every event of the other that is, or may be, an unreadable stamp. */
-  boolean hasAllDamageOf(Past other) {
-    return other.damagedAt.entrySet().stream()
-        .allMatch(damage -> reached(damage.getKey()) >= damage.getValue());
+  /** For each history, the time of the latest event that is, or may be, an unreadable stamp. */
+  Map<Long, Long> damage() {
+    return damagedAt;
   }
 }

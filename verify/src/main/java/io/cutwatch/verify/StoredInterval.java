@@ -1,11 +1,8 @@
 package io.cutwatch.verify;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.CutEntry;
@@ -15,93 +12,88 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The interval that an entry of a cut names, as its history has it. */
+/** The interval that an entry of a cut names, as an {@link IntervalReader} finds it. */
 final class StoredInterval {
+  /**
+   * The history at the position where the entry says that the interval starts.
+   *
+   * @param tainted it follows a stamp that could not be read
+   */
+  record Start(
+      String process,
+      boolean direct,
+      boolean scripted,
+      boolean tainted,
+      boolean afterGap,
+      long time,
+      long position,
+      long wall) {}
+
+  /**
+   * The ending event or, while there is none, the last record.
+   *
+   * @param aliveMicros as {@code micros}, but if a restart ends it, when the dead one was last seen
+   */
+  record End(long time, long until, boolean never, long micros, long aliveMicros) {}
+
   final CutEntry entry;
   final long history;
-  final boolean direct;
+  final Set<Need> part;
 
-  /** The start follows a stamp that could not be read. */
-  final boolean tainted;
+  private @Nullable Start start;
+  private @Nullable End end;
+  private @Nullable Objection objection;
 
-  final long startTime;
-  final @Nullable Long startMicros;
-
-  /** The Lamport time of the ending event or, while there is none, of the last record. */
-  final long endTime;
-
-  final long endMicros;
-
-  /** As {@link #endMicros}, but if a restart ends it, when the dead process was last seen. */
-  final long aliveMicros;
-
-  final long until;
-  final boolean neverEnds;
-
-  /** Reads the history to the interval's end, and objects if the entry misdescribes it. */
-  StoredInterval(StoredRun run, CutEntry entry, Set<Need> part) {
+  StoredInterval(CutEntry entry, Set<Need> part) {
     this.entry = entry;
+    this.part = part;
     history = HistoryIds.parse(entry.history());
-    Cursor cursor = new Cursor(run, history);
-    HistoryDecoder record = cursor.record;
-    if (!cursor.hasRecord()) {
-      throw Objection.unproven("the history of " + entry.process() + " is not in the store");
-    }
-    require(record.text().equals(Parts.nameOf(entry)), "is in the history of " + record.text());
-    direct = record.direct();
-    boolean scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-
-    PartState state = new PartState(part);
-    boolean afterDamage = false;
-    boolean afterGap = false;
-    while (record.position() < entry.from() && cursor.hasRecord()) {
-      cursor.next();
-      state.apply(cursor);
-      afterDamage |= cursor.type() == DAMAGE || cursor.type() == TAINT;
-      afterGap |= cursor.type() == GAP;
-    }
-    tainted = afterDamage;
-    startTime = record.time();
-    startMicros = entry.from() == 0 || record.wall() == NO_WALL ? null : record.wall();
-    checkStart(cursor, state, afterGap);
-
-    long wallBefore = record.wall();
-    while (state.holdsSince(entry.from()) && cursor.hasRecord()) {
-      wallBefore = record.wall();
-      cursor.next();
-      state.apply(cursor);
-    }
-    boolean open = !cursor.hasRecord();
-    endTime = record.time();
-    until = open ? record.position() + 1 : record.position();
-    neverEnds = cursor.isFinal();
-    // A shipper's sightings of a live process are not part of its history.
-    long sighted =
-        entry.open() && !scripted
-            ? Objects.requireNonNullElse(entry.endMicros(), NO_WALL)
-            : NO_WALL;
-    endMicros = open ? Math.max(sighted, record.wall()) : record.wall();
-    aliveMicros = cursor.type() == RESTART ? Math.max(sighted, wallBefore) : endMicros;
-    checkEnd(open);
   }
 
-  private void checkStart(Cursor cursor, PartState state, boolean afterGap) {
-    if (!cursor.hasRecord()) {
-      throw Objection.unproven(
-          "the stored history of " + entry.process() + " ends before its interval");
-    }
-    require(
-        cursor.record.position() == entry.from() && state.holdsSince(entry.from()),
-        "starts where the part does not hold");
-    require(Objects.equals(startMicros, entry.startMicros()), "starts at another wall time");
+  /**
+   * Why the entry misdescribes the interval, or cannot be checked. If null, both ends are known.
+   */
+  @Nullable Objection objection() {
+    return objection;
+  }
+
+  Start start() {
+    return requireNonNull(start);
+  }
+
+  End end() {
+    return requireNonNull(end);
+  }
+
+  @Nullable Long startMicros() {
+    return entry.from() == 0 || start().wall == NO_WALL ? null : start().wall;
+  }
+
+  void begin(Start found, PartState state) {
+    start = found;
+    require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
+    require(found.position == entry.from() && state.holds(), "starts where the part does not hold");
+    require(Objects.equals(startMicros(), entry.startMicros()), "starts at another wall time");
     // How many intervals a gap hides, and where the present one began, is unknown.
-    if (!afterGap) {
+    if (!found.afterGap) {
       require(state.startedAt() == entry.from(), "starts at position " + state.startedAt());
       require(state.intervalNumber() == entry.interval(), "is number " + state.intervalNumber());
     }
   }
 
-  private void checkEnd(boolean open) {
+  /** The cursor is on the ending event, or past the last record. */
+  void finish(Cursor cursor, long wallBefore) {
+    HistoryDecoder record = cursor.record;
+    boolean open = !cursor.hasRecord();
+    long until = open ? record.position() + 1 : record.position();
+    // A shipper's sightings of a live process are not part of its history.
+    long sighted =
+        entry.open() && !start().scripted
+            ? Objects.requireNonNullElse(entry.endMicros(), NO_WALL)
+            : NO_WALL;
+    long micros = open ? Math.max(sighted, record.wall()) : record.wall();
+    long aliveMicros = cursor.type() == RESTART ? Math.max(sighted, wallBefore) : micros;
+    end = new End(record.time(), until, cursor.isFinal(), micros, aliveMicros);
     require(
         entry.from() < entry.until() && entry.until() <= until,
         "is known to hold until position " + until);
@@ -110,10 +102,18 @@ final class StoredInterval {
         "does not end at position " + entry.until());
   }
 
+  /** The history gives out before this interval has been read. */
+  void giveUp(Objection why) {
+    if (objection == null && end == null) {
+      objection = why;
+    }
+  }
+
   private void require(boolean right, String otherwise) {
-    if (!right) {
-      throw Objection.refuted(
-          "interval " + entry.interval() + " of " + entry.process() + " " + otherwise);
+    if (!right && objection == null) {
+      objection =
+          Objection.refuted(
+              "interval " + entry.interval() + " of " + entry.process() + " " + otherwise);
     }
   }
 }

@@ -1,29 +1,29 @@
 package io.cutwatch.verify;
 
-import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Rechecks detections against the stored histories, with none of the checker's code or indexes.
  *
  * <p>It confirms that a detection is a true match and is rightly described, though not that it is
- * the earliest. It reads histories from their start, so time grows with the run; memory does not.
+ * the earliest. A call reads the histories twice, however many detections it is given: once for the
+ * intervals, and once for the clocks.
  */
 public final class Verifier {
+  /** A detection, and the watch that it is said to match. */
+  public record Claim(WatchSpec watch, Detection detection) {}
+
   private final StoredRun run;
 
   public Verifier(StoredRun run) {
@@ -31,22 +31,18 @@ public final class Verifier {
   }
 
   public Verification verify(WatchSpec watch, Detection detection) {
-    try {
-      Condition condition = ConditionParser.parse(watch.condition());
-      List<StoredInterval> cut = intervals(condition, detection);
-      checkWallTimes(cut, condition.withinMicros(), watch.sinceMicros());
-      int clocks = new ClockCheck(run, cut).check(detection.join());
-      return new Verification(
-          Outcome.VERIFIED,
-          "the stored histories give the same intervals, and no end precedes a start; "
-              + (clocks == cut.size()
-                  ? "every clock was recomputed"
-                  : "recomputed " + clocks + " of " + cut.size() + " clocks, and the join of all"));
-    } catch (Objection objection) {
-      return objection.verification();
-    } catch (CorruptHistoryException e) {
-      return new Verification(Outcome.UNPROVEN, "a history cannot be read: " + e.getMessage());
-    }
+    return verify(List.of(new Claim(watch, detection))).get(0);
+  }
+
+  /** Gives the results in the order of the claims. */
+  public List<Verification> verify(List<Claim> claims) {
+    List<Hearing> hearings = open(claims);
+    LongFunction<Moments> histories = histories();
+    hearings.stream()
+        .flatMap(hearing -> hearing.steps(histories).stream())
+        .sorted(Comparator.comparingLong(ClockCheck.Step::time))
+        .forEachOrdered(step -> step.check().run());
+    return hearings.stream().map(Hearing::result).toList();
   }
 
   /**
@@ -57,58 +53,37 @@ public final class Verifier {
    */
   public Map<String, Long> clock(WatchSpec watch, Detection detection, String process) {
     try {
-      List<StoredInterval> cut = intervals(ConditionParser.parse(watch.condition()), detection);
+      List<StoredInterval> cut = open(List.of(new Claim(watch, detection))).get(0).cut();
       StoredInterval start =
           cut.stream()
               .filter(interval -> interval.entry.process().equals(process))
               .findAny()
               .orElseThrow(
                   () -> new BadInputException("the cut has no process \"" + process + '"'));
-      return new ClockCheck(run, cut).clockOf(start);
+      return new ClockCheck(histories(), cut).clockOf(start);
     } catch (Objection objection) {
       throw new BadInputException(objection.verification().reason());
     }
   }
 
-  private List<StoredInterval> intervals(Condition condition, Detection detection) {
-    List<CutEntry> entries = detection.cut();
-    if (entries.isEmpty()
-        || entries.stream().map(CutEntry::history).distinct().count() < entries.size()) {
-      throw Objection.refuted("a cut has one interval for each of its histories");
+  /** Opens a hearing for each claim, and reads the intervals that they name. */
+  private List<Hearing> open(List<Claim> claims) {
+    Map<String, Condition> conditions = new HashMap<>();
+    List<Hearing> hearings = new ArrayList<>();
+    for (Claim claim : claims) {
+      Condition condition =
+          conditions.computeIfAbsent(claim.watch.condition(), ConditionParser::parse);
+      hearings.add(new Hearing(claim.watch, condition, claim.detection, run.roster()));
     }
-    List<Objection> objections = new ArrayList<>();
-    for (List<Set<Parts.Need>> parts : Parts.readings(condition, detection, run.roster())) {
-      try {
-        return IntStream.range(0, entries.size())
-            .mapToObj(i -> new StoredInterval(run, entries.get(i), parts.get(i)))
-            .toList();
-      } catch (Objection objection) {
-        objections.add(objection);
-      }
-    }
-    throw objections.isEmpty()
-        ? Objection.refuted("the cut's processes are not those of the watch and its bindings")
-        : objections.get(0);
+    hearings.stream()
+        .flatMap(hearing -> hearing.intervals().stream())
+        .collect(Collectors.groupingBy(interval -> interval.history))
+        .forEach((id, intervals) -> new IntervalReader(new Tape(run, id), intervals).read());
+    return hearings;
   }
 
-  private static void checkWallTimes(
-      List<StoredInterval> cut, @Nullable Long withinMicros, @Nullable Long sinceMicros) {
-    StoredInterval first =
-        Collections.min(cut, Comparator.comparingLong(interval -> interval.endMicros));
-    for (StoredInterval interval : cut) {
-      String process = interval.entry.process();
-      if (sinceMicros != null && interval.aliveMicros < sinceMicros) {
-        throw Objection.refuted("the interval of " + process + " ends before the watch applies");
-      }
-      if (withinMicros != null
-          && interval.startMicros != null
-          && interval.startMicros - first.endMicros > withinMicros) {
-        throw Objection.refuted(
-            "the interval of "
-                + process
-                + " starts too long after the end at "
-                + first.entry.process());
-      }
-    }
+  private LongFunction<Moments> histories() {
+    Map<Long, Moments> opened = new HashMap<>();
+    return history -> opened.computeIfAbsent(history, id -> new Moments(new Tape(run, id)));
   }
 }

@@ -14,11 +14,15 @@ import io.cutwatch.probe.internal.ScriptedProbe;
 import io.cutwatch.verify.Verification.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -159,6 +163,62 @@ class VerifierTest {
     assertThat(probe("a").length()).isGreaterThan(2 << 20);
     assertThat(verify("up@a", entry("a", 600_000, 1_199_999, 1_200_000, Map.of("a", 1_199_999L))))
         .isEqualTo(VERIFIED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manyDetectionsInAnyOrderCostAFewPassesOverTheHistories(StampKind kind) {
+    this.kind = kind;
+    Random random = new Random(1);
+    List<Verifier.Claim> claims = overlapsAmongGossip(random, 8, 3_000);
+    Collections.shuffle(claims, random);
+    StoredRun run = stored();
+    long storedBytes = lengths.values().stream().mapToLong(length -> length).sum();
+    // Among this many histories, each gets a window far smaller than itself.
+    LongStream.range(100, 20_000).forEach(history -> lengths.put(history, 0L));
+    AtomicLong readBytes = new AtomicLong();
+    StoredRun.Reader counting =
+        (history, offset, length) -> {
+          readBytes.addAndGet(length);
+          return run.reader().read(history, offset, length);
+        };
+
+    List<Verification> results =
+        new Verifier(new StoredRun(run.roster(), false, lengths, counting)).verify(claims);
+
+    assertThat(results.stream().map(Verification::outcome).toList())
+        .isEqualTo(claims.stream().map(claim -> Outcome.valueOf(claim.watch().name())).toList());
+    assertThat(readBytes.get()).isLessThan(10 * storedBytes);
+  }
+
+  /** Each claim's watch is named after the outcome it deserves: a third have a clock off by one. */
+  private List<Verifier.Claim> overlapsAmongGossip(Random random, int processes, int overlaps) {
+    long[][] clocks = new long[processes][processes];
+    List<Verifier.Claim> claims = new ArrayList<>();
+    while (claims.size() < overlaps) {
+      for (int message = random.nextInt(60); message > 0; message--) {
+        int from = random.nextInt(processes);
+        int to = random.nextInt(processes);
+        relay("p" + from, "p" + to);
+        Arrays.setAll(clocks[to], p -> Math.max(clocks[to][p], clocks[from][p]));
+      }
+      int[] pair = random.ints(0, processes).distinct().limit(2).toArray();
+      int error = random.nextInt(3) > 0 ? 0 : random.nextBoolean() ? 1 : -1;
+      CutEntry[] cut = new CutEntry[2];
+      for (int i = 0; i < 2; i++) {
+        int own = pair[i];
+        int other = pair[1 - i];
+        set("p" + own, true, false);
+        long until = clocks[own][own] += 2;
+        Map<String, Long> clock =
+            Map.of("p" + own, until - 1, "p" + other, clocks[own][other] + i * error);
+        cut[i] = entry("p" + own, until / 2, until - 1, until, clock);
+      }
+      String condition = "up@p" + pair[0] + " AND up@p" + pair[1];
+      WatchSpec watch = new WatchSpec((error == 0 ? VERIFIED : REFUTED).name(), condition, null);
+      claims.add(new Verifier.Claim(watch, detection(Map.of(), cut)));
+    }
+    return claims;
   }
 
   private ScriptedProbe probe(String process) {

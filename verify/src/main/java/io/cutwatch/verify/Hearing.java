@@ -1,0 +1,158 @@
+package io.cutwatch.verify;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.verify.ClockCheck.Step;
+import io.cutwatch.verify.Parts.Need;
+import io.cutwatch.verify.Verification.Outcome;
+import io.cutwatch.watch.Condition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The verification of one detection, in stages that it goes through together with others. */
+final class Hearing {
+  private record Role(int entry, Set<Need> part) {}
+
+  private final WatchSpec watch;
+  private final Condition condition;
+  private final Detection detection;
+  private final Map<Role, StoredInterval> intervals = new HashMap<>();
+  private final List<List<StoredInterval>> readings = new ArrayList<>();
+  private String confirmed = "";
+  private @Nullable Objection objection;
+  private int objectionRank;
+
+  Hearing(
+      WatchSpec watch, Condition condition, Detection detection, @Nullable List<String> roster) {
+    this.watch = watch;
+    this.condition = condition;
+    this.detection = detection;
+    attempt(0, () -> listReadings(roster));
+  }
+
+  private void listReadings(@Nullable List<String> roster) {
+    List<CutEntry> entries = detection.cut();
+    if (entries.isEmpty()
+        || entries.stream().map(CutEntry::history).distinct().count() < entries.size()) {
+      throw Objection.refuted("a cut has one interval for each of its histories");
+    }
+    for (List<Set<Need>> parts : Parts.readings(condition, detection, roster)) {
+      readings.add(
+          IntStream.range(0, entries.size())
+              .mapToObj(
+                  i ->
+                      intervals.computeIfAbsent(
+                          new Role(i, parts.get(i)),
+                          role -> new StoredInterval(entries.get(i), role.part)))
+              .toList());
+    }
+    if (readings.isEmpty()) {
+      throw Objection.refuted("the cut's processes are not those of the watch and its bindings");
+    }
+  }
+
+  /** The first stage: these must be read from the histories. */
+  Collection<StoredInterval> intervals() {
+    return intervals.values();
+  }
+
+  /** Once they have been read: the intervals of the first reading that the histories bear out. */
+  List<StoredInterval> cut() {
+    if (objection != null) {
+      throw objection;
+    }
+    return readings.stream()
+        .filter(reading -> objectionTo(reading).isEmpty())
+        .findFirst()
+        .orElseThrow(() -> objectionTo(readings.get(0)).orElseThrow());
+  }
+
+  private static Optional<Objection> objectionTo(List<StoredInterval> reading) {
+    return reading.stream().map(StoredInterval::objection).filter(Objects::nonNull).findFirst();
+  }
+
+  /** The second stage: these must be run. They keep their objections here. */
+  List<Step> steps(LongFunction<Moments> histories) {
+    List<Step> steps = new ArrayList<>();
+    attempt(
+        0,
+        () -> {
+          List<StoredInterval> cut = cut();
+          checkWallTimes(cut);
+          ClockCheck clocks = new ClockCheck(histories, cut);
+          int singly = clocks.singly(detection.join());
+          confirmed =
+              singly == cut.size()
+                  ? "every clock was recomputed"
+                  : "recomputed " + singly + " of " + cut.size() + " clocks, and the join of all";
+          for (Step step : clocks.steps(detection.join())) {
+            steps.add(new Step(step.time(), step.rank(), () -> attempt(step.rank(), step.check())));
+          }
+        });
+    return steps;
+  }
+
+  Verification result() {
+    return objection != null
+        ? objection.verification()
+        : new Verification(
+            Outcome.VERIFIED,
+            "the stored histories give the same intervals, and no end precedes a start; "
+                + confirmed);
+  }
+
+  private void attempt(int rank, Runnable check) {
+    try {
+      check.run();
+    } catch (Objection e) {
+      object(rank, e);
+    } catch (CorruptHistoryException e) {
+      object(rank, Objection.unreadable(e));
+    }
+  }
+
+  /** A refutation outweighs a doubt. */
+  private void object(int rank, Objection raised) {
+    if (objection == null
+        || (raised.refutes() == objection.refutes() ? rank < objectionRank : raised.refutes())) {
+      objection = raised;
+      objectionRank = rank;
+    }
+  }
+
+  private void checkWallTimes(List<StoredInterval> cut) {
+    Long withinMicros = condition.withinMicros();
+    Long sinceMicros = watch.sinceMicros();
+    StoredInterval first =
+        Collections.min(cut, Comparator.comparingLong(interval -> interval.end().micros()));
+    for (StoredInterval interval : cut) {
+      String process = interval.entry.process();
+      if (sinceMicros != null && interval.end().aliveMicros() < sinceMicros) {
+        throw Objection.refuted("the interval of " + process + " ends before the watch applies");
+      }
+      Long startMicros = interval.startMicros();
+      if (withinMicros != null
+          && startMicros != null
+          && startMicros - first.end().micros() > withinMicros) {
+        throw Objection.refuted(
+            "the interval of "
+                + process
+                + " starts too long after the end at "
+                + first.entry.process());
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.cutwatch.verify;
+
+import static io.cutwatch.history.HistoryDecoder.HEARD;
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.verify.Parts.FlagId;
+import io.cutwatch.verify.Parts.Need;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+
+/** Finds any number of {@link StoredInterval}s of one history, in one pass. */
+final class IntervalReader {
+  /** A local part, and those of its intervals that have started and not yet ended. */
+  private record Followed(PartState state, List<StoredInterval> running) {}
+
+  private final Tape tape;
+  private final List<StoredInterval> intervals;
+  private final Queue<StoredInterval> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(interval -> interval.entry.from()));
+  private final Map<Set<Need>, Followed> parts = new HashMap<>();
+  private final Map<FlagId, List<Followed>> partsByFlag = new HashMap<>();
+  private final Set<String> flagNames = new HashSet<>();
+  private int running;
+  private long wallBefore;
+  private boolean afterDamage;
+  private boolean afterGap;
+
+  IntervalReader(Tape tape, List<StoredInterval> intervals) {
+    this.tape = tape;
+    this.intervals = intervals;
+    waiting.addAll(intervals);
+    intervals.forEach(interval -> parts.computeIfAbsent(interval.part, this::follow));
+  }
+
+  private Followed follow(Set<Need> part) {
+    Followed followed = new Followed(new PartState(part), new ArrayList<>());
+    for (Need need : part) {
+      partsByFlag.computeIfAbsent(need.flag(), flag -> new ArrayList<>()).add(followed);
+      flagNames.add(need.flag().name());
+    }
+    return followed;
+  }
+
+  void read() {
+    try {
+      Cursor cursor = new Cursor(tape, null);
+      String problem =
+          cursor.hasRecord()
+              ? "the stored history of %s ends before its interval"
+              : "the history of %s is not in the store";
+      walk(cursor);
+      parts.values().forEach(part -> finish(part, cursor));
+      waiting.forEach(
+          left -> left.giveUp(Objection.unproven(problem.formatted(left.entry.process()))));
+    } catch (CorruptHistoryException e) {
+      intervals.forEach(interval -> interval.giveUp(Objection.unreadable(e)));
+    }
+  }
+
+  private void walk(Cursor cursor) {
+    HistoryDecoder record = cursor.record;
+    String process = record.text();
+    boolean scripted = (record.argument() & OPEN_SCRIPTED) != 0;
+    for (; cursor.hasRecord() && (running > 0 || !waiting.isEmpty()); cursor.next()) {
+      if (cursor.type() == HEARD) {
+        continue;
+      }
+      apply(cursor);
+      while (!waiting.isEmpty() && waiting.element().entry.from() <= record.position()) {
+        begin(
+            waiting.remove(),
+            new StoredInterval.Start(
+                process,
+                record.direct(),
+                scripted,
+                afterDamage,
+                afterGap,
+                record.time(),
+                record.position(),
+                record.wall()));
+      }
+      wallBefore = record.wall();
+    }
+  }
+
+  private void begin(StoredInterval interval, StoredInterval.Start start) {
+    Followed part = requireNonNull(parts.get(interval.part));
+    interval.begin(start, part.state);
+    if (interval.objection() == null) {
+      part.running.add(interval);
+      running++;
+    }
+  }
+
+  private void apply(Cursor cursor) {
+    int type = cursor.type();
+    long position = cursor.record.position();
+    afterDamage |= type == DAMAGE || type == TAINT;
+    afterGap |= type == GAP;
+    switch (type) {
+      case RAISE, LOWER -> change(cursor, false, type == RAISE);
+      case RAISE_KEY, LOWER_KEY -> change(cursor, true, type == RAISE_KEY);
+      case GAP, RESTART -> {
+        for (Followed part : parts.values()) {
+          finish(part, cursor);
+          part.state.forget(type == RESTART, position);
+        }
+      }
+      case RESUME -> parts.values().forEach(part -> part.state.resume(position));
+      default -> {
+        // No other record changes what is known of a flag.
+      }
+    }
+  }
+
+  private void change(Cursor cursor, boolean keyed, boolean value) {
+    if (flagNames.contains(cursor.flag())) {
+      FlagId flag = new FlagId(cursor.flag(), keyed ? cursor.record.key() : null);
+      for (Followed part : partsByFlag.getOrDefault(flag, List.of())) {
+        part.state.change(flag, value, cursor.record.position());
+        if (!part.state.holds()) {
+          finish(part, cursor);
+        }
+      }
+    }
+  }
+
+  private void finish(Followed part, Cursor cursor) {
+    part.running.forEach(interval -> interval.finish(cursor, wallBefore));
+    running -= part.running.size();
+    part.running.clear();
+  }
+}

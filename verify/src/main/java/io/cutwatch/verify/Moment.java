@@ -1,0 +1,79 @@
+package io.cutwatch.verify;
+
+import static io.cutwatch.history.HistoryDecoder.HEARD;
+import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+
+import io.cutwatch.history.HistoryDecoder;
+import java.util.Arrays;
+
+/** What one history says of its process up to some Lamport time. */
+final class Moment {
+  /** The latest time heard of each of {@link Tape#peers}. */
+  long[] heard = {};
+
+  /** The latest event that is, or may be, an unreadable stamp. 0 if there is none. */
+  long damagedAt;
+
+  /** The latest time whose record is missing. 0 if there is none. */
+  long missingUpTo;
+
+  /** The position of the latest event. The two differ where records are missing. */
+  long leastPosition;
+
+  long mostPosition;
+
+  Moment copy() {
+    Moment copy = new Moment();
+    copy.heard = heard.clone();
+    copy.damagedAt = damagedAt;
+    copy.missingUpTo = missingUpTo;
+    copy.leastPosition = leastPosition;
+    return copy;
+  }
+
+  /** Takes in the cursor's record, unless it comes after this time. */
+  boolean include(Cursor cursor, long time) {
+    HistoryDecoder record = cursor.record;
+    int type = cursor.type();
+    if (type == INCOMPLETE
+        || (type == HEARD ? record.heardAt() : record.time()) > time
+        || (type == SKIP && cursor.timeBefore() >= time)) {
+      return false;
+    }
+    if (type == HEARD) {
+      int peer = cursor.peer();
+      if (peer >= heard.length) {
+        heard = Arrays.copyOf(heard, peer + 1 + peer / 8);
+      }
+      heard[peer] = Math.max(heard[peer], record.sentAt());
+    } else if (type == DAMAGE) {
+      damagedAt = record.time();
+    } else if (type == SKIP) {
+      missing(record.time());
+    }
+    leastPosition = record.position();
+    return true;
+  }
+
+  /** Allows for what is missing between the last record taken in and this time. */
+  void closeAt(Cursor cursor, long time) {
+    boolean inGap = cursor.type() == SKIP;
+    mostPosition = leastPosition;
+    if ((inGap || !cursor.hasRecord()) && cursor.timeBefore() < time) {
+      missing(time);
+      // Each event takes one tick, which bounds how many are missing.
+      long most = leastPosition + time - cursor.timeBefore();
+      if (!cursor.isFinal()) {
+        mostPosition = inGap ? Math.min(cursor.record.position(), most) : most;
+      }
+    }
+  }
+
+  /** A missing record may be a DAMAGE. */
+  private void missing(long upTo) {
+    missingUpTo = upTo;
+    damagedAt = upTo;
+  }
+}

@@ -1,0 +1,60 @@
+package io.cutwatch.verify;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives any {@link Moment} of one history, from bookmarks that it leaves as it reads on. They thin
+ * out with distance from the furthest point read, so they are few, and questions that come roughly
+ * in order of time cost about one pass in all.
+ */
+final class Moments {
+  private static final int MIN_SPACING_BYTES = 256;
+
+  /** So that copying what was heard costs less than reading up to the next bookmark. */
+  private static final int SPACING_BYTES_PER_PEER = 2;
+
+  /** Every nth bookmark is kept for a distance of this many times n. */
+  private static final int DENSITY = 4;
+
+  private record Bookmark(long number, Cursor.Place place, Moment moment) {}
+
+  final Tape tape;
+  private final List<Bookmark> bookmarks = new ArrayList<>();
+  private long bookmarksMade;
+  private long nextBookmarkOffset = MIN_SPACING_BYTES;
+
+  Moments(Tape tape) {
+    this.tape = tape;
+  }
+
+  Moment at(long time) {
+    Bookmark from = latestBefore(time);
+    Cursor cursor = new Cursor(tape, from == null ? null : from.place);
+    Moment moment = from == null ? new Moment() : from.moment.copy();
+    for (; moment.include(cursor, time); cursor.next()) {
+      if (cursor.offset() >= nextBookmarkOffset) {
+        leaveBookmark(cursor, moment);
+      }
+    }
+    moment.closeAt(cursor, time);
+    return moment;
+  }
+
+  private @Nullable Bookmark latestBefore(long time) {
+    int index = bookmarks.size() - 1;
+    while (index >= 0 && bookmarks.get(index).place.time() >= time) {
+      index--;
+    }
+    return index < 0 ? null : bookmarks.get(index);
+  }
+
+  private void leaveBookmark(Cursor cursor, Moment moment) {
+    bookmarks.add(new Bookmark(++bookmarksMade, cursor.place(), moment.copy()));
+    bookmarks.removeIf(
+        old -> bookmarksMade - old.number >= DENSITY * Long.lowestOneBit(old.number));
+    nextBookmarkOffset =
+        cursor.offset() + Math.max(MIN_SPACING_BYTES, SPACING_BYTES_PER_PEER * tape.peers.size());
+  }
+}
