@@ -2,6 +2,7 @@ package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Timeline;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,15 @@ public interface Cone {
 
   /** As {@link #reaches}, but says NO only if no missing record could change that. */
   Answer contains(Timeline timeline, long time);
+
+  /**
+   * Scans a little more, newest first, with no question in mind. Tells {@code found} of each {@link
+   * Heard point} that moves the cone further along its timeline. False if nothing was left to scan,
+   * or if this kind of cone cannot do that cheaply.
+   */
+  default boolean explore(LongConsumer found) {
+    return false;
+  }
 
   /** The history that the last LATE was waiting for. */
   @Nullable Timeline awaited();

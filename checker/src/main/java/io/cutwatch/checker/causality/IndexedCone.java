@@ -58,6 +58,7 @@ public final class IndexedCone implements Cone {
   private long droppedBefore;
 
   private @Nullable Timeline awaited;
+  private @Nullable LongConsumer explorer;
 
   public IndexedCone(RunIndex run) {
     this.run = run;
@@ -102,6 +103,18 @@ public final class IndexedCone implements Cone {
       search(target, time);
     }
     return reached[target] >= time;
+  }
+
+  @Override
+  public boolean explore(LongConsumer found) {
+    refresh();
+    if (unscanned.topNewest() == 0) {
+      return false;
+    }
+    explorer = found;
+    scanNewest(0);
+    explorer = null;
+    return true;
   }
 
   private void search(int target, long time) {
@@ -209,6 +222,9 @@ public final class IndexedCone implements Cone {
         touched[touchedCount++] = timeline;
       }
       reached[timeline] = time;
+      if (explorer != null) {
+        explorer.accept(Heard.of(timeline, time));
+      }
     }
   }
 

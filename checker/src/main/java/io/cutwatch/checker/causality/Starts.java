@@ -3,6 +3,7 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,11 @@ public final class Starts {
       }
     }
     return !separate && joined.reaches(timeline, end);
+  }
+
+  /** As {@link Cone#explore}, for a long elimination. */
+  public boolean explore(LongConsumer found) {
+    return joined.explore(found);
   }
 
   /** As {@link Cone#contains}. */

@@ -106,7 +106,7 @@ final class Decider {
   private void decide(
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
 
-    Outcome outcome = watch.hasRoom() ? elimination.run(parts, false) : Outcome.INTERRUPTED;
+    Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
     if (outcome == Outcome.STARVED && parts.size() > 1) {
       index.lastMiss().starved(instance, index.newcomer().start());
     }

@@ -38,8 +38,7 @@ final class Elimination {
       new PriorityQueue<>(Comparator.comparingLong(Intervals::end));
   private long latestStartWall = HistoryFormat.NO_WALL;
   private long latestStart;
-  private long keepUpThrough;
-  private long nextKeepUpThrough;
+  private boolean paused;
   private boolean changed;
   private @Nullable Intervals starved;
   private @Nullable Timeline awaited;
@@ -52,36 +51,53 @@ final class Elimination {
     hidden = new HiddenCauses(watch.handoffs().cones());
   }
 
+  /** Drops what it can from parts that it has not seen before, until one has no interval left. */
+  Outcome decide(List<? extends Intervals> parts) {
+    starts.clear(true, parts.size());
+    latestStartWall = HistoryFormat.NO_WALL;
+    return eliminate(parts, 0);
+  }
+
   /**
-   * Drops what it can.
+   * Goes on with the same parts as last time, and what it had found out about their past.
    *
-   * @param streamed whether these are always the same parts, which read their histories as they go.
-   *     They then go on while some part has no head, so that no backlog builds up behind a part
-   *     that rarely holds
+   * @param keepUpThrough heads that had ended by then are dropped even if some part has none
    */
-  Outcome run(List<? extends Intervals> parts, boolean streamed) {
-    if (!streamed || starts.isCluttered()) {
-      starts.clear(!streamed, parts.size());
-      latestStartWall = HistoryFormat.NO_WALL;
+  Outcome resume(List<? extends Intervals> parts, long keepUpThrough) {
+    if (starts.isCluttered()) {
+      starts.clear(false, parts.size());
     }
+    return eliminate(parts, keepUpThrough);
+  }
+
+  private Outcome eliminate(List<? extends Intervals> parts, long keepUpThrough) {
     while (true) {
       starved = null;
       changed = false;
+      paused = false;
       parts.forEach(this::findHead);
-      dropEnded(parts, streamed);
-      if (starved != null && !streamed) {
-        return Outcome.STARVED;
-      }
-      if ((changed || streamed) && effort.exhausted()) {
+      dropEnded(parts, keepUpThrough);
+      if (paused || (changed && effort.exhausted())) {
         return Outcome.INTERRUPTED;
       }
+      if (starved != null) {
+        return Outcome.STARVED;
+      }
       if (!changed) {
-        boolean proved = starved == null && prove(parts);
+        boolean proved = prove(parts);
         if (!changed) {
-          return proved ? Outcome.MATCHED : starved == null ? Outcome.UNDECIDED : Outcome.STARVED;
+          return proved ? Outcome.MATCHED : Outcome.UNDECIDED;
         }
       }
     }
+  }
+
+  Starts starts() {
+    return starts;
+  }
+
+  long latestStart() {
+    return latestStart;
   }
 
   /** After STARVED: a part with no interval left. */
@@ -94,11 +110,13 @@ final class Elimination {
     return awaited;
   }
 
-  private boolean findHead(Intervals part) {
+  /** Also makes the head's start one of the {@link #starts}. */
+  boolean findHead(Intervals part) {
     boolean found = part.findHead();
     if (!found) {
       starved = part;
     }
+    paused |= part.isPaused();
     // With no head yet, any that comes will start after all that has been searched.
     long start = found ? part.start() : part.through();
     starts.add(part.timeline(), start);
@@ -108,7 +126,7 @@ final class Elimination {
   }
 
   /** Oldest end first: that one is the likeliest to go, and a yes costs far less than a no. */
-  private void dropEnded(List<? extends Intervals> parts, boolean streamed) {
+  private void dropEnded(List<? extends Intervals> parts, long keepUpThrough) {
     closed.clear();
     for (Intervals part : parts) {
       if (part.findHead() && !part.isOpen()) {
@@ -116,7 +134,7 @@ final class Elimination {
       }
     }
     for (Intervals part = closed.poll(); part != null; part = closed.poll()) {
-      if (starved != null && !(streamed && part.end() <= keepUpThrough)) {
+      if (starved != null && part.end() > keepUpThrough) {
         return;
       }
       if (isRuledOut(part)) {
@@ -128,15 +146,6 @@ final class Elimination {
         }
       }
     }
-  }
-
-  /**
-   * While some part has no head there is no hurry, so heads are dropped only if they had ended by
-   * the call of this before last, when it is cheap to show.
-   */
-  void keepUp() {
-    keepUpThrough = nextKeepUpThrough;
-    nextKeepUpThrough = latestStart;
   }
 
   private boolean isRuledOut(Intervals part) {

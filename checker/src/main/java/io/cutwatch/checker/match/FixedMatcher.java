@@ -10,22 +10,22 @@ import io.cutwatch.model.Insight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
 final class FixedMatcher implements Matcher {
-  /** While some part has no interval, no match is possible, and the others move up this often. */
-  private static final long KEEP_UP_NANOS = 100_000_000;
-
   private final WatchContext watch;
   private final RunIndex run;
   private final Instance instance;
   private final List<StreamedIntervals> parts = new ArrayList<>();
   private final Drops drops;
   private final Elimination elimination;
+  private final @Nullable Chase chase;
+  private final KeepUp keepUp;
+  private @Nullable Intervals starved;
   private boolean done;
   private Outcome outcome = Outcome.INTERRUPTED;
   private long checkedVersion = -1;
-  private long keptUpNanos;
 
   FixedMatcher(WatchContext watch, Pattern pattern) {
     this.watch = watch;
@@ -37,6 +37,8 @@ final class FixedMatcher implements Matcher {
       parts.add(new StreamedIntervals(part, run.effort(), drops, parts.size()));
     }
     elimination = new Elimination(watch);
+    chase = Chase.suits(parts) ? new Chase(run, parts, elimination) : null;
+    keepUp = new KeepUp(chase != null);
     done = !watch.owns(instance.idHigh()) || watch.isDetected(instance);
   }
 
@@ -46,13 +48,8 @@ final class FixedMatcher implements Matcher {
       return false;
     }
     checkedVersion = run.version();
-    if (nowNanos - keptUpNanos >= KEEP_UP_NANOS) {
-      keptUpNanos = nowNanos;
-      elimination.keepUp();
-    } else if (isStillStarved()) {
-      return false;
-    }
-    outcome = elimination.run(parts, true);
+    keepUp.tick(nowNanos, elimination.latestStart());
+    outcome = !keepUp.isDue() && isStarvedAtOnce() ? Outcome.STARVED : eliminate();
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       watch.report(instance, Map.of(), parts);
       done = true;
@@ -60,12 +57,28 @@ final class FixedMatcher implements Matcher {
     return outcome == Outcome.INTERRUPTED;
   }
 
-  private boolean isStillStarved() {
-    Intervals starved = elimination.starved();
-    return outcome == Outcome.STARVED
-        && starved != null
-        && !starved.findHead()
-        && starved.isSearchedWhole();
+  /** Looks for a part with no interval, without going through them all. */
+  private boolean isStarvedAtOnce() {
+    if (starved != null && (starved.findHead() || starved.isPaused())) {
+      elimination.findHead(starved);
+      starved = null;
+    }
+    if (starved == null && chase != null) {
+      starved = chase.run();
+    }
+    return starved != null;
+  }
+
+  private Outcome eliminate() {
+    if (run.effort().exhausted()) {
+      return Outcome.INTERRUPTED;
+    }
+    Outcome reached = elimination.resume(parts, keepUp.through());
+    starved = elimination.starved();
+    if (reached != Outcome.INTERRUPTED || starved == null) {
+      keepUp.done();
+    }
+    return reached;
   }
 
   @Override
@@ -83,7 +96,6 @@ final class FixedMatcher implements Matcher {
 
   @Override
   public String waitingFor() {
-    Intervals starved = elimination.starved();
     Timeline awaited = elimination.awaited();
     if (!done && outcome == Outcome.STARVED && starved != null) {
       return "its part on " + starved.timeline().process() + " to hold";

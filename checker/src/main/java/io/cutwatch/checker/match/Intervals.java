@@ -26,6 +26,11 @@ interface Intervals {
   /** The timeline has been searched for intervals up to this time. */
   long through();
 
+  /** Whether {@link #findHead} stopped short because the allowed effort was spent. */
+  default boolean isPaused() {
+    return false;
+  }
+
   /** Whether the search has seen every event that has been read. */
   default boolean isSearchedWhole() {
     return through() == timeline().known();

@@ -41,7 +41,7 @@ final class StreamedIntervals implements Intervals {
 
   @Override
   public boolean findHead() {
-    while (end == NONE && !effort.exhausted() && cursor.hasNext()) {
+    while (end == NONE && cursor.hasNext() && !effort.exhausted()) {
       effort.spend(1);
       if (apply()) {
         if (start == NONE) {
@@ -55,9 +55,15 @@ final class StreamedIntervals implements Intervals {
     return start != NONE;
   }
 
+  @Override
+  public boolean isPaused() {
+    return end == NONE && cursor.hasNext();
+  }
+
   /** Takes the next event, and says whether it could start or end an interval. */
   private boolean apply() {
-    if (cursor.splits()) {
+    int flag = cursor.flag();
+    if (flag == FlagNames.NONE && cursor.splits()) {
       inGap = cursor.opensGap();
       if (cursor.clearsFlags()) {
         Arrays.fill(raised, false);
@@ -66,7 +72,7 @@ final class StreamedIntervals implements Intervals {
     }
     boolean changed = false;
     for (int i = 0; i < literals.length; i++) {
-      if (literals[i].flag() == cursor.flag()
+      if (literals[i].flag() == flag
           && raised[i] != cursor.raises()
           && literals[i].key().equals(cursor.key())) {
         raised[i] = !raised[i];
