@@ -31,7 +31,12 @@ public final class Dispatcher {
   }
 
   private static final long TICK_MILLIS = 10;
-  private static final long UPKEEP_MILLIS = 50;
+
+  /** The copy that no reader waits for is sent at one tick in so many. */
+  private static final int TICKS_PER_LAZY_SEND = 5;
+
+  private static final long IDLE_TICK_MILLIS = 50;
+  private static final long UPKEEP_MILLIS = 100;
   private static final long OVERDUE_MILLIS = 250;
   private static final long REPORT_MILLIS = 1_000;
   private static final long MIN_PROCESS_CHECK_MILLIS = 100;
@@ -57,6 +62,7 @@ public final class Dispatcher {
   private boolean retiring;
   private boolean leaving;
   private boolean retired;
+  private long lastLazyRound;
   private long upkeepAtMillis;
   private long overdueAtMillis;
   private long reportAtMillis;
@@ -75,7 +81,8 @@ public final class Dispatcher {
   }
 
   /**
-   * Sends each store one frame, or more if it is behind, and does whatever else is due.
+   * Sends each store one frame, or more if it is behind, and does whatever else is due. Ticks fall
+   * on round times of the wall clock, so that stores and checkers get those of all hosts together.
    *
    * @return the milliseconds until it should be called again
    */
@@ -106,7 +113,12 @@ public final class Dispatcher {
       routed = true;
       router.route(placement, runs.values());
     }
-    router.links().forEach(StoreLink::pump);
+    long tick = Math.round(wallMicros / (1e3 * TICK_MILLIS));
+    boolean allLanes = tick / TICKS_PER_LAZY_SEND != lastLazyRound;
+    lastLazyRound = tick / TICKS_PER_LAZY_SEND;
+    for (StoreLink link : router.links()) {
+      link.pump(allLanes);
+    }
     if (upkeep) {
       upkeep(now);
     }
@@ -115,7 +127,8 @@ public final class Dispatcher {
     for (RunShipping run : runs.values()) {
       idle &= run.isDone();
     }
-    return idle ? UPKEEP_MILLIS : TICK_MILLIS;
+    long untilNextMillis = (tick + 1) * TICK_MILLIS - Math.round(clock.wallMicros() / 1e3);
+    return idle ? IDLE_TICK_MILLIS : Math.max(1, Math.min(2 * TICK_MILLIS, untilNextMillis));
   }
 
   private void upkeep(long now) {
@@ -124,13 +137,12 @@ public final class Dispatcher {
     boolean overdue = now >= overdueAtMillis;
     if (overdue) {
       overdueAtMillis = now + OVERDUE_MILLIS;
+      routed &= !router.isOutdated();
     }
     for (Shipment shipment : shipments()) {
       attempt(shipment::releaseDelivered);
       if (overdue) {
         attempt(shipment::releaseOverdue);
-        // A lane whose read failed gets another try.
-        shipment.lanes.forEach(StoreLink.Lane::wake);
       }
     }
     if (now >= reportAtMillis) {

@@ -18,10 +18,14 @@ import java.util.stream.Stream;
 final class LocalSpools implements Spools {
   private static final int MAX_STALE_MAPPINGS = 100;
 
+  /** Spools beyond this many cost more CPU and less resident memory. */
+  private static final int MAX_FULLY_OPEN = 1_000;
+
   private final Spool spool;
   private final DirectoryWatch watch;
   private List<String> runNames = List.of();
   private int staleMappings;
+  private int fullyOpen;
 
   LocalSpools(Path root) {
     spool = new Spool(root);
@@ -111,10 +115,12 @@ final class LocalSpools implements Spools {
   private final class LocalHistory implements History {
     private final SpoolEntry entry;
     private final SpoolReader reader;
+    private final boolean frugal = fullyOpen >= MAX_FULLY_OPEN;
 
     LocalHistory(SpoolEntry entry) throws IOException {
       this.entry = entry;
-      this.reader = entry.open();
+      this.reader = frugal ? entry.openFrugally() : entry.open();
+      fullyOpen += frugal ? 0 : 1;
     }
 
     @Override
@@ -154,12 +160,14 @@ final class LocalSpools implements Spools {
 
     @Override
     public boolean seal(long aliveMicros) throws IOException {
+      staleMappings++;
       return reader.seal(aliveMicros);
     }
 
     @Override
     public void close() {
       reader.close();
+      fullyOpen -= frugal ? 0 : 1;
       staleMappings++;
     }
 

@@ -17,6 +17,7 @@ final class Requests {
   private record Entry(HostRequest request, Runnable onCommit) {}
 
   private static final long PATIENCE_MILLIS = 1_000;
+  private static final int MAX_DOUBLINGS = 2;
   private static final long RETRY_MILLIS = 100;
 
   private final Clock clock;
@@ -24,6 +25,7 @@ final class Requests {
   private final Queue<Entry> queue = new ArrayDeque<>();
   private long id;
   private int turn;
+  private int tries;
   private long sendAtMillis;
   private @Nullable StoreLink asked;
 
@@ -58,7 +60,8 @@ final class Requests {
       turn += asked == null ? 0 : 1;
       asked = usable.get(Math.floorMod(turn, usable.size()));
       asked.send(new Message.Request(id, queue.element().request()));
-      sendAtMillis = clock.millis() + PATIENCE_MILLIS;
+      // If the ledger is merely busy with a thousand hosts, repeating often would keep it so.
+      sendAtMillis = clock.millis() + (PATIENCE_MILLIS << Math.min(MAX_DOUBLINGS, tries++ / 2));
     }
   }
 
@@ -78,6 +81,7 @@ final class Requests {
 
   private void advance() {
     id++;
+    tries = 0;
     asked = null;
   }
 }

@@ -1,8 +1,10 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.shipper.StoreLink.Lane;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -10,77 +12,123 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps links to the stores that a host needs, and puts each history on those of its copies. */
 final class Router {
+  /** Every host dialling every seed would be a storm of its own, so each tries a few at a time. */
+  private static final int SEEDS_AT_ONCE = 3;
+
+  private static final long SEED_TURN_MILLIS = 2_000;
+
   private final Dispatcher dispatcher;
-  private final Link.Dialer dialer;
   private final List<Address> seeds;
-  private final Map<Address, StoreLink> links = new LinkedHashMap<>();
+  private final Redialer<StoreLink> links;
   private Set<Address> needed = Set.of();
+  private List<StoreLink> stalled = List.of();
+  private boolean moving;
 
   Router(Dispatcher dispatcher, Link.Dialer dialer, List<Address> seeds) {
     this.dispatcher = dispatcher;
-    this.dialer = dialer;
     this.seeds = seeds;
+    links =
+        new Redialer<>(
+            dispatcher.host, dispatcher.clock, to -> new StoreLink(dispatcher, dialer, to));
   }
 
-  Collection<StoreLink> links() {
-    return links.values();
+  List<StoreLink> links() {
+    return links.links();
   }
 
   boolean isConnected() {
-    return links.values().stream().anyMatch(StoreLink::isUp);
+    return links().stream().anyMatch(StoreLink::isUp);
   }
 
-  /** Dials what is needed, and the seeds too while none of that answers. */
+  /** Dials what is needed, and seeds too while none of that answers. */
   void connect() {
     Set<Address> wanted = new LinkedHashSet<>(needed);
-    if (links.values().stream().noneMatch(link -> link.isUp() && needed.contains(link.address))) {
-      wanted.addAll(seeds);
-    }
-    for (StoreLink link : List.copyOf(links.values())) {
-      if (!wanted.contains(link.address) || link.isDueForRedial()) {
-        link.close();
-        links.remove(link.address);
+    if (links().stream().noneMatch(link -> link.isUp() && needed.contains(link.address))) {
+      links().stream().filter(StoreLink::isUp).forEach(link -> wanted.add(link.address));
+      long first = dispatcher.host.hashCode() + dispatcher.clock.millis() / SEED_TURN_MILLIS;
+      for (int i = 0; i < SEEDS_AT_ONCE; i++) {
+        wanted.add(seeds.get(Math.floorMod(first + i, seeds.size())));
       }
     }
-    for (Address address : wanted) {
-      links.computeIfAbsent(address, to -> new StoreLink(dispatcher, dialer, to));
-    }
+    links.keep(wanted);
+  }
+
+  /** Whether {@link #route} would decide otherwise by now, though nothing has called for it. */
+  boolean isOutdated() {
+    return moving || !stalled.equals(stalledLinks());
+  }
+
+  private List<StoreLink> stalledLinks() {
+    return links().stream().filter(StoreLink::isStalled).toList();
   }
 
   /** Call when members, histories or links have changed. */
   void route(Placement placement, Collection<RunShipping> runs) {
-    // Even a host with no histories needs a few stores, to hear of runs and reach the ledger.
-    needed = new LinkedHashSet<>(placement.storesOf(dispatcher.host.hashCode()));
+    needed = new LinkedHashSet<>();
+    stalled = stalledLinks();
+    moving = false;
     for (RunShipping run : runs) {
       Map<StoreLink, List<Shipment>> added = new LinkedHashMap<>();
       for (Shipment shipment : run.shipments()) {
         if (shipment.isShippable()) {
-          route(shipment, placement.storesOf(shipment.id), added);
+          route(shipment, placement, added);
         }
       }
       added.forEach(StoreLink::declare);
     }
+    if (needed.isEmpty()) {
+      // Even a host with no histories needs a few stores, to hear of runs and reach the ledger.
+      needed.addAll(placement.storesOf(dispatcher.host.hashCode()));
+    }
     connect();
   }
 
-  private void route(
-      Shipment shipment, List<Address> stores, Map<StoreLink, List<Shipment>> added) {
+  private void route(Shipment shipment, Placement placement, Map<StoreLink, List<Shipment>> added) {
+    List<Address> stores = placement.storesOf(shipment.id);
     needed.addAll(stores);
-    for (StoreLink.Lane lane : List.copyOf(shipment.lanes)) {
-      if (!stores.contains(lane.link().address)) {
-        lane.drop();
-      }
-    }
+    List<Lane> working = new ArrayList<>();
     for (Address store : stores) {
-      StoreLink link = links.get(store);
-      if (link != null
-          && link.isUp()
-          && shipment.lanes.stream().noneMatch(lane -> lane.link() == link)) {
+      StoreLink link = links.upTo(store);
+      Lane lane = laneOn(link, shipment);
+      if (lane != null && lane.isLevel()) {
+        working.add(lane);
+      } else if (lane != null) {
+        moving = true;
+      } else if (link != null) {
         added.computeIfAbsent(link, key -> new ArrayList<>()).add(shipment);
       }
     }
+    // A store that a newcomer has displaced goes on counting until the newcomer has caught up.
+    boolean settled = working.size() == stores.size();
+    for (Lane lane : List.copyOf(shipment.lanes)) {
+      Address store = lane.link().address;
+      lane.prompt = false;
+      if (stores.contains(store)) {
+        continue;
+      }
+      if (settled || !lane.isLevel() || !placement.stores().contains(store)) {
+        lane.drop();
+      } else {
+        needed.add(store);
+        working.add(lane);
+      }
+    }
+    working.removeIf(lane -> stalled.contains(lane.link()));
+    for (Lane lane : Placement.prompt(working, lane -> lane.link().mirrors(shipment.run))) {
+      lane.prompt = true;
+    }
+  }
+
+  private static @Nullable Lane laneOn(@Nullable StoreLink link, Shipment shipment) {
+    for (Lane lane : shipment.lanes) {
+      if (lane.link() == link) {
+        return lane;
+      }
+    }
+    return null;
   }
 }

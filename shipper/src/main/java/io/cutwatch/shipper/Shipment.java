@@ -9,7 +9,7 @@ import java.util.List;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
-  private static final int MAX_KEPT_BYTES = 512;
+  private static final int MAX_KEPT_BYTES = 1024;
 
   final String run;
   final long id;
@@ -97,9 +97,6 @@ final class Shipment {
     if (newLength > length || seenAliveMicros > aliveMicros) {
       length = newLength;
       aliveMicros = Math.max(aliveMicros, seenAliveMicros);
-      for (int i = 0; i < lanes.size(); i++) {
-        lanes.get(i).wake();
-      }
     }
   }
 

@@ -1,29 +1,30 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Slots;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One link to one store. It keeps its own place in each history, so a slow store holds up no other.
  */
-final class StoreLink implements Link.Handler {
+final class StoreLink extends DialledLink {
   /** One history on the link. */
   final class Lane {
+    /** Whether it is sent at every tick, and not only at those for all lanes. */
+    boolean prompt;
+
     private final int slot;
     private @Nullable Shipment shipment;
     private long sent = -1;
     private long held = Long.MAX_VALUE;
     private long toldAliveMicros;
-    private boolean queued;
 
     private Lane(Shipment shipment, int slot) {
       this.shipment = shipment;
@@ -39,17 +40,16 @@ final class StoreLink implements Link.Handler {
       return held;
     }
 
-    void wake() {
-      if (!queued && sent >= 0) {
-        queued = true;
-        ready.add(this);
-      }
+    /** A store that is behind the spool's start must first catch up from its peers. */
+    boolean isLevel() {
+      return shipment != null && sent >= shipment.released();
     }
 
     void drop() {
       if (shipment != null) {
         shipment.lanes.remove(this);
         shipment = null;
+        dropped = true;
       }
     }
   }
@@ -61,21 +61,24 @@ final class StoreLink implements Link.Handler {
   /** So that one link's backlog cannot keep the thread from the others. */
   private static final int MAX_FRAMES_PER_TICK = 16;
 
-  private static final long REDIAL_MILLIS = 200;
+  /** A store that has synced nothing for this long no longer counts as one of the prompt two. */
+  private static final long STALLED_MILLIS = 500;
 
-  final Address address;
+  private static final long NOTHING_AWAITED = Long.MAX_VALUE;
 
   private final Dispatcher dispatcher;
-  private final Link link;
-  private final Slots<Lane> lanes = new Slots<>();
-  private final Queue<Lane> ready = new ArrayDeque<>();
+  private final Slots<Lane> slots = new Slots<>();
+  private final List<Lane> lanes = new ArrayList<>();
+  private List<String> mirroredRuns = List.of();
   private @Nullable String cluster;
-  private long redialAtMillis = Long.MAX_VALUE;
+  private long awaitingSinceMillis = NOTHING_AWAITED;
+  private int turn;
+  private boolean dropped;
+  private boolean backlogged;
 
   StoreLink(Dispatcher dispatcher, Link.Dialer dialer, Address address) {
+    super(dialer, address);
     this.dispatcher = dispatcher;
-    this.address = address;
-    this.link = dialer.dial(address, this);
     link.send(new Message.Ship(dispatcher.host));
   }
 
@@ -84,6 +87,7 @@ final class StoreLink implements Link.Handler {
     if (message instanceof Message.Welcome welcome && cluster == null) {
       if (dispatcher.admits(welcome.cluster(), address)) {
         cluster = welcome.cluster();
+        markAnswered();
       } else {
         close();
       }
@@ -91,6 +95,9 @@ final class StoreLink implements Link.Handler {
       dispatcher.viewReceived(view.view());
     } else if (message instanceof Message.Holdings holdings) {
       holdings.holdings().forEach(this::note);
+    } else if (message instanceof Message.Mirroring mirroring) {
+      mirroredRuns = mirroring.runs();
+      dispatcher.routeSoon();
     } else if (message instanceof Message.Reply reply) {
       dispatcher.requests.replied(reply, this);
     } else {
@@ -99,14 +106,16 @@ final class StoreLink implements Link.Handler {
   }
 
   private void note(Message.Holding holding) {
-    Lane lane = lanes.get(holding.slot());
+    Lane lane = slots.get(holding.slot());
     if (lane.shipment != null) {
       lane.shipment.confirm(holding.confirmed());
-      lane.held = holding.held();
-      if (holding.held() > lane.sent) {
-        lane.sent = holding.held();
-        lane.wake();
+      if (lane.sent < 0) {
+        dispatcher.routeSoon();
+      } else if (holding.held() > lane.held) {
+        awaitingSinceMillis = NOTHING_AWAITED;
       }
+      lane.held = holding.held();
+      lane.sent = Math.max(lane.sent, holding.held());
     }
   }
 
@@ -114,12 +123,13 @@ final class StoreLink implements Link.Handler {
   void declare(List<Shipment> shipments) {
     List<Long> ids = new ArrayList<>();
     for (Shipment shipment : shipments) {
-      if (lanes.isFull()) {
+      if (slots.isFull()) {
         // A new link starts without the slots of the histories that are done.
         close();
         return;
       }
-      Lane lane = new Lane(shipment, lanes.next());
+      Lane lane = new Lane(shipment, slots.next());
+      slots.add(lane);
       lanes.add(lane);
       shipment.lanes.add(lane);
       ids.add(shipment.id);
@@ -127,30 +137,44 @@ final class StoreLink implements Link.Handler {
     link.send(new Message.Declare(shipments.get(0).run, ids));
   }
 
-  /** Sends what is new, taking the histories in turn, for as long as the link takes it. */
-  void pump() {
+  /**
+   * Sends what is new, taking the histories in turn, for as long as the link takes it.
+   *
+   * @param allLanes whether it is the turn of those that are not prompt as well
+   */
+  void pump(boolean allLanes) {
+    if (dropped) {
+      dropped = false;
+      lanes.removeIf(lane -> lane.shipment == null);
+    }
+    boolean all = allLanes || backlogged;
+    int unvisited = lanes.size();
     for (int frame = 0;
-        frame < MAX_FRAMES_PER_TICK && !ready.isEmpty() && link.isWritable();
+        frame < MAX_FRAMES_PER_TICK && unvisited > 0 && link.isWritable();
         frame++) {
-      List<Message.Piece> pieces = new ArrayList<>(ready.size());
-      for (int bytes = 0; bytes < FRAME_BYTES && !ready.isEmpty(); ) {
-        Message.Piece piece = nextPiece(ready.remove());
+      List<Message.Piece> pieces = new ArrayList<>();
+      for (int bytes = 0; bytes < FRAME_BYTES && unvisited > 0; unvisited--) {
+        turn = turn + 1 < lanes.size() ? turn + 1 : 0;
+        Lane lane = lanes.get(turn);
+        Message.Piece piece = all || lane.prompt ? nextPiece(lane) : null;
         if (piece != null) {
           pieces.add(piece);
           bytes += PIECE_HEADER_BYTES + piece.bytes().length;
+          if (piece.bytes().length == MAX_PIECE_BYTES) {
+            unvisited = lanes.size() + 1;
+          }
         }
       }
       if (!pieces.isEmpty()) {
         link.send(new Message.Append(pieces));
       }
     }
+    backlogged = unvisited > 0;
   }
 
   private Message.@Nullable Piece nextPiece(Lane lane) {
-    lane.queued = false;
     Shipment shipment = lane.shipment;
-    // A store that is behind the spool's start must first catch up from its peers.
-    if (shipment == null || lane.sent < shipment.released() || lane.sent > shipment.length) {
+    if (shipment == null || !lane.isLevel() || lane.sent > shipment.length) {
       return null;
     }
     int count = (int) Math.min(MAX_PIECE_BYTES, shipment.length - lane.sent);
@@ -166,8 +190,10 @@ final class StoreLink implements Link.Handler {
     }
     long offset = lane.sent;
     lane.sent += bytes.length;
+    if (count > 0 && awaitingSinceMillis == NOTHING_AWAITED) {
+      awaitingSinceMillis = dispatcher.clock.millis();
+    }
     if (lane.sent < shipment.length) {
-      lane.wake();
       return new Message.Piece(lane.slot, offset, bytes, 0);
     }
     lane.toldAliveMicros = shipment.aliveMicros;
@@ -178,29 +204,23 @@ final class StoreLink implements Link.Handler {
     link.send(message);
   }
 
-  /** Whether the store has answered, and the link has not closed since. */
-  boolean isUp() {
-    return cluster != null && redialAtMillis == Long.MAX_VALUE;
-  }
-
   boolean isWritable() {
     return isUp() && link.isWritable();
   }
 
-  boolean isDueForRedial() {
-    return dispatcher.clock.millis() >= redialAtMillis;
+  boolean isStalled() {
+    return dispatcher.clock.millis() - awaitingSinceMillis > STALLED_MILLIS;
   }
 
-  void close() {
-    link.close();
-    closed();
+  boolean mirrors(String run) {
+    return mirroredRuns.contains(run);
   }
 
   @Override
-  public void closed() {
-    if (redialAtMillis == Long.MAX_VALUE) {
-      redialAtMillis = dispatcher.clock.millis() + REDIAL_MILLIS;
-      lanes.all().forEach(Lane::drop);
+  protected void ended() {
+    lanes.forEach(Lane::drop);
+    if (cluster != null) {
+      dispatcher.routeSoon();
     }
   }
 }

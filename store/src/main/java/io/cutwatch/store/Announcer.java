@@ -5,16 +5,31 @@ import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Slots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Tells the far end of a link what is held here. A slow listener just gets fewer, later updates.
  */
 final class Announcer {
+  /** How soon the far end hears of a copy. */
+  enum Pace {
+    /** After each sync. */
+    PROMPT,
+
+    /** After each {@link #markStale}. */
+    SLOW,
+
+    /** It no longer cares, and hears only if less is held than it was told. */
+    SILENT
+  }
+
   /** One history on the link. */
   final class Subscription {
     final Copy copy;
     private final int slot;
+    private Pace pace = Pace.SLOW;
     private boolean changed;
+    private long toldHeld;
     private long toldConfirmed;
     private long toldAliveMicros;
 
@@ -28,6 +43,28 @@ final class Announcer {
         changed = true;
         unsent.add(this);
       }
+    }
+
+    /** As {@link Copy#touch}. */
+    long touch() {
+      return slot + toldAliveMicros;
+    }
+
+    private void setPace(Pace next) {
+      if (next == Pace.PROMPT && pace != Pace.PROMPT) {
+        copy.addListener(this);
+      } else if (next != Pace.PROMPT && pace == Pace.PROMPT) {
+        copy.removeListener(this);
+      }
+      pace = next;
+    }
+
+    private boolean isStale() {
+      return pace == Pace.SILENT
+          ? copy.held() < toldHeld
+          : copy.held() != toldHeld
+              || copy.confirmed != toldConfirmed
+              || copy.aliveMicros() != toldAliveMicros;
     }
   }
 
@@ -43,11 +80,15 @@ final class Announcer {
   }
 
   /** Gives a copy the next slot. */
-  void add(Copy copy) {
+  void add(Copy copy, Pace pace) {
     Subscription subscription = new Subscription(copy, slots.next());
     slots.add(subscription);
-    copy.subscriptions.add(subscription);
+    subscription.setPace(pace);
     subscription.markChanged();
+  }
+
+  void setPaces(Function<Copy, Pace> paces) {
+    slots.all().forEach(subscription -> subscription.setPace(paces.apply(subscription.copy)));
   }
 
   boolean isFull() {
@@ -58,13 +99,10 @@ final class Announcer {
     return slots.get(slot).copy;
   }
 
-  /**
-   * Confirmed lengths and sightings ride along with what is held; this sends those that did not.
-   */
+  /** Has the next flush bring the far end up to date on everything. */
   void markStale() {
     for (Subscription subscription : slots.all()) {
-      if (subscription.toldConfirmed != subscription.copy.confirmed
-          || subscription.toldAliveMicros != subscription.copy.aliveMicros()) {
+      if (subscription.isStale()) {
         subscription.markChanged();
       }
     }
@@ -72,19 +110,20 @@ final class Announcer {
 
   void flush() {
     while (!unsent.isEmpty() && link.isWritable()) {
-      List<Subscription> batch =
-          unsent.subList(0, Math.min(unsent.size(), MAX_HOLDINGS_PER_MESSAGE));
-      List<Message.Holding> holdings = new ArrayList<>(batch.size());
-      for (Subscription subscription : batch) {
+      int count = Math.min(unsent.size(), MAX_HOLDINGS_PER_MESSAGE);
+      List<Message.Holding> holdings = new ArrayList<>(count);
+      for (int i = 0; i < count; i++) {
+        Subscription subscription = unsent.get(i);
         Copy copy = subscription.copy;
         subscription.changed = false;
+        subscription.toldHeld = copy.held();
         subscription.toldConfirmed = copy.confirmed;
         subscription.toldAliveMicros = copy.aliveMicros();
         holdings.add(
             new Message.Holding(
                 subscription.slot, copy.held(), copy.confirmed, copy.aliveMicros()));
       }
-      batch.clear();
+      unsent.subList(0, count).clear();
       link.send(new Message.Holdings(holdings));
     }
   }
@@ -98,6 +137,6 @@ final class Announcer {
   }
 
   void close() {
-    slots.all().forEach(subscription -> subscription.copy.subscriptions.remove(subscription));
+    setPaces(copy -> Pace.SILENT);
   }
 }

@@ -22,6 +22,9 @@ final class Catalog {
   private final Set<String> deletedRuns = new HashSet<>();
   private Placement placement = new Placement(List.of());
 
+  /** Only keeps the compiler from removing the loads of {@link Copy#touch}. */
+  long touched;
+
   Catalog(String member, Disk disk, int blockBytes, GrowthListener listener) {
     this.member = member;
     this.disk = disk;
@@ -103,8 +106,8 @@ final class Catalog {
   /** Call after a change to {@link Copy#held}, which others wait to hear of. */
   void updateHeld(Copy copy) {
     update(copy, copy.held());
-    for (int i = 0; i < copy.subscriptions.size(); i++) {
-      copy.subscriptions.get(i).markChanged();
+    for (Announcer.Subscription listener : copy.listeners) {
+      listener.markChanged();
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 final class Contents {
   /**
-   * The contents at one moment. Bytes of a tail are never changed, so it stays good.
+   * The contents at one moment. It stays good until the next {@link #setFiled}.
    *
    * @param tail holds the bytes from the end of {@code filed} to {@code length}
    */
@@ -18,12 +18,13 @@ final class Contents {
   record Snapshot(Extent filed, byte[] tail, long length) {}
 
   private static final byte[] NO_BYTES = {};
+  private static final int CACHE_LINE_BYTES = 64;
 
   final HistoryFile file;
   private Extent filed = Extent.EMPTY;
   private byte[] tail = NO_BYTES;
   private long length;
-  private int lastFiledBytes;
+  private int used;
 
   Contents(HistoryFile file) {
     this.file = file;
@@ -49,27 +50,29 @@ final class Contents {
       return 0;
     }
     int count = (int) (offset + bytes.length - length);
-    int used = (int) (length - filed.length());
     if (used + count > tail.length) {
-      // A tail lives long enough to be promoted, so each one outgrown brings a full collection
-      // nearer.
-      int expected = lastFiledBytes + lastFiledBytes / 4;
-      tail = Arrays.copyOf(tail, Math.max(expected, used + count + used));
+      tail = Arrays.copyOf(tail, used + count + used);
     }
     System.arraycopy(bytes, bytes.length - count, tail, used, count);
+    used += count;
     length += count;
     return count;
   }
 
+  /** As {@link Copy#touch}, for the place of the next append. */
+  int touchTail() {
+    return used + CACHE_LINE_BYTES < tail.length ? tail[used] + tail[used + CACHE_LINE_BYTES] : 0;
+  }
+
   /** The file now holds this much, so the tail need not. */
   synchronized void setFiled(Extent extent) {
-    lastFiledBytes = (int) (Math.min(length, extent.length()) - filed.length());
-    tail =
-        extent.length() >= length
-            ? NO_BYTES
-            : Arrays.copyOfRange(
-                tail, (int) (extent.length() - filed.length()), (int) (length - filed.length()));
-    length = Math.max(length, extent.length());
+    int kept = (int) Math.max(0, length - extent.length());
+    // A history that keeps its pace keeps its tail: new ones would soon fill the old generation.
+    byte[] next = kept == 0 ? NO_BYTES : used < tail.length / 4 ? new byte[used] : tail;
+    System.arraycopy(tail, used - kept, next, 0, kept);
+    tail = next;
+    used = kept;
+    length = extent.length() + kept;
     filed = extent;
   }
 
@@ -82,22 +85,26 @@ final class Contents {
   /** Frees the tail of a deleted history, which links may still refer to. */
   synchronized void discard() {
     tail = NO_BYTES;
+    used = 0;
     length = filed.length();
   }
 
   void read(long offset, byte[] into, int count) throws IOException {
-    Snapshot now = snapshot();
-    if (offset + count > now.length()) {
-      throw new IOException("the history has been deleted");
+    Extent extent;
+    int fromFile;
+    synchronized (this) {
+      if (offset + count > length) {
+        throw new IOException("the history has been deleted");
+      }
+      extent = filed;
+      fromFile = (int) Math.max(0, Math.min(count, extent.length() - offset));
+      if (fromFile < count) {
+        int inTail = (int) (offset + fromFile - extent.length());
+        System.arraycopy(tail, inTail, into, fromFile, count - fromFile);
+      }
     }
-    long filedLength = now.filed().length();
-    int fromFile = (int) Math.max(0, Math.min(count, filedLength - offset));
     if (fromFile > 0) {
-      file.read(now.filed(), offset, into, fromFile);
-    }
-    if (fromFile < count) {
-      int inTail = (int) (offset + fromFile - filedLength);
-      System.arraycopy(now.tail(), inTail, into, fromFile, count - fromFile);
+      file.read(extent, offset, into, fromFile);
     }
   }
 }

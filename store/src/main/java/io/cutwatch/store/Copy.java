@@ -1,7 +1,9 @@
 package io.cutwatch.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a store has and knows of one history. Only {@link #report} is for other threads. */
 final class Copy {
@@ -12,11 +14,11 @@ final class Copy {
   final Contents contents;
   final Sightings sightings = new Sightings();
 
-  /** What the connected peers say that they hold. */
+  /** What the connected peers say that they hold. Change it through the methods here. */
   final List<Peer.Claim> claims = new ArrayList<>(2);
 
-  /** The links that hear of this copy. */
-  final List<Announcer.Subscription> subscriptions = new ArrayList<>(3);
+  /** The links that hear at once when more is held. */
+  Announcer.Subscription[] listeners = {};
 
   /** The length that is safe in the log or the file. */
   long synced;
@@ -35,6 +37,9 @@ final class Copy {
   long expectedLength;
   long behindSinceMillis = Long.MAX_VALUE;
 
+  private Peer.@Nullable Claim longest;
+  private long longestClaim;
+  private long secondClaim;
   private long reportedLength;
   private long reportedAliveMicros;
 
@@ -55,23 +60,68 @@ final class Copy {
   }
 
   long longestClaim() {
-    long longest = 0;
-    for (int i = 0; i < claims.size(); i++) {
-      longest = Math.max(longest, claims.get(i).held);
-    }
-    return longest;
+    return longestClaim;
   }
 
   /** The length that two stores hold, this one included. */
   long heldTwice() {
-    long longest = held();
-    long second = 0;
-    for (int i = 0; i < claims.size(); i++) {
-      long held = claims.get(i).held;
-      second = Math.max(second, Math.min(longest, held));
-      longest = Math.max(longest, held);
+    return Math.max(secondClaim, Math.min(longestClaim, held()));
+  }
+
+  void setClaim(Peer.Claim claim, long held) {
+    boolean fell = held < claim.held;
+    claim.held = held;
+    if (fell) {
+      recountClaims();
+    } else {
+      count(claim);
     }
-    return second;
+  }
+
+  void removeClaim(Peer.Claim claim) {
+    claims.remove(claim);
+    recountClaims();
+  }
+
+  private void recountClaims() {
+    longest = null;
+    longestClaim = 0;
+    secondClaim = 0;
+    claims.forEach(this::count);
+  }
+
+  private void count(Peer.Claim claim) {
+    if (claim != longest) {
+      secondClaim = Math.max(secondClaim, Math.min(longestClaim, claim.held));
+      longest = claim.held > longestClaim ? claim : longest;
+    }
+    longestClaim = Math.max(longestClaim, claim.held);
+  }
+
+  void addListener(Announcer.Subscription listener) {
+    listeners = Arrays.copyOf(listeners, listeners.length + 1);
+    listeners[listeners.length - 1] = listener;
+  }
+
+  void removeListener(Announcer.Subscription listener) {
+    listeners =
+        Arrays.stream(listeners)
+            .filter(other -> other != listener)
+            .toArray(Announcer.Subscription[]::new);
+  }
+
+  /**
+   * Loads its fields into the processor's cache, which is cold again at each tick. A short loop of
+   * these calls ahead of the real work has many loads under way at once, where the work itself
+   * would wait for each in turn. Hand the sum to {@link Catalog#touched}.
+   */
+  long touch() {
+    return history
+        + fetchAgainAtMillis
+        + reportedAliveMicros
+        + listeners.length
+        + contents.length()
+        + sightings.touch();
   }
 
   /** Brings what readers see up to date, and tells the listener of any change. */

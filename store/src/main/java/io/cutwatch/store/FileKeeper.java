@@ -142,6 +142,7 @@ final class FileKeeper {
           for (String name : runs) {
             disk.delete(StoredRun.directoryOf(name));
           }
+          disk.delete(WriteAheadLog.SPARE);
           return runs.size();
         },
         count -> {

@@ -67,6 +67,10 @@ final class Filing {
     }
     disk.syncDirectory("");
     for (WriteAheadLog.Segment segment : segments) {
+      disk.delete(WriteAheadLog.SPARE);
+      if (segment.reusable() && disk.size(segment.file()) > 0) {
+        disk.rename(segment.file(), WriteAheadLog.SPARE);
+      }
       disk.delete(segment.file());
     }
     return this;

@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +25,8 @@ final class FollowerSession implements Link.Handler {
   private final Set<Copy> declared = new HashSet<>();
   private String member = "";
   private Set<String> mirroredRuns = Set.of();
+  private Set<Integer> surplusGroups = Set.of();
+  private long placement;
   private int copiesConsidered;
   private int unreadAnswers;
   private boolean fetching;
@@ -39,6 +42,9 @@ final class FollowerSession implements Link.Handler {
     if (message instanceof Message.Follow follow) {
       member = follow.member();
       mirroredRuns = new HashSet<>(follow.mirroredRuns());
+      surplusGroups = new HashSet<>(follow.surplusGroups());
+      placement = follow.placement();
+      store.pacer.reconsider();
       reconsider();
       announce();
     } else if (message instanceof Message.Fetch fetch && !fetching) {
@@ -54,6 +60,22 @@ final class FollowerSession implements Link.Handler {
     announcer.closeLinkIfMostlyDeleted();
   }
 
+  String member() {
+    return member;
+  }
+
+  long placement() {
+    return placement;
+  }
+
+  boolean mirrors(StoredRun run) {
+    return mirroredRuns.contains(run.name);
+  }
+
+  void setPaces() {
+    announcer.setPaces(copy -> store.pacer.paceOf(copy, this));
+  }
+
   void markStale() {
     announcer.markStale();
   }
@@ -67,13 +89,13 @@ final class FollowerSession implements Link.Handler {
           && copies.get(copiesConsidered).run.name.equals(run)
           && histories.size() < MAX_HISTORIES_PER_DECLARE) {
         Copy copy = copies.get(copiesConsidered++);
-        if (concernsFollower(copy) && declared.add(copy)) {
+        if (isConcerned(copy) && declared.add(copy)) {
           if (announcer.isFull()) {
             // A new link starts without the slots of deleted runs.
             link.close();
             return;
           }
-          announcer.add(copy);
+          announcer.add(copy, store.pacer.paceOf(copy, this));
           histories.add(copy.history);
         }
       }
@@ -84,8 +106,9 @@ final class FollowerSession implements Link.Handler {
     announcer.flush();
   }
 
-  private boolean concernsFollower(Copy copy) {
-    return mirroredRuns.contains(copy.run.name)
+  boolean isConcerned(Copy copy) {
+    return mirrors(copy.run)
+        || surplusGroups.contains(Placement.groupOf(copy.history))
         || store.catalog.placement().belongsOn(member, copy.history);
   }
 
@@ -134,5 +157,6 @@ final class FollowerSession implements Link.Handler {
   public void closed() {
     announcer.close();
     store.followers.remove(this);
+    store.pacer.reconsider();
   }
 }

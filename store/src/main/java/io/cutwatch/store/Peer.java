@@ -1,6 +1,7 @@
 package io.cutwatch.store;
 
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One link on which this store follows another. The peer's claims last only as long as the link,
  * since it may come back with another disk.
  */
-final class Peer implements Link.Handler {
+final class Peer extends DialledLink {
   /** How much of a history a peer says that it holds. */
   static final class Claim {
     final Peer peer;
@@ -29,24 +30,19 @@ final class Peer implements Link.Handler {
   }
 
   private static final long FETCH_TIMEOUT_MILLIS = 10_000;
-  private static final long REDIAL_MILLIS = 200;
   private static final int MAX_RANGES = 10_000;
 
   private final Store store;
-  private final Address address;
-  private final Link link;
   private final Slots<Claim> claims = new Slots<>();
   private List<Message.Range> wanted = new ArrayList<>();
   private List<Message.Range> asked = List.of();
   private int wantedBytes;
   private long askedAtMillis;
-  private long redialAtMillis = Long.MAX_VALUE;
   private @Nullable String member;
 
   Peer(Store store, Link.Dialer dialer, Address address) {
+    super(dialer, address);
     this.store = store;
-    this.address = address;
-    this.link = dialer.dial(address, this);
   }
 
   void follow(Message.Follow follow) {
@@ -58,7 +54,7 @@ final class Peer implements Link.Handler {
     if (member == null) {
       welcome(message);
     } else if (message instanceof Message.Holdings holdings) {
-      holdings.holdings().forEach(this::note);
+      note(holdings.holdings());
       store.repairer.fetch();
     } else if (message instanceof Message.Declare declare) {
       declare.histories().forEach(id -> declare(store.catalog.copy(declare.run(), id)));
@@ -83,6 +79,8 @@ final class Peer implements Link.Handler {
       close();
     }
     closeIfNoMember();
+    markAnswered();
+    store.pacer.reconsider();
   }
 
   private void declare(Copy copy) {
@@ -94,10 +92,19 @@ final class Peer implements Link.Handler {
     copy.claims.add(claim);
   }
 
+  private void note(List<Message.Holding> holdings) {
+    long touched = 0;
+    for (int i = 0; i < holdings.size(); i++) {
+      touched += claims.get(holdings.get(i).slot()).copy.touch();
+    }
+    store.catalog.touched = touched;
+    holdings.forEach(this::note);
+  }
+
   private void note(Message.Holding holding) {
     Claim claim = claims.get(holding.slot());
     Copy copy = claim.copy;
-    claim.held = holding.held();
+    copy.setClaim(claim, holding.held());
     copy.confirmed = Math.max(copy.confirmed, holding.confirmed());
     copy.sightings.add(holding.confirmed(), holding.aliveMicros());
     store.catalog.update(copy, claim.held);
@@ -138,20 +145,11 @@ final class Peer implements Link.Handler {
     }
   }
 
-  boolean isDueForRedial() {
-    return store.clock.millis() >= redialAtMillis;
-  }
-
-  void close() {
-    link.close();
-    closed();
-  }
-
   @Override
-  public void closed() {
-    if (redialAtMillis == Long.MAX_VALUE) {
-      redialAtMillis = store.clock.millis() + REDIAL_MILLIS;
-      claims.all().forEach(claim -> claim.copy.claims.remove(claim));
+  protected void ended() {
+    claims.all().forEach(claim -> claim.copy.removeClaim(claim));
+    if (member != null) {
+      store.pacer.reconsider();
     }
   }
 }

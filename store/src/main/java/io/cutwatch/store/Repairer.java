@@ -3,13 +3,12 @@ package io.cutwatch.store;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -30,44 +29,74 @@ final class Repairer {
   private static final int MAX_RANGE_BYTES = 256 << 10;
 
   private final Store store;
-  private final Link.Dialer dialer;
-  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+  private final Redialer<Peer> peers;
   private final Set<String> mirroredRuns = new TreeSet<>();
   private final Set<Copy> behind = new LinkedHashSet<>();
+  private List<Integer> surplusGroups = List.of();
 
   Repairer(Store store, Link.Dialer dialer) {
     this.store = store;
-    this.dialer = dialer;
+    peers =
+        new Redialer<>(
+            store.member,
+            store.clock,
+            address -> {
+              Peer peer = new Peer(store, dialer, address);
+              peer.follow(follow());
+              return peer;
+            });
   }
 
-  void mirror(String run, boolean wanted) {
-    if (wanted ? mirroredRuns.add(run) : mirroredRuns.remove(run)) {
-      peers.values().forEach(peer -> peer.follow(follow()));
+  /** Returns whether that is a change. */
+  boolean mirror(String run, boolean wanted) {
+    boolean changed = wanted ? mirroredRuns.add(run) : mirroredRuns.remove(run);
+    if (changed) {
+      followAgain();
+    }
+    return changed;
+  }
+
+  boolean mirrors(StoredRun run) {
+    return mirroredRuns.contains(run.name);
+  }
+
+  List<String> mirroredRuns() {
+    return List.copyOf(mirroredRuns);
+  }
+
+  /** Has it hear of these groups too, though they do not belong here. */
+  void followGroups(List<Integer> groups) {
+    if (!groups.equals(surplusGroups)) {
+      surplusGroups = groups;
+      followAgain();
     }
   }
 
+  /** Call when the members have changed. */
+  void followAgain() {
+    Message.Follow follow = follow();
+    peers.links().forEach(peer -> peer.follow(follow));
+    store.pacer.reconsider();
+  }
+
   private Message.Follow follow() {
-    return new Message.Follow(store.member, List.copyOf(mirroredRuns));
+    long placement = store.catalog.placement().fingerprint();
+    return new Message.Follow(store.member, placement, mirroredRuns(), surplusGroups);
+  }
+
+  boolean isFollowing(Address address) {
+    return peers.upTo(address) != null;
   }
 
   /** Keeps a link to each other member, and to nobody else. */
   void connect() {
-    List<Address> stores = store.catalog.placement().stores();
-    for (Address address : List.copyOf(peers.keySet())) {
-      if (!stores.contains(address)) {
-        Objects.requireNonNull(peers.remove(address)).close();
-      }
-    }
-    for (Address address : stores) {
-      Peer peer = peers.get(address);
-      if (peer != null && !peer.isDueForRedial()) {
-        peer.closeIfNoMember();
-        peer.closeIfStuck();
-      } else if (!store.catalog.placement().isAt(store.member, address)) {
-        peer = new Peer(store, dialer, address);
-        peer.follow(follow());
-        peers.put(address, peer);
-      }
+    Placement placement = store.catalog.placement();
+    Set<Address> others = new LinkedHashSet<>(placement.stores());
+    others.remove(placement.storeOf(store.member));
+    peers.keep(others);
+    for (Peer peer : peers.links()) {
+      peer.closeIfNoMember();
+      peer.closeIfStuck();
     }
   }
 
@@ -81,6 +110,11 @@ final class Repairer {
   /** Finds the copies that still lack what a peer had at the last sweep. */
   void sweep() {
     long now = store.clock.millis();
+    long touched = 0;
+    for (Copy copy : store.catalog.copies()) {
+      touched += copy.touch();
+    }
+    store.catalog.touched = touched;
     for (Copy copy : store.catalog.copies()) {
       if (isWanted(copy)
           && copy.firstMissing() < copy.expectedLength
@@ -100,8 +134,8 @@ final class Repairer {
     return copy.belongsHere && store.clock.millis() - copy.behindSinceMillis > MISSING_AFTER_MILLIS;
   }
 
-  private boolean isWanted(Copy copy) {
-    return !copy.run.deleted && (copy.belongsHere || mirroredRuns.contains(copy.run.name));
+  boolean isWanted(Copy copy) {
+    return !copy.run.deleted && (copy.belongsHere || mirrors(copy.run));
   }
 
   /** Asks idle peers for what is missing, taking the copies in turn. */
@@ -122,7 +156,7 @@ final class Repairer {
       }
     }
     behind.addAll(served);
-    peers.values().forEach(Peer::sendFetch);
+    peers.links().forEach(Peer::sendFetch);
   }
 
   private boolean ask(Copy copy) {

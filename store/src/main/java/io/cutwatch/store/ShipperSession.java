@@ -18,6 +18,7 @@ final class ShipperSession implements Link.Handler {
   private final Announcer announcer;
   private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0);
   private @Nullable ClusterView shown;
+  private List<String> shownMirrored = List.of();
   private int openRequests;
 
   ShipperSession(Store store, Link link, String host) {
@@ -32,7 +33,9 @@ final class ShipperSession implements Link.Handler {
     if (message instanceof Message.Append append) {
       append(append.pieces());
     } else if (message instanceof Message.Declare declare) {
-      declare.histories().forEach(id -> announcer.add(store.catalog.copy(declare.run(), id)));
+      declare
+          .histories()
+          .forEach(id -> announcer.add(store.catalog.copy(declare.run(), id), Announcer.Pace.SLOW));
       announcer.flush();
     } else if (message instanceof Message.Request request) {
       forward(request);
@@ -45,6 +48,12 @@ final class ShipperSession implements Link.Handler {
 
   private void append(List<Message.Piece> pieces) {
     long now = store.clock.millis();
+    long touched = 0;
+    for (int i = 0; i < pieces.size(); i++) {
+      Copy copy = announcer.copyAt(pieces.get(i).slot());
+      touched += copy.touch() + copy.contents.touchTail();
+    }
+    store.catalog.touched = touched;
     for (Message.Piece piece : pieces) {
       Copy copy = announcer.copyAt(piece.slot());
       if (piece.offset() > copy.contents.length() && !copy.run.deleted) {
@@ -57,6 +66,9 @@ final class ShipperSession implements Link.Handler {
       }
       copy.sightings.add(piece.end(), piece.aliveMicros());
       store.catalog.publish(copy);
+    }
+    if (store.shippers.size() == 1) {
+      store.log.stopGathering();
     }
     store.afterAppend();
   }
@@ -82,26 +94,23 @@ final class ShipperSession implements Link.Handler {
     return text.substring(0, Math.min(text.length(), MAX_PROBLEM_CHARS));
   }
 
-  /** Sends the view if it has changed for this host, and returns false if that must wait. */
-  boolean show(ClusterView view) {
-    List<ClusterView.Run> runs = view.runs().stream().map(this::forThisHost).toList();
-    if (shown != null && shown.members().equals(view.members()) && shown.runs().equals(runs)) {
-      return true;
-    }
+  /** Sends what has changed for this host, and returns false if that must wait. */
+  boolean show(HostViews views, List<String> mirroredRuns) {
     if (!link.isWritable()) {
       return false;
     }
-    shown = new ClusterView(view.cluster(), view.version(), view.members(), runs);
-    link.send(new Message.View(shown));
-    return true;
-  }
-
-  private ClusterView.Run forThisHost(ClusterView.Run run) {
-    if (run.awaitedHosts().isEmpty()) {
-      return run;
+    ClusterView view = views.forHost(host);
+    if (shown == null
+        || !shown.members().equals(view.members())
+        || !shown.runs().equals(view.runs())) {
+      shown = view;
+      link.send(new Message.View(view));
     }
-    List<String> awaited = run.awaitedHosts().contains(host) ? List.of(host) : List.of();
-    return new ClusterView.Run(run.name(), run.state(), awaited);
+    if (!shownMirrored.equals(mirroredRuns)) {
+      shownMirrored = mirroredRuns;
+      link.send(new Message.Mirroring(mirroredRuns));
+    }
+    return true;
   }
 
   void runsDeleted() {

@@ -24,6 +24,11 @@ final class Sightings {
     }
   }
 
+  /** As {@link Copy#touch}. */
+  long touch() {
+    return length + newestMicros;
+  }
+
   /** The latest sighting that holds for a history of this length, or 0. */
   long latestWithin(long readable) {
     if (oldestMicros > micros && oldestLength <= readable) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
   /** How often to call {@link #tick}. New bytes never wait for a tick. */
-  public static final long TICK_MILLIS = 50;
+  public static final long TICK_MILLIS = 100;
 
   /**
    * The world, as a store sees it.
@@ -32,7 +32,6 @@ public final class Store {
   public record Environment(
       Clock clock, Disk disk, Link.Dialer dialer, Function<String, Worker> workers, Loop thread) {}
 
-  private static final long SWEEP_MILLIS = 100;
   private static final long MAX_ACK_SPACING_MILLIS = 200;
 
   final String member;
@@ -44,15 +43,14 @@ public final class Store {
   final FileKeeper files;
   final Worker reader;
   final Repairer repairer;
+  final Pacer pacer = new Pacer(this);
   final List<ShipperSession> shippers = new ArrayList<>();
   final List<FollowerSession> followers = new ArrayList<>();
 
-  private final StoreLimits limits;
-  private @Nullable ClusterView view;
+  private @Nullable HostViews views;
   private boolean viewShown;
   private boolean flushScheduled;
   private boolean reading = true;
-  private long sweepAtMillis;
   private long ackAtMillis;
 
   /** Recovers what the disk holds. */
@@ -64,13 +62,14 @@ public final class Store {
       HostControl control)
       throws IOException {
     this.member = member;
-    this.limits = limits;
     this.control = control;
     clock = world.clock();
     thread = world.thread();
     Disk disk = world.disk();
     catalog = new Catalog(member, disk, limits.blockBytes(), growth);
-    log = new WriteAheadLog(disk, world.workers().apply("log"), clock, catalog, this::afterSync);
+    log =
+        new WriteAheadLog(
+            disk, world.workers().apply("log"), clock, catalog, limits, this::afterSync);
     files = new FileKeeper(disk, world.workers().apply("files"), clock, catalog, log, limits);
     reader = world.workers().apply("reads");
     repairer = new Repairer(this, world.dialer());
@@ -113,11 +112,11 @@ public final class Store {
       public void received(Message message) {
         if (session != null) {
           session.received(message);
-        } else if (view == null) {
+        } else if (views == null) {
           link.close();
         } else {
-          link.send(new Message.Welcome(view.cluster(), member));
-          session = open(link, message, view);
+          link.send(new Message.Welcome(views.whole.cluster(), member));
+          session = open(link, message, views);
         }
       }
 
@@ -130,11 +129,11 @@ public final class Store {
     };
   }
 
-  private Link.Handler open(Link link, Message first, ClusterView current) {
+  private Link.Handler open(Link link, Message first, HostViews current) {
     if (first instanceof Message.Ship ship) {
       ShipperSession session = new ShipperSession(this, link, ship.host());
       shippers.add(session);
-      viewShown &= session.show(current);
+      viewShown &= session.show(current, repairer.mirroredRuns());
       session.setReading(reading);
       return session;
     }
@@ -149,11 +148,11 @@ public final class Store {
 
   /** Takes the ledger's view, unless it is older than the last. */
   public void viewChanged(ClusterView next) {
-    ClusterView last = view;
+    ClusterView last = views == null ? null : views.whole;
     if (last != null && last.cluster().equals(next.cluster()) && last.version() > next.version()) {
       return;
     }
-    view = next;
+    views = new HostViews(next);
     viewShown = false;
     // Soon, but once for a burst of changes.
     thread.after(1, this::showView);
@@ -172,6 +171,7 @@ public final class Store {
     }
     if (last == null || !last.members().equals(next.members())) {
       catalog.setMembers(next.members());
+      repairer.followAgain();
       repairer.connect();
       followers.forEach(FollowerSession::reconsider);
     }
@@ -179,18 +179,16 @@ public final class Store {
 
   /** Whether to keep every history of a run here, and not only those that belong here. */
   public void mirror(String run, boolean wanted) {
-    repairer.mirror(run, wanted);
+    viewShown &= !repairer.mirror(run, wanted);
   }
 
   public void tick() {
     long now = clock.millis();
     showView();
-    if (now >= sweepAtMillis) {
-      sweepAtMillis = now + SWEEP_MILLIS;
-      repairer.connect();
-      repairer.sweep();
-      followers.forEach(FollowerSession::markStale);
-    }
+    repairer.connect();
+    repairer.sweep();
+    pacer.update();
+    followers.forEach(FollowerSession::markStale);
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
     if (now >= ackAtMillis) {
       ackAtMillis = now + Math.min(MAX_ACK_SPACING_MILLIS, 2L * shippers.size());
@@ -200,10 +198,11 @@ public final class Store {
   }
 
   private void showView() {
-    if (!viewShown && view != null) {
+    if (!viewShown && views != null) {
       viewShown = true;
+      List<String> mirrored = repairer.mirroredRuns();
       for (ShipperSession shipper : shippers) {
-        viewShown &= shipper.show(view);
+        viewShown &= shipper.show(views, mirrored);
       }
     }
   }
@@ -234,11 +233,11 @@ public final class Store {
   }
 
   boolean hasRoom() {
-    return log.hasRoom(limits);
+    return log.hasRoom();
   }
 
   boolean isInCluster(String cluster) {
-    return view != null && view.cluster().equals(cluster);
+    return views != null && views.whole.cluster().equals(cluster);
   }
 
   /** Any thread may call this. */

@@ -4,6 +4,7 @@ import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,22 +12,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes new bytes of all histories safe with one sync. The log is a series of segment files, and a
  * record holds pieces: a flag that a run's name follows, a history, an offset and bytes.
+ *
+ * <p>A new segment overwrites the {@link #SPARE} if there is one, since a sync that need not grow a
+ * file costs far less. What is left of the old records is true still, so replaying it is harmless.
  */
 final class WriteAheadLog {
-  /** A file of the log. */
-  record Segment(String file, long bytes) {}
+  /**
+   * A file of the log.
+   *
+   * @param reusable it ended by being full, so more is likely to come
+   */
+  record Segment(String file, long bytes, boolean reusable) {}
 
   private record Pending(Copy copy, long length) {}
 
   static final String FILE_PREFIX = "log-";
 
-  /** With many shippers, syncing as fast as the disk allows would cost CPU and gain little. */
-  private static final long SYNC_SPACING_MILLIS = 4;
+  /** A full segment that is no longer needed. */
+  static final String SPARE = "spare-log";
+
+  /** Shippers tick together, so waiting this long after the first lets one sync serve them all. */
+  private static final long GATHER_MILLIS = 2;
 
   private final Disk disk;
   private final Worker worker;
   private final Clock clock;
   private final Catalog catalog;
+  private final StoreLimits limits;
   private final Runnable onSynced;
   private final DiskHealth health;
   private final List<Segment> sealed = new ArrayList<>();
@@ -36,11 +48,18 @@ final class WriteAheadLog {
   private long segmentBytes;
   private long unsyncedBytes;
   private long unfiledBytes;
-  private long nextSyncAtMillis;
+  private long gatherUntilMillis;
   private boolean writing;
   private boolean sealWanted;
 
-  WriteAheadLog(Disk disk, Worker worker, Clock clock, Catalog catalog, Runnable onSynced) {
+  WriteAheadLog(
+      Disk disk,
+      Worker worker,
+      Clock clock,
+      Catalog catalog,
+      StoreLimits limits,
+      Runnable onSynced) {
+    this.limits = limits;
     this.disk = disk;
     this.worker = worker;
     this.clock = clock;
@@ -54,7 +73,7 @@ final class WriteAheadLog {
     // After a crash of the process alone, what is visible may not be on the disk yet.
     disk.sync(file);
     Records.readAll(disk, file, this::replay);
-    sealed.add(new Segment(file, disk.size(file)));
+    sealed.add(new Segment(file, disk.size(file), false));
     segment = Long.parseLong(file.substring(FILE_PREFIX.length())) + 1;
   }
 
@@ -83,9 +102,17 @@ final class WriteAheadLog {
 
   private void enqueue(Copy copy) {
     if (!copy.awaitingLog) {
+      if (waiting.isEmpty()) {
+        gatherUntilMillis = clock.millis() + GATHER_MILLIS;
+      }
       copy.awaitingLog = true;
       waiting.add(copy);
     }
+  }
+
+  /** Call when no more bytes are to be expected just now. */
+  void stopGathering() {
+    gatherUntilMillis = 0;
   }
 
   /** Starts a write and a sync if one is needed. If it is too soon, returns the wait in millis. */
@@ -93,7 +120,7 @@ final class WriteAheadLog {
     if (writing || unsyncedBytes == 0 || health.isResting()) {
       return 0;
     }
-    long waitMillis = nextSyncAtMillis - clock.millis();
+    long waitMillis = gatherUntilMillis - clock.millis();
     if (waitMillis > 0) {
       return waitMillis;
     }
@@ -103,7 +130,6 @@ final class WriteAheadLog {
     String file = fileName();
     long position = segmentBytes;
     writing = true;
-    nextSyncAtMillis = clock.millis() + SYNC_SPACING_MILLIS;
     worker.submit(
         () -> write(file, position, record),
         end -> written(batch, batchBytes, end),
@@ -138,6 +164,7 @@ final class WriteAheadLog {
   private long write(String file, long position, byte[] record) throws IOException {
     if (position == 0) {
       disk.delete(file);
+      reuseSpare(file);
     }
     disk.write(file, position, record);
     disk.sync(file);
@@ -147,11 +174,27 @@ final class WriteAheadLog {
     return position + record.length;
   }
 
+  private void reuseSpare(String file) throws IOException {
+    try {
+      disk.rename(SPARE, file);
+    } catch (NoSuchFileException none) {
+      // The write makes a new file.
+    }
+  }
+
   private void written(List<Pending> batch, long batchBytes, long end) {
     health.succeeded();
     writing = false;
     segmentBytes = end;
     unsyncedBytes -= batchBytes;
+    long touched = 0;
+    for (Pending pending : batch) {
+      touched += pending.copy().touch();
+      for (Announcer.Subscription listener : pending.copy().listeners) {
+        touched += listener.touch();
+      }
+    }
+    catalog.touched = touched;
     for (Pending pending : batch) {
       pending.copy().synced = pending.length();
       catalog.updateHeld(pending.copy());
@@ -174,7 +217,7 @@ final class WriteAheadLog {
   void seal() {
     sealWanted = writing;
     if (!writing && segmentBytes > 0) {
-      sealed.add(new Segment(fileName(), segmentBytes));
+      sealed.add(new Segment(fileName(), segmentBytes, segmentBytes >= limits.minLogBytes()));
       segment++;
       segmentBytes = 0;
     }
@@ -190,7 +233,7 @@ final class WriteAheadLog {
     unfiledBytes = catalog.unfiledBytes();
   }
 
-  boolean hasRoom(StoreLimits limits) {
+  boolean hasRoom() {
     return unsyncedBytes < limits.maxUnsyncedBytes() && unfiledBytes < limits.maxUnfiledBytes();
   }
 

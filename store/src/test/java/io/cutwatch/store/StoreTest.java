@@ -183,7 +183,9 @@ class StoreTest {
       Link.Handler link = store.accept(new TestLink());
       try {
         link.received(
-            random.nextBoolean() ? new Message.Ship("h") : new Message.Follow("b", List.of()));
+            random.nextBoolean()
+                ? new Message.Ship("h")
+                : new Message.Follow("b", 0, List.of(), List.of()));
         for (int i = 0; i < 10; i++) {
           link.received(anyMessage(random));
         }

@@ -7,10 +7,12 @@ import java.util.List;
  * whose lanes have letters for this node's indexers.
  *
  * <pre>
- * shipper:  Ship, then Declare, Append, Request, SpoolUse   store: Welcome, View, Holdings, Reply
- * follower: Follow, then Follow, Fetch                      store: Welcome, Declare, Holdings,
- *                                                                  Fetched
- * lanes:    Correspond, then OpenBox, Letters, CloseBox     node:  Welcome, Letters
+ * shipper:  Ship, then Declare, Append, Request, SpoolUse
+ *   store:  Welcome, then View, Mirroring, Holdings, Reply
+ * follower: Follow, then Follow, Fetch
+ *   store:  Welcome, then Declare, Holdings, Fetched
+ * lanes:    Correspond, then OpenBox, Letters, CloseBox
+ *   node:   Welcome, then Letters
  * </pre>
  *
  * <p>A link names a history by its <em>slot</em>: the number of histories declared on it before.
@@ -26,8 +28,18 @@ public sealed interface Message {
   /** Opens a shipper's link. */
   record Ship(String host) implements Message {}
 
-  /** Asks to hear of the histories that belong on a member, and all those of some runs. */
-  record Follow(String member, List<String> mirroredRuns) implements Message {}
+  /**
+   * Asks to hear of the histories that belong on a member, and all those of some runs.
+   *
+   * @param placement the {@link Placement#fingerprint} of the members that it goes by
+   * @param surplusGroups also asks for these groups, of which it has copies that belong elsewhere
+   */
+  record Follow(
+      String member, long placement, List<String> mirroredRuns, List<Integer> surplusGroups)
+      implements Message {}
+
+  /** Tells a shipper the runs that a store's node reads as they come. */
+  record Mirroring(List<String> runs) implements Message {}
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}

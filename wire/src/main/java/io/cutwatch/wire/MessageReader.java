@@ -31,7 +31,13 @@ public final class MessageReader {
   private Message message() {
     return switch (TYPES[in.upTo(TYPES.length - 1)]) {
       case SHIP -> new Message.Ship(versioned().text());
-      case FOLLOW -> new Message.Follow(versioned().text(), in.list(in::text));
+      case FOLLOW ->
+          new Message.Follow(
+              versioned().text(),
+              in.signed(),
+              in.list(in::text),
+              in.list(() -> in.upTo(Placement.GROUPS - 1)));
+      case MIRRORING -> new Message.Mirroring(in.list(in::text));
       case WELCOME -> new Message.Welcome(in.text(), in.text());
       case VIEW ->
           new Message.View(

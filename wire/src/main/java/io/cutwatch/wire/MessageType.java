@@ -20,5 +20,6 @@ enum MessageType {
   CORRESPOND,
   OPEN_BOX,
   CLOSE_BOX,
-  LETTERS
+  LETTERS,
+  MIRRORING
 }

@@ -10,7 +10,7 @@ import java.util.List;
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private final Encoder out;
   private int lastSlot;
@@ -47,7 +47,10 @@ public final class MessageWriter {
     } else if (message instanceof Message.Ship m) {
       type(MessageType.SHIP).number(VERSION).text(m.host());
     } else if (message instanceof Message.Follow m) {
-      type(MessageType.FOLLOW).number(VERSION).text(m.member()).list(m.mirroredRuns(), out::text);
+      type(MessageType.FOLLOW).number(VERSION).text(m.member()).signed(m.placement());
+      out.list(m.mirroredRuns(), out::text).list(m.surplusGroups(), group -> out.number(group));
+    } else if (message instanceof Message.Mirroring m) {
+      type(MessageType.MIRRORING).list(m.runs(), out::text);
     } else if (message instanceof Message.Welcome m) {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {

@@ -1,8 +1,13 @@
 package io.cutwatch.wire;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which stores keep a history, by rendezvous hashing of its group. It goes by address, so a node
@@ -20,10 +25,12 @@ public final class Placement {
 
   private final List<ClusterView.Member> members;
   private final List<Address> stores;
+  private final Map<String, Address> storesByMember = new HashMap<>();
   private final AtomicReferenceArray<List<Address>> byGroup = new AtomicReferenceArray<>(GROUPS);
 
   public Placement(List<ClusterView.Member> members) {
     this.members = members;
+    members.forEach(member -> storesByMember.put(member.id(), member.store()));
     this.stores =
         members.stream()
             .map(ClusterView.Member::store)
@@ -59,16 +66,12 @@ public final class Placement {
   }
 
   public boolean isAt(String member, Address store) {
-    return members.contains(new ClusterView.Member(member, store));
+    return store.equals(storeOf(member));
   }
 
   public boolean belongsOn(String member, long history) {
-    for (ClusterView.Member candidate : members) {
-      if (candidate.id().equals(member)) {
-        return storesOf(history).contains(candidate.store());
-      }
-    }
-    return false;
+    Address store = storeOf(member);
+    return store != null && storesOf(history).contains(store);
   }
 
   /** Up to three stores, in the order of their rank. */
@@ -81,6 +84,32 @@ public final class Placement {
       byGroup.set(group, found);
     }
     return found;
+  }
+
+  /** Where a member's store listens, if it is one. */
+  public @Nullable Address storeOf(String member) {
+    return storesByMember.get(member);
+  }
+
+  /**
+   * Which of a history's stores should have its news at every tick: all that mirror its run, and
+   * then the best ranked, to make two. Who decides otherwise costs only time.
+   *
+   * @param working those that can take it, in the order of their rank
+   */
+  public static <T> List<T> prompt(List<T> working, Predicate<T> mirrors) {
+    List<T> prompt = new ArrayList<>(COPIES);
+    for (T store : working) {
+      if (mirrors.test(store)) {
+        prompt.add(store);
+      }
+    }
+    for (T store : working) {
+      if (prompt.size() < PROMPT_COPIES && !prompt.contains(store)) {
+        prompt.add(store);
+      }
+    }
+    return prompt;
   }
 
   /** The SplitMix64 finalizer. Every shipper and store must compute the same. */

@@ -35,6 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Links over TCP, with TLS if there is a credential, and the one thread that handles them all. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in Handler.closed, or are logged.
 public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -42,6 +43,10 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private static final int PULSE_MILLIS = 1_000;
   private static final int SILENCE_MILLIS = 5_000;
   private static final int CONNECT_MILLIS = 2_000;
+
+  /** About as many as one thread completes in a second, so that none is given up half done. */
+  private static final int MAX_HANDSHAKES = 64;
+
   private static final WriteBufferWaterMark QUEUED_BYTES =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
@@ -50,7 +55,9 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private final EventLoop loop;
   private final Encoder encoder = new Encoder();
   private final ExecutorService lookups;
+  private final ExecutorService handshakeWork;
   private final Set<InetSocketAddress> refused = new HashSet<>();
+  private int handshakes;
 
   public Transport(String threadName, @Nullable Credential credential) {
     this.credential = credential;
@@ -59,6 +66,8 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
             1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
     loop = group.next();
     lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-lookup", true));
+    handshakeWork =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory(threadName + "-tls", true));
   }
 
   /** Returns the address that it listens on. Call it from any thread but the transport's. */
@@ -73,6 +82,11 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (handshakes >= MAX_HANDSHAKES) {
+                      // Turning a caller away costs next to nothing, and it will dial again.
+                      channel.close();
+                      return;
+                    }
                     TcpLink link = new TcpLink(encoder);
                     configure(channel, link, false);
                     link.attach(channel, accept.apply(link));
@@ -165,7 +179,13 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
       SSLEngine engine = credential.sslContext().createSSLEngine();
       engine.setUseClientMode(client);
       engine.setNeedClientAuth(true);
-      channel.pipeline().addLast(new SslHandler(engine));
+      // A handshake takes milliseconds of arithmetic, for which open links must not wait.
+      SslHandler tls = new SslHandler(engine, handshakeWork);
+      if (!client) {
+        handshakes++;
+        tls.handshakeFuture().addListener(done -> handshakes--);
+      }
+      channel.pipeline().addLast(tls);
     }
     int header = Integer.BYTES;
     channel
@@ -185,9 +205,9 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
 
   /** As {@link #execute}, after a delay. */
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // Handing on to execute() gets a failure logged.
   public void after(long millis, Runnable task) {
     if (!loop.isShuttingDown()) {
+      // Handing on to execute() gets a failure logged.
       loop.schedule(() -> execute(task), millis, MILLISECONDS);
     }
   }
@@ -197,5 +217,6 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   public void close() {
     group.shutdownGracefully(0, SILENCE_MILLIS, MILLISECONDS).awaitUninterruptibly();
     lookups.shutdown();
+    handshakeWork.shutdownNow();
   }
 }

@@ -20,7 +20,8 @@ class MessageCodecTest {
   private static final List<Message> ONE_OF_EACH =
       List.of(
           new Message.Ship("hôte"),
-          new Message.Follow("n1", List.of("a", "../b")),
+          new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 4095)),
+          new Message.Mirroring(List.of("a")),
           new Message.Welcome("cluster", "n1"),
           new Message.View(
               new ClusterView(
@@ -89,9 +90,9 @@ class MessageCodecTest {
   @Test
   void anotherVersionIsRefusedByName() {
     byte[] frame = encode(new Message.Ship("host"));
-    frame[1] = 2;
+    frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 2, not 1");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 2");
   }
 
   @Test

@@ -45,7 +45,12 @@ public record SpoolEntry(String run, long id, Path file) {
    * @throws IOException if the file is damaged or of an unknown version, among other causes
    */
   public SpoolReader open() throws IOException {
-    return new SpoolReader(this);
+    return new SpoolReader(this, SpoolReader.MAPPED_SLOTS);
+  }
+
+  /** As {@link #open}, but in 4 KiB of resident memory, not 28, and with a system call a read. */
+  public SpoolReader openFrugally() throws IOException {
+    return new SpoolReader(this, 0);
   }
 
   /** Removes the history's files. A process that restarts afterwards cannot inherit its clock. */

@@ -88,11 +88,22 @@ class SpoolFile {
   }
 
   static SpoolFile open(SpoolEntry entry) throws IOException {
+    return open(entry, size(StampKind.VECTOR));
+  }
+
+  /** Maps only the header and the first few slots. The system maps in more than is ever read. */
+  static SpoolFile openFront(SpoolEntry entry, int slots) throws IOException {
+    return open(entry, SLOTS_AT + slots * BLOCK_BYTES);
+  }
+
+  private static SpoolFile open(SpoolEntry entry, int mappedBytes) throws IOException {
     Path path = entry.file();
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       long size = Math.min(channel.size(), size(StampKind.VECTOR));
-      SpoolFile file = new SpoolFile(channel.map(FileChannel.MapMode.READ_WRITE, 0, size));
+      SpoolFile file =
+          new SpoolFile(
+              channel.map(FileChannel.MapMode.READ_WRITE, 0, Math.min(size, mappedBytes)));
       if (size < SLOTS_AT || file.map.getLong(0) != MAGIC) {
         throw new IOException(path + " is not a spool file");
       }
@@ -108,6 +119,10 @@ class SpoolFile {
       }
       return file;
     }
+  }
+
+  boolean isMapped(int address) {
+    return address < map.capacity();
   }
 
   StampKind kind() {

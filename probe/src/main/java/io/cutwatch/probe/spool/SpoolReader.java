@@ -4,9 +4,11 @@ import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shipper's view of one history. While the shipper keeps up, {@link #length}, {@link #read} and
@@ -35,20 +37,27 @@ public final class SpoolReader implements AutoCloseable {
   }
 
   /**
-   * The file is read with system calls past this address, so that the slots which only a backlog
-   * uses never count toward the shipper's resident memory.
+   * Later slots are read with system calls, so that those which only a backlog uses never count
+   * toward the shipper's resident memory.
    */
-  private static final int MAPPED_BYTES = 4096 + 7 * BLOCK_BYTES;
+  static final int MAPPED_SLOTS = 3;
 
   private final SpoolEntry entry;
   private final SpoolFile file;
   private final Overflow overflow;
   private final WriterLock lock;
   private final boolean fromThisBoot;
+  private @Nullable RandomAccessFile unmapped;
 
-  SpoolReader(SpoolEntry entry) throws IOException {
+  // Copies of what the header says, where each further field read would be a miss of the cache.
+  private long released;
+  private long block = -1;
+  private int blockAddress;
+
+  SpoolReader(SpoolEntry entry, int mappedSlots) throws IOException {
     this.entry = entry;
-    this.file = SpoolFile.open(entry);
+    this.file = SpoolFile.openFront(entry, mappedSlots);
+    this.released = file.released();
     this.fromThisBoot = file.isFromThisBoot();
     this.overflow = new Overflow(entry, file);
     this.lock = new WriterLock(entry);
@@ -73,7 +82,7 @@ public final class SpoolReader implements AutoCloseable {
 
   /** The offset that was last released, by this reader or an earlier one. */
   public long released() {
-    return file.released();
+    return released;
   }
 
   /** Copies bytes that lie between {@link #released} and {@link #length}. */
@@ -94,6 +103,7 @@ public final class SpoolReader implements AutoCloseable {
     }
     long before = released();
     if (offset > before) {
+      released = offset;
       file.setReleased(offset);
       overflow.deleteBetween(before, offset);
     }
@@ -140,7 +150,7 @@ public final class SpoolReader implements AutoCloseable {
         return false;
       }
       if (!file.state().ended) {
-        new SpoolSink(entry, file, turn, Long.MAX_VALUE)
+        new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
             .recover(() -> aliveMicros)
             .end(HistoryFormat.MARK_SEALED);
       }
@@ -151,12 +161,23 @@ public final class SpoolReader implements AutoCloseable {
   @Override
   public void close() {
     lock.close();
+    try {
+      if (unmapped != null) {
+        unmapped.close();
+      }
+    } catch (IOException e) {
+      Warnings.warn("cannot close " + entry.file() + ": " + e);
+    }
   }
 
   private int readSome(long offset, byte[] into, int at, int most) throws IOException {
     if (offset >= file.spilled()) {
       int count = (int) Math.min(most, BLOCK_BYTES - offset % BLOCK_BYTES);
-      readSlot(file.addressOf(offset), into, at, count);
+      if (block != offset / BLOCK_BYTES) {
+        block = offset / BLOCK_BYTES;
+        blockAddress = file.addressOf(block * BLOCK_BYTES);
+      }
+      readSlot(blockAddress + (int) (offset % BLOCK_BYTES), into, at, count);
       VarHandle.acquireFence();
       if (offset >= file.spilled()) { // Otherwise the slot may have been reused during the copy.
         return count;
@@ -166,13 +187,14 @@ public final class SpoolReader implements AutoCloseable {
   }
 
   private void readSlot(int address, byte[] into, int at, int count) throws IOException {
-    if (address < MAPPED_BYTES) {
+    if (file.isMapped(address)) {
       file.get(address, into, at, count);
       return;
     }
-    try (RandomAccessFile in = new RandomAccessFile(entry.file().toFile(), "r")) {
-      in.seek(address);
-      in.readFully(into, at, count);
+    if (unmapped == null) {
+      unmapped = new RandomAccessFile(entry.file().toFile(), "r");
     }
+    unmapped.seek(address);
+    unmapped.readFully(into, at, count);
   }
 }
