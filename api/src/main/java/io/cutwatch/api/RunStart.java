@@ -1,6 +1,7 @@
 package io.cutwatch.api;
 
 import io.cutwatch.model.WatchSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param roster null to give it at the finish
  * @param hosts hosts that take part, besides those whose shippers the cluster knows
  * @param onlyTheseHosts the run waits for no other host, whatever shippers the cluster knows
+ * @param retainMillis history older than this is trimmed once no watch needs it; null to trim none
  */
 public record RunStart(
     @Nullable List<String> roster,
     List<String> hosts,
     List<WatchSpec> watches,
-    boolean onlyTheseHosts) {
+    boolean onlyTheseHosts,
+    @Nullable Long retainMillis) {
   public RunStart {
     hosts = Objects.requireNonNullElse(hosts, List.of());
     watches = Objects.requireNonNullElse(watches, List.of());
@@ -24,6 +27,20 @@ public record RunStart(
 
   public RunStart(@Nullable List<String> roster, List<String> hosts, List<WatchSpec> watches) {
     this(roster, hosts, watches, false);
+  }
+
+  public RunStart(
+      @Nullable List<String> roster,
+      List<String> hosts,
+      List<WatchSpec> watches,
+      boolean onlyTheseHosts) {
+    this(roster, hosts, watches, onlyTheseHosts, null);
+  }
+
+  /** The same with this retention, or with none. */
+  public RunStart retaining(@Nullable Duration retention) {
+    Long millis = retention == null ? null : retention.toMillis();
+    return new RunStart(roster, hosts, watches, onlyTheseHosts, millis);
   }
 
   /** For a run whose histories all come from one host, such as a trace's. */

@@ -6,6 +6,7 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.HostsOption;
 import io.cutwatch.cli.options.NameConverter;
+import io.cutwatch.cli.options.RetainOption;
 import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.watch.Watch;
@@ -39,6 +40,7 @@ final class StartCommand implements Callable<Integer> {
 
   @Mixin RosterOptions rosterOptions;
   @Mixin HostsOption hosts;
+  @Mixin RetainOption retain;
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -50,7 +52,9 @@ final class StartCommand implements Callable<Integer> {
     }
     try (Debugger debugger = cluster.connect()) {
       debugger.startRun(
-          run, new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList()));
+          run,
+          new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList())
+              .retaining(retain.duration));
     }
     Terminal.tell("started; give each process CUTWATCH_RUN=" + run);
     return ExitStatus.OK;

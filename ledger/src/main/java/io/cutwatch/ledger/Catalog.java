@@ -41,6 +41,7 @@ final class Catalog {
       throw new BadInputException("run \"" + name + "\" was deleted, and a name is used only once");
     }
     var run = new RunRecord(lastRunId + 1, name, command.nowMicros(), command.onlyTheseHosts());
+    run.retention = RetentionRecord.of(command);
     run.describe(command.roster(), command.hosts());
     run.addWatches(command.watches());
     hosts.forEach(run::hostRegistered);

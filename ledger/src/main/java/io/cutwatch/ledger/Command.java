@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Conclude.class),
   @JsonSubTypes.Type(Command.ConcludeAll.class),
   @JsonSubTypes.Type(Command.RaiseSpread.class),
+  @JsonSubTypes.Type(Command.PutBasePiece.class),
+  @JsonSubTypes.Type(Command.CommitBase.class),
+  @JsonSubTypes.Type(Command.Trim.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
 })
@@ -35,6 +38,7 @@ public sealed interface Command {
    *
    * @param hosts must list their histories at the finish, besides those that are registered
    * @param onlyTheseHosts registered hosts take no part, as when a trace is played
+   * @param retainMillis null to trim no history
    */
   record StartRun(
       String run,
@@ -42,7 +46,8 @@ public sealed interface Command {
       List<String> hosts,
       List<WatchSpec> watches,
       long nowMicros,
-      boolean onlyTheseHosts)
+      boolean onlyTheseHosts,
+      @Nullable Long retainMillis)
       implements Command {
     public StartRun(
         String run,
@@ -50,7 +55,7 @@ public sealed interface Command {
         List<String> hosts,
         List<WatchSpec> watches,
         long nowMicros) {
-      this(run, roster, hosts, watches, nowMicros, false);
+      this(run, roster, hosts, watches, nowMicros, false, null);
     }
   }
 
@@ -114,8 +119,31 @@ public sealed interface Command {
   /** Made by {@link ConclusionBatches}. If one is refused, those before it stand. */
   record ConcludeAll(String run, List<Conclude> conclusions) implements Command {}
 
-  /** Raises {@link Run#spread}. It is dropped if that is as high already, or the run is gone. */
+  /**
+   * Raises {@link Run#spread}. It is dropped if that is as high already, or if the run is gone or
+   * has a retention.
+   */
   record RaiseSpread(String run, int spread) implements Command {}
+
+  /** A change to a run's {@link Retention}. It is refused once the run is finished. */
+  sealed interface OfRetention extends Command {
+    String run();
+  }
+
+  /**
+   * Adds bytes to the base that is being made. A piece at offset 0 discards any unfinished base.
+   *
+   * @param draft an id that the maker has drawn at random
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record PutBasePiece(String run, long draft, long offset, byte[] bytes) implements OfRetention {}
+
+  /** Refused unless {@code parent} is still {@link Retention#startFor} the run's watches. */
+  record CommitBase(String run, long draft, long parent, long lastWatchId, long nowMicros)
+      implements OfRetention {}
+
+  /** Gives up, for good, the history before a base. Refused while a new watch may need it. */
+  record Trim(String run, long base) implements OfRetention {}
 
   /** Adds a node, or changes its addresses. */
   record PutMember(Member member) implements Command {}

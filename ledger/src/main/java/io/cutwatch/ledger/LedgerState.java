@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +23,12 @@ public final class LedgerState implements LedgerView {
 
   private final Listeners listeners = new Listeners();
   private final DetectionTable detections;
+  private final BaseTable bases;
   private Catalog catalog = new Catalog();
 
   public LedgerState(Table table) {
     detections = new DetectionTable(table);
+    bases = new BaseTable(table);
   }
 
   public void addListener(LedgerListener listener) {
@@ -128,6 +131,11 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.RemoveMember remove) {
       catalog.members.remove(remove.name());
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.OfRetention change) {
+      catalog.run(change.run()).changeRetention(change, bases);
+      if (!(command instanceof Command.PutBasePiece)) {
+        news.add(listener -> listener.runChanged(change.run()));
+      }
     } else {
       String run = changeRun(command);
       news.add(listener -> listener.runChanged(run));
@@ -300,5 +308,12 @@ public final class LedgerState implements LedgerView {
     }
     return record.isGone(watchId)
         || detections.sequenceOfInstance(record.id, watchId, instance) > 0;
+  }
+
+  @Override
+  public synchronized byte @Nullable [] basePiece(String run, long base, long offset) {
+    RunRecord record = catalog.runs.get(run);
+    Long draft = record == null || record.retention == null ? null : record.retention.draftOf(base);
+    return record == null || draft == null ? null : bases.get(record.id, draft, offset);
   }
 }

@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import io.cutwatch.model.BadInputException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one node's copy of the ledger. Thread-safe; what it returns never changes. */
 public interface LedgerView {
@@ -45,4 +46,7 @@ public interface LedgerView {
 
   /** Whether a detection of this instance would be dropped: it has one, or the watch is gone. */
   boolean isSettled(String run, long watchId, String instance);
+
+  /** The piece of a base that was put at this offset; null if the base is no longer kept. */
+  byte @Nullable [] basePiece(String run, long base, long offset);
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param watches in the order in which they were added
  * @param detections the sequence number of the latest detection, or 0
  * @param spread over how many shares its checking is spread. It starts at 1, and never falls
+ * @param retention null if no history is ever trimmed
  */
 public record Run(
     String name,
@@ -20,7 +21,8 @@ public record Run(
     RunFacts facts,
     List<Watch> watches,
     long detections,
-    int spread) {
+    int spread,
+    @Nullable Retention retention) {
   public static final int MAX_SPREAD = 1024;
 
   public Optional<Watch> findWatch(String watch) {

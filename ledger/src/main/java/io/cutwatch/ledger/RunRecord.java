@@ -45,6 +45,7 @@ final class RunRecord {
   final long id;
   final String name;
   long detections;
+  @Nullable RetentionRecord retention;
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
   private final long startedMicros;
   private final boolean onlyNamedHosts;
@@ -174,9 +175,18 @@ final class RunRecord {
     return watchId <= lastWatchId && findWatch(watchId) == null;
   }
 
+  void changeRetention(Command.OfRetention command, BaseTable table) {
+    if (retention == null) {
+      throw new BadInputException("run \"" + name + "\" has no retention");
+    }
+    retention.change(command, this, table);
+  }
+
   void raiseSpread(int wanted) {
     Refusals.checkCount("shares", wanted, Run.MAX_SPREAD);
-    spread = Math.max(spread, wanted);
+    // Lanes and indexers read a run from its start, so one that is trimmed stays with whole
+    // checkers.
+    spread = retention == null ? Math.max(spread, wanted) : spread;
   }
 
   void conclude(long watchId, Conclusion part) {
@@ -315,6 +325,14 @@ final class RunRecord {
 
   Run toRun() {
     List<Watch> current = watches.values().stream().map(WatchRecord::toWatch).toList();
-    return new Run(name, startedMicros, finishedMicros, facts(), current, detections, spread);
+    return new Run(
+        name,
+        startedMicros,
+        finishedMicros,
+        facts(),
+        current,
+        detections,
+        spread,
+        retention == null ? null : retention.toRetention());
   }
 }

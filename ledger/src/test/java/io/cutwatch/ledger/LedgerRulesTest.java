@@ -138,7 +138,7 @@ class LedgerRulesTest {
   @Test
   void aRunMayLeaveTheRegisteredHostsOut() {
     commit(new Command.RegisterHost("before"));
-    commit(new Command.StartRun(RUN, ROSTER, List.of("player"), List.of(BOTH), 1, true));
+    commit(new Command.StartRun(RUN, ROSTER, List.of("player"), List.of(BOTH), 1, true, null));
     commit(new Command.RegisterHost("during"));
     commit(new Command.FinishRun(RUN, null, List.of(), 2));
     assertThat(facts().unconfirmedHosts()).containsExactly("player");

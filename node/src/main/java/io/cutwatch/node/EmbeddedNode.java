@@ -180,6 +180,9 @@ public final class EmbeddedNode extends LocalDebugger {
   /** This node's own host is always one of the run's hosts. */
   @Override
   public void startRun(String run, RunStart start) {
+    if (start.retainMillis() != null) {
+      throw new BadInputException("an embedded node trims no history; a retention needs a cluster");
+    }
     List<String> hosts = Stream.concat(start.hosts().stream(), Stream.of(HOST)).toList();
     super.startRun(run, new RunStart(start.roster(), hosts, start.watches()));
   }

@@ -87,7 +87,8 @@ public class LocalDebugger implements Debugger {
             start.hosts(),
             normalizeWatches(start.watches()),
             nowMicros(),
-            start.onlyTheseHosts()));
+            start.onlyTheseHosts(),
+            start.retainMillis()));
   }
 
   @Override

@@ -1,0 +1,54 @@
+package io.cutwatch.ledger;
+
+import java.util.List;
+
+/**
+ * How much history a run keeps, and where checking can start.
+ *
+ * @param bases oldest first, and never empty. History before the first has been trimmed
+ */
+public record Retention(long retainMillis, List<StoredBase> bases) {
+  /** Checkers start again at each base, which a shorter retention would leave no time for. */
+  public static final long MIN_MILLIS = 1_000;
+
+  /** A hundred years, so that it fits a wall time in microseconds. */
+  public static final long MAX_MILLIS = 36_500L * 86_400_000;
+
+  /**
+   * A cut of the run with all that a checker needs of what came before it.
+   *
+   * @param number rises with each base. 0 is the start of the run, which has no bytes
+   * @param madeMicros all history in the cut is older than this
+   * @param lastWatchId no watch with an id up to this still needs the history in the cut
+   */
+  public record StoredBase(long number, long bytes, long madeMicros, long lastWatchId) {
+    public boolean covers(Watch watch) {
+      return watch.id() <= lastWatchId;
+    }
+  }
+
+  public StoredBase oldest() {
+    return bases.get(0);
+  }
+
+  public StoredBase newest() {
+    return bases.get(bases.size() - 1);
+  }
+
+  /** Whether a watch was added since the newest base, and so needs all the history there is. */
+  public boolean hasLatecomer(List<Watch> watches) {
+    return !watches.stream().allMatch(newest()::covers);
+  }
+
+  /** Where the checking of these watches starts, and what the next base is made from. */
+  public StoredBase startFor(List<Watch> watches) {
+    return hasLatecomer(watches) ? oldest() : newest();
+  }
+
+  /** The newest base whose history is all older than the retention, or else the oldest. */
+  public StoredBase expiredBy(long nowMicros) {
+    return bases.stream()
+        .filter(base -> base.madeMicros() <= nowMicros - 1_000 * retainMillis)
+        .reduce(oldest(), (older, newer) -> newer);
+  }
+}

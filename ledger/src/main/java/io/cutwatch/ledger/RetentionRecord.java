@@ -1,0 +1,123 @@
+package io.cutwatch.ledger;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutwatch.ledger.Retention.StoredBase;
+import io.cutwatch.model.BadInputException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the state machine keeps of a run's bases, and their rules. The fields are a stored format.
+ *
+ * <p>Every base but the oldest covers the same watches. So a watch always starts either at a base
+ * that covers it, or where it first started.
+ */
+final class RetentionRecord {
+  private static final long NO_DRAFT = 0;
+
+  private final long retainMillis;
+  private final List<StoredBase> bases = new ArrayList<>();
+
+  /** By a base's number, the draft under which its pieces are in the table. */
+  private final Map<Long, Long> drafts = new HashMap<>();
+
+  private long openDraft = NO_DRAFT;
+  private long openBytes;
+
+  @JsonCreator
+  private RetentionRecord(@JsonProperty("retainMillis") long retainMillis) {
+    this.retainMillis = retainMillis;
+  }
+
+  /** Null for a run that keeps everything. */
+  static @Nullable RetentionRecord of(Command.StartRun start) {
+    Long millis = start.retainMillis();
+    if (millis == null) {
+      return null;
+    }
+    if (millis < Retention.MIN_MILLIS || millis > Retention.MAX_MILLIS) {
+      throw new BadInputException("a retention is from 1 s to 100 years, not " + millis + " ms");
+    }
+    var record = new RetentionRecord(millis);
+    record.bases.add(new StoredBase(0, 0, start.nowMicros(), 0));
+    return record;
+  }
+
+  void change(Command.OfRetention command, RunRecord run, BaseTable table) {
+    Run now = run.toRun();
+    require(!now.facts().finished(), "the run is finished");
+    if (command instanceof Command.PutBasePiece piece) {
+      put(piece, run.id, table);
+    } else if (command instanceof Command.CommitBase commit) {
+      commit(commit, now.watches(), run.id, table);
+    } else {
+      long number = ((Command.Trim) command).base();
+      require(!toRetention().hasLatecomer(now.watches()), "a watch was added since the last base");
+      require(drafts.containsKey(number), "there is no such base");
+      drop(bases.stream().filter(base -> base.number() < number).toList(), run.id, table);
+    }
+  }
+
+  private void put(Command.PutBasePiece piece, long run, BaseTable table) {
+    boolean first = piece.offset() == 0;
+    require(piece.draft() != NO_DRAFT && !drafts.containsValue(piece.draft()), "its id is taken");
+    require(
+        first || (piece.draft() == openDraft && piece.offset() == openBytes),
+        "another node has begun a base meanwhile");
+    if (first) {
+      table.delete(run, openDraft);
+      openDraft = piece.draft();
+    }
+    table.put(run, openDraft, piece.offset(), piece.bytes());
+    openBytes = piece.offset() + piece.bytes().length;
+  }
+
+  private void commit(Command.CommitBase commit, List<Watch> watches, long run, BaseTable table) {
+    Retention before = toRetention();
+    var base =
+        new StoredBase(
+            before.newest().number() + 1, openBytes, commit.nowMicros(), commit.lastWatchId());
+    require(
+        openDraft != NO_DRAFT && commit.draft() == openDraft,
+        "another node has begun a base meanwhile");
+    require(
+        before.startFor(watches).number() == commit.parent()
+            && watches.stream().allMatch(base::covers),
+        "the watches or bases have changed meanwhile");
+    if (before.hasLatecomer(watches)) {
+      drop(before.bases().subList(1, bases.size()), run, table);
+    }
+    bases.add(base);
+    drafts.put(base.number(), openDraft);
+    openDraft = NO_DRAFT;
+  }
+
+  private void drop(List<StoredBase> dropped, long run, BaseTable table) {
+    for (StoredBase base : dropped) {
+      bases.remove(base);
+      Long draft = drafts.remove(base.number());
+      if (draft != null) {
+        table.delete(run, draft);
+      }
+    }
+  }
+
+  private static void require(boolean right, String otherwise) {
+    if (!right) {
+      throw new BadInputException("the bases cannot change: " + otherwise);
+    }
+  }
+
+  /** Null if the base is not kept. */
+  @Nullable Long draftOf(long number) {
+    return drafts.get(number);
+  }
+
+  Retention toRetention() {
+    return new Retention(retainMillis, List.copyOf(bases));
+  }
+}
