@@ -87,18 +87,53 @@ public final class HistoryDecoder {
    * @throws CorruptHistoryException if no history has these bytes
    */
   public int next() {
-    if (limit - at >= Long.BYTES) {
-      // Most records are a short receive. Finding its two numbers' ends in one word avoids the
-      // mispredicted branch that each would otherwise cost.
-      long word = (long) WORD.get(bytes, at);
-      int headBits = Long.numberOfTrailingZeros(~word & 0x80_8080L) + 1;
-      int deltaBits = Long.numberOfTrailingZeros(~(word >>> headBits) & 0x8080_8080L) + 1;
-      if ((word & 1) == 0 && headBits + deltaBits < Long.SIZE) {
-        at += (headBits + deltaBits) / Byte.SIZE;
-        return heard(sevens(word, headBits) >>> 1, unzigzag(sevens(word >>> headBits, deltaBits)));
-      }
+    int start = at;
+    long head = varint();
+    int type =
+        (head & 1) == 0 ? heard(head >>> 1, signed()) : other((int) (head >> 1) & 15, head >>> 5);
+    if (type == INCOMPLETE) {
+      at = start;
     }
-    return nextOfAnySize();
+    return type;
+  }
+
+  /**
+   * Reads as many ordinary receives as come next, and leaves anything else to {@link #next}. Of the
+   * getters, only {@link #time} and {@link #offset} follow it.
+   *
+   * @param peers what to call each of the {@code peerCount} peers declared so far
+   * @param into gets two words for each, between these indexes: {@link #heardAt}, then the peer's
+   *     entry in {@code peers} above the {@link #TIME_BITS} of {@link #sentAt}
+   * @return the index after the last word written
+   */
+  public int nextReceives(int[] peers, int peerCount, long[] into, int from, int to) {
+    int next = at;
+    int written = from;
+    long now = time;
+    long tick = direct ? 1 : 0;
+    // No branch here depends on the data, except to leave: each would often be mispredicted.
+    while (written < to && next <= limit - Long.BYTES) {
+      long word = (long) WORD.get(bytes, next);
+      long lastBytes = ~word & 0x8080_8080_8080_8080L;
+      int headBits = Long.numberOfTrailingZeros(lastBytes) + 1;
+      int bits = Long.numberOfTrailingZeros(lastBytes & (lastBytes - 1)) + 1;
+      long peer = sevens(word, headBits) >>> 1;
+      long delta = unzigzag(sevens(word >>> headBits, bits - headBits));
+      long sent = now + delta;
+      long latest = now + (delta & ~(delta >> (Long.SIZE - 1)));
+      long tooLong = (3 * Byte.SIZE - headBits) | (Integer.SIZE - (bits - headBits));
+      if ((-(word & 1) | tooLong | sent | (MAX_TIME - 1 - latest) | (peerCount - 1 - peer)) < 0) {
+        break;
+      }
+      into[written] = latest + 1;
+      into[written + 1] = (long) peers[(int) peer] << TIME_BITS | sent;
+      written += 2;
+      next += bits / Byte.SIZE;
+      now = latest + tick;
+    }
+    at = next;
+    time = now;
+    return written;
   }
 
   /** The number in the low seven bits of each of up to four bytes. */
@@ -108,17 +143,6 @@ public final class HistoryDecoder {
         | ((own >> 1) & 0x3f80)
         | ((own >> 2) & 0x1f_c000)
         | ((own >> 3) & 0xfe0_0000);
-  }
-
-  private int nextOfAnySize() {
-    int start = at;
-    long head = varint();
-    int type =
-        (head & 1) == 0 ? heard(head >>> 1, signed()) : other((int) (head >> 1) & 15, head >>> 5);
-    if (type == INCOMPLETE) {
-      at = start;
-    }
-    return type;
   }
 
   private int heard(long peer, long delta) {

@@ -65,6 +65,13 @@ public final class Block {
     words[HEARD_WORDS * heardCount++ + 1] = heard;
   }
 
+  /** Adds the ordinary receives that come next, until it is full. */
+  void addReceives(HistoryDecoder record, int[] peers, int peerCount) {
+    int end = Math.min(words.length, WORDS - EVENT_WORDS + HEARD_WORDS) - EVENT_WORDS * eventCount;
+    heardCount =
+        record.nextReceives(peers, peerCount, words, HEARD_WORDS * heardCount, end) / HEARD_WORDS;
+  }
+
   void addNote(String note) {
     nextNote = note;
   }

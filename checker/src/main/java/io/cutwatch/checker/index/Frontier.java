@@ -10,8 +10,11 @@ public final class Frontier {
   private static final int LAST_HEARD = 1;
   private static final int LAST_HEARER = 2;
 
-  /** While a history is behind: no record before this time refers to its unread part. */
-  private static final int FIRST_DANGLING = 3;
+  /**
+   * No record before some time refers to a history's unread part. This is how far that time is from
+   * {@link Long#MAX_VALUE}, so it is 0 unless the history is behind.
+   */
+  private static final int DANGLING = 3;
 
   private static final int WORDS = 4;
 
@@ -24,22 +27,36 @@ public final class Frontier {
     }
   }
 
+  /** Takes in a block's receives, from this one on. */
+  void heard(Block block, int from, int receiver) {
+    for (int i = from; i < block.heardCount(); i++) {
+      heard(Heard.timeline(block.heard(i)), Heard.time(block.heard(i)), receiver, block.heardAt(i));
+    }
+  }
+
+  /** With masks for branches, since either comparison goes both ways at random. */
   void heard(int sender, long sentAt, int receiver, long at) {
     int row = WORDS * sender;
-    if (sentAt > words[row + KNOWN]) {
-      long first = isBehind(sender) ? words[row + FIRST_DANGLING] : at;
-      words[row + FIRST_DANGLING] = Math.min(first, at);
-    }
-    if (sentAt > words[row + LAST_HEARD]) {
-      words[row + LAST_HEARD] = sentAt;
-      words[row + LAST_HEARER] = Heard.of(receiver, at);
-    }
+    long dangling = (Long.MAX_VALUE - at) & exceeds(sentAt, words[row + KNOWN]);
+    replace(row + DANGLING, dangling, exceeds(dangling, words[row + DANGLING]));
+    long isLatest = exceeds(sentAt, words[row + LAST_HEARD]);
+    replace(row + LAST_HEARD, sentAt, isLatest);
+    replace(row + LAST_HEARER, Heard.of(receiver, at), isLatest);
+  }
+
+  private static long exceeds(long one, long other) {
+    return (other - one) >> (Long.SIZE - 1);
+  }
+
+  private void replace(int index, long value, long mask) {
+    words[index] ^= (words[index] ^ value) & mask;
   }
 
   void readThrough(int timeline, long time) {
     int row = WORDS * timeline;
     words[row + KNOWN] = time;
-    words[row + FIRST_DANGLING] = Math.max(words[row + FIRST_DANGLING], time + 1);
+    words[row + DANGLING] =
+        isBehind(timeline) ? Math.min(words[row + DANGLING], Long.MAX_VALUE - time - 1) : 0;
   }
 
   public long known(int timeline) {
@@ -62,7 +79,7 @@ public final class Frontier {
 
   /** No point up to this time has an unread part of this history in its past. */
   long wholeThrough(int timeline) {
-    return isBehind(timeline) ? words[WORDS * timeline + FIRST_DANGLING] - 1 : Long.MAX_VALUE;
+    return isBehind(timeline) ? Long.MAX_VALUE - words[WORDS * timeline + DANGLING] - 1 : Long.MAX_VALUE;
   }
 
   void save(Saver out) {

@@ -56,6 +56,9 @@ public final class IndexedTimeline extends Timeline {
           take(type, blocks.add(type, record, wallBefore));
           wallBefore = record.wall();
         }
+        if (type != SKIP) {
+          blocks.addReceives(record, frontier);
+        }
         accepted = record.offset();
         known = record.time();
         // Positions jump at a SKIP, and must be consecutive within a block.

@@ -103,6 +103,13 @@ public final class StoredBlocks implements Blocks {
     prefetched = sum;
   }
 
+  /** Adds the ordinary receives that come next, as far as the tail has room. */
+  void addReceives(HistoryDecoder record, Frontier frontier) {
+    int from = tail.heardCount();
+    tail.addReceives(record, peers, peerCount);
+    frontier.heard(tail, from, timeline);
+  }
+
   /** Adds a HEARD record, and returns its sender. */
   int addHeard(HistoryDecoder record) {
     return addHeardTo(tail, record);
@@ -173,7 +180,8 @@ public final class StoredBlocks implements Blocks {
     recordsSinceSummary = 0;
     Summaries summaries = run.summaries();
     for (Block block = tail; ; block = get(block.number - 1)) {
-      for (int i = 0; i < block.heardCount(); i++) {
+      // Newest first, so that nearly all but the first few are old news.
+      for (int i = block.heardCount() - 1; i >= 0; i--) {
         summaries.include(block.heard(i));
       }
       if (block.summary() != NULL) {
@@ -262,6 +270,7 @@ public final class StoredBlocks implements Blocks {
         addTo(block, type, record, wallBefore);
         wallBefore = record.wall();
       }
+      block.addReceives(record, peers, peerCount);
     }
     return block;
   }

@@ -37,10 +37,12 @@ final class Summaries {
       latest = Arrays.copyOf(latest, 2 * sender + 1);
       senders = Arrays.copyOf(senders, latest.length);
     }
-    if (latest[sender] == 0 && Heard.time(heard) > 0) {
-      senders[senderCount++] = sender;
+    if (Heard.time(heard) > latest[sender]) {
+      if (latest[sender] == 0) {
+        senders[senderCount++] = sender;
+      }
+      latest[sender] = Heard.time(heard);
     }
-    latest[sender] = Math.max(latest[sender], Heard.time(heard));
   }
 
   /** Returns its address, and starts the next. */
