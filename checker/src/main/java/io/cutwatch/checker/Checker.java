@@ -11,6 +11,7 @@ import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
@@ -169,15 +170,21 @@ public final class Checker {
    * handed over so far has been committed, and then call {@link #checkpointStored}.
    */
   public byte[] checkpoint() {
-    Saver out = new Saver();
-    scratch.save(out);
+    return snapshot().finishAndSync();
+  }
+
+  /** Starts a {@link #checkpoint} of this moment, to be written between later steps. */
+  public Snapshot snapshot() {
+    return new Snapshot(scratch, this::save);
+  }
+
+  private void save(Saver out) {
     run.save(out);
     out.put(watches.size());
     for (WatchChecker watch : watches.values()) {
       watch.assignment().save(out);
       watch.save(out);
     }
-    return out.finish();
   }
 
   /** The latest checkpoint has replaced the earlier ones, whose pages may now be reused. */

@@ -43,6 +43,35 @@ class CheckerTest {
     assertThat(run.conclusions).singleElement().matches(last -> last.gaps().isEmpty());
   }
 
+  /** The second turn is too long, in Lamport time, to be noted in a word. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSleeperOverlapsATurnNearAVeryLongOne(int overlapped) {
+    ScriptedRun run = new ScriptedRun("lock[$k]@$x AND lock[$k]@$y");
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe clock = run.open("clock");
+    ScriptedProbe sleeper = run.open("sleeper");
+    for (int turn = 1; turn <= 4; turn++) {
+      a.probe().keyedFlag("lock").set(7, true);
+      if (turn == overlapped) {
+        send(a, sleeper);
+      }
+      for (int tick = 0; turn == 2 && tick < 600_000; tick++) {
+        clock.probe().flag("tick").set(tick % 2 == 0);
+      }
+      send(clock, a);
+      a.probe().keyedFlag("lock").set(7, false);
+    }
+    run.ship(a, clock);
+    run.settle();
+    sleeper.probe().keyedFlag("lock").set(7, true);
+    run.conclude(a, clock, sleeper);
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.detections.get(0).cut())
+        .map(CutEntry::interval)
+        .containsExactly((long) overlapped, 1L);
+  }
+
   @Test
   void concludesWithAGapOnceALateListedHistoryIsAbandoned() {
     ScriptedRun run = new ScriptedRun(FIXED);

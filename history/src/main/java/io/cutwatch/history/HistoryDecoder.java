@@ -121,7 +121,7 @@ public final class HistoryDecoder {
       long delta = unzigzag(sevens(word >>> headBits, bits - headBits));
       long sent = now + delta;
       long latest = now + (delta & ~(delta >> (Long.SIZE - 1)));
-      long tooLong = (3 * Byte.SIZE - headBits) | (Integer.SIZE - (bits - headBits));
+      int tooLong = (3 * Byte.SIZE - headBits) | (Integer.SIZE - (bits - headBits));
       if ((-(word & 1) | tooLong | sent | (MAX_TIME - 1 - latest) | (peerCount - 1 - peer)) < 0) {
         break;
       }

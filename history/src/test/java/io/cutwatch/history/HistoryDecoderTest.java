@@ -66,6 +66,38 @@ class HistoryDecoderTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void runsOfReceivesReadAsTheyDoOneByOne(StampKind kind) {
+    SplittableRandom random = new SplittableRandom(1);
+    int[] peers = IntStream.range(0, 5_000).map(peer -> 3 * peer).toArray();
+    int total = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      byte[] bytes = new byte[40];
+      for (int i = 0; i < bytes.length; i++) {
+        bytes[i] = (byte) (random.nextInt(256) & (random.nextInt(6) == 0 ? 0xff : 0xfe));
+      }
+      long time = new long[] {3, 1L << 30, LAST_TIME - 200}[trial % 3];
+      HistoryDecoder run = new HistoryDecoder();
+      HistoryDecoder single = new HistoryDecoder();
+      for (HistoryDecoder decoder : List.of(run, single)) {
+        decoder.resume(kind == StampKind.DIRECT, time, 0, 0);
+        decoder.feed(bytes, 0, bytes.length);
+      }
+      long[] words = new long[12];
+      int end = run.nextReceives(peers, peers.length, words, 0, words.length);
+      for (int i = 0; i < end; i += 2, total++) {
+        assertThat(single.next()).isEqualTo(HistoryDecoder.HEARD);
+        long sender = (long) peers[(int) single.argument()] << HistoryDecoder.TIME_BITS;
+        assertThat(words[i]).isEqualTo(single.heardAt());
+        assertThat(words[i + 1]).isEqualTo(sender + single.sentAt());
+      }
+      assertThat(run.offset()).isEqualTo(single.offset());
+      assertThat(run.time()).isEqualTo(single.time());
+    }
+    assertThat(total).isGreaterThan(5_000);
+  }
+
   @Test
   void refusesAnotherVersion() {
     byte[] history = everyKindOfRecord(StampKind.DIRECT);

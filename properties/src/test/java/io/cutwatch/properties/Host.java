@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
@@ -50,6 +51,7 @@ final class Host implements Findings {
   private Checker checker;
   private RunFacts facts = RunFacts.NONE;
   private byte[] storedCheckpoint;
+  private Snapshot snapshot;
   private byte[] pendingCheckpoint;
   private boolean room = true;
   private boolean backlog;
@@ -196,8 +198,11 @@ final class Host implements Findings {
       checker.removeWatch(again.name());
       reportedSinceStart.removeIf(report -> report.get(0).equals(again.name()));
       addWatch(again);
+    } else if (snapshot != null) {
+      pendingCheckpoint = snapshot.finishAndSync();
+      snapshot = null;
     } else if (pendingCheckpoint == null) {
-      pendingCheckpoint = checker.checkpoint();
+      snapshot = checker.snapshot();
     } else {
       storedCheckpoint = pendingCheckpoint;
       pendingCheckpoint = null;
@@ -210,6 +215,7 @@ final class Host implements Findings {
       storedCheckpoint = pendingCheckpoint;
     }
     pendingCheckpoint = null;
+    snapshot = null;
     reportedSinceStart.clear();
     if (storedCheckpoint == null) {
       scratch = new CrashingPageFile();

@@ -52,14 +52,18 @@ class LockTest {
             DamageTest.survives(scenario, kind, new RandomFaults(seed, faults, 300), seed));
   }
 
-  /** Until two locks have overlapped, a rise of the third flag is passed over. */
+  /** A rise of the third flag is tried only with the locks that have overlapped. */
   @ParameterizedTest
   @EnumSource
   void termsThatShareNoVariable(StampKind kind) {
     List<Watch> watches =
         List.of(
             twoHolders("anyone", term("busy", null, "$c")),
-            twoHolders("named", term("busy", null, "p0")));
+            twoHolders("named", term("busy", null, "p0")),
+            twoHolders("lopsided", not(BUSY_A), term("busy", null, "$c")),
+            twoHolders("keyed", term("lock", "$j", "$c")),
+            twoHolders("two-more", term("busy", null, "p0"), term("busy", null, "$c")),
+            twoHolders("two-gates", term("lock", "$j", "$c"), term("busy", null, "$c")));
     agree(kind, 20, new Traffic(6, 2, 200, 100), watches);
   }
 

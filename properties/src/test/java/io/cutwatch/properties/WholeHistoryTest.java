@@ -62,6 +62,40 @@ class WholeHistoryTest {
     agreesWithOracle(scenario, kind, 1);
   }
 
+  /** Enough processes for the checker to chase the latest start, and a match only far in. */
+  @ParameterizedTest
+  @EnumSource
+  void aWideWatchThatSeldomHolds(StampKind kind) {
+    Seeds.check(
+        30,
+        seed -> mostlyWaiting(Seeds.random(seed)),
+        (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  private static Scenario mostlyWaiting(Random random) {
+    FlagId waiting = new FlagId("waiting", null);
+    int processes = 18 + random.nextInt(10);
+    double odds = 0.4 + random.nextDouble() / 3;
+    List<Step> steps = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      String process = "w-" + (i < processes ? i : random.nextInt(processes));
+      if (random.nextInt(5) == 0) {
+        steps.add(new Step(process, new Step.SetFlag(waiting, random.nextDouble() < odds), null));
+      } else if (random.nextInt(500) == 0) {
+        steps.add(new Step(process, new Step.Restart(), null));
+      }
+      steps.add(new Step(process, new Step.Send("m" + i), null));
+      String late = "m" + Math.max(0, i - random.nextInt(3));
+      steps.add(new Step("w-" + random.nextInt(processes), new Step.Receive(late), null));
+    }
+    List<Watch> watches = new ArrayList<>();
+    for (boolean negated : new boolean[] {false, true}) {
+      Watch.Term all = new Watch.Term(true, negated, waiting.name(), null, "w-*");
+      watches.add(new Watch("all-" + negated, List.of(all), null, null));
+    }
+    return new Scenario(steps, watches);
+  }
+
   /** Each process waits three times, and tells a random other when a wait is over. */
   private static Scenario everyoneWaits(int processes, Random random) {
     FlagId waiting = new FlagId("waiting", null);

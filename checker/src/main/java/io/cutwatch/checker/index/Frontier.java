@@ -79,7 +79,9 @@ public final class Frontier {
 
   /** No point up to this time has an unread part of this history in its past. */
   long wholeThrough(int timeline) {
-    return isBehind(timeline) ? Long.MAX_VALUE - words[WORDS * timeline + DANGLING] - 1 : Long.MAX_VALUE;
+    return isBehind(timeline)
+        ? Long.MAX_VALUE - words[WORDS * timeline + DANGLING] - 1
+        : Long.MAX_VALUE;
   }
 
   void save(Saver out) {

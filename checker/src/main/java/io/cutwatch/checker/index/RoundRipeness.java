@@ -49,7 +49,7 @@ final class RoundRipeness implements Ripeness {
     }
     Frontier frontier = run.frontier();
     boolean nothingMoreIsDue = run.facts().finished() && backlog == 0;
-    boolean roundDone = backlog == 0;
+    boolean roundDone = true;
     orderedThrough = readThrough;
     for (int i = 0; i < progress.length && !nothingMoreIsDue; i++) {
       if (isAwaited(i, nowNanos)) {
@@ -61,14 +61,15 @@ final class RoundRipeness implements Ripeness {
       roundStartNanos = nowNanos;
       for (int i = 0; i < progress.length; i++) {
         progress[i].ripeThrough = progress[i].readAtRoundStart;
-        progress[i].readAtRoundStart = frontier.known(i);
+        // A backlog ripens only in Lamport order, and holds back only those that refer to it.
+        if (backlog == 0 || run.numbered(i).supply().unreadBytes() == 0) {
+          progress[i].readAtRoundStart = frontier.known(i);
+        }
         progress[i].wantedAtRoundStart = frontier.lastHeard(i);
       }
     }
     // A backlog is the checker's own to clear, unless it is only that of a few returning hosts.
-    overdue =
-        2 * backlog < progress.length
-            && nowNanos - roundStartNanos >= (backlog == 0 ? OVERDUE_NANOS : STALLED_NANOS);
+    overdue = 2 * backlog <= progress.length && nowNanos - roundStartNanos >= OVERDUE_NANOS;
   }
 
   private boolean isAwaited(int number, long nowNanos) {

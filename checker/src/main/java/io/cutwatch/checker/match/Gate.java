@@ -5,21 +5,27 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * Some of a pattern's triggers that share no variable with the rest, such as the first two of
- * {@code lock[$k]@$a AND lock[$k]@$b AND open@gate}. Until they have been seen to overlap, the
- * pattern cannot match, and a rise of another flag need not go through all their keys.
+ * {@code lock[$k]@$a AND lock[$k]@$b AND open@gate}. The pattern can match only where they have
+ * overlapped. So a rise of another flag goes through those overlaps, and not through all their
+ * keys.
  */
 final class Gate {
+  private final List<Atom> atoms;
   private final long variables;
   private final Join join;
-  private boolean open;
+  private final Overlaps overlaps;
+  private boolean newcomerOverlaps;
 
   Gate(RunIndex run, Pattern pattern, KeyIndex index, List<Atom> atoms) {
+    this.atoms = atoms;
     variables = atoms.stream().mapToLong(Gate::variablesOf).reduce(0, (a, b) -> a | b);
-    join = new Join(run, pattern, new JoinPlan(atoms), index, this::open);
+    join = new Join(run, pattern, new JoinPlan(atoms), index, this::note);
+    overlaps = new Overlaps(run, BitSet.valueOf(new long[] {variables}).stream().toArray());
   }
 
   /** The atoms of each gate that the pattern should have. */
@@ -45,24 +51,44 @@ final class Gate {
     return variable == Atom.NO_VARIABLE ? 0 : 1L << variable;
   }
 
-  /** Shows it the newcomer, as in {@link Join#propose}, and returns whether it is now open. */
-  boolean admits(Atom trigger, Timeline process, String key, long track) {
-    if (!open && (variablesOf(trigger) & variables) != 0) {
-      join.propose(trigger, process, key, track);
-    }
-    return open;
+  boolean has(Atom trigger) {
+    return (variablesOf(trigger) & variables) != 0;
   }
 
-  private boolean open(Binding any) {
-    open = true;
+  /** Shows it the newcomer, as each of these triggers. */
+  void show(List<Atom> triggers, Timeline process, String key, long track) {
+    newcomerOverlaps = false;
+    for (Atom trigger : triggers) {
+      if (has(trigger)) {
+        join.propose(trigger, process, key, track, null);
+      }
+    }
+  }
+
+  private boolean note(Binding binding) {
+    newcomerOverlaps = true;
+    overlaps.add(binding);
     return false;
   }
 
+  /** After {@link #show}: whether the newcomer, as this trigger, could complete a match. */
+  boolean admits(Atom trigger) {
+    return has(trigger) ? newcomerOverlaps : !overlaps.isEmpty();
+  }
+
+  List<Atom> atoms() {
+    return atoms;
+  }
+
+  Overlaps overlaps() {
+    return overlaps;
+  }
+
   void save(Saver out) {
-    out.put(open);
+    overlaps.save(out);
   }
 
   void load(Loader in) {
-    open = in.nextBoolean();
+    overlaps.load(in);
   }
 }

@@ -1,12 +1,13 @@
 package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the bindings that a newcomer could complete: those in which every other flag that must be
@@ -15,12 +16,12 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class Join {
   private static final int LOOKUP_EFFORT = 10;
-  private static final int MAX_REMEMBERED_TRACKS = 16_384;
 
   /** A holder that has overlapped so many others makes a poor barrier. */
   private static final int MANY_DONE = 16;
 
   private static final int TERM_BITS = 16;
+  private static final BitSet NOBODY = new BitSet();
 
   @FunctionalInterface
   interface Proposals {
@@ -36,16 +37,13 @@ final class Join {
   private final Binding binding;
   private final Proposals proposals;
 
-  /**
-   * Where there are just two triggers: for a track as one of them, the holders that it is done
-   * with. Flags that overlap all the time would otherwise propose the same pairs for ever.
-   */
-  private final Long2ObjectHashMap<BitSet> doneWith = new Long2ObjectHashMap<>();
-
-  private final BitSet nobody = new BitSet();
-  private long newcomerKey;
-  private boolean lastWasDone;
+  private final DoneWith doneWith = new DoneWith();
   private final Exhausted exhausted = new Exhausted();
+
+  /** The newcomer's track, as the trigger that is being tried. */
+  private long newcomerKey;
+
+  private boolean lastWasDone;
   private long doneCount;
   private boolean allDone;
 
@@ -59,15 +57,24 @@ final class Join {
     binding = new Binding(pattern);
   }
 
-  /** Tries the newcomer, which is the rise of this process's track of this key, as this atom. */
-  void propose(Atom trigger, Timeline process, String key, long track) {
+  /**
+   * Tries the newcomer, which is the rise of this process's track of this key, as this atom.
+   *
+   * @param gate one that does not have the trigger, if there is any
+   */
+  void propose(Atom trigger, Timeline process, String key, long track, @Nullable Gate gate) {
     newcomerKey = track << TERM_BITS | trigger.term();
     if (binding.bind(trigger, process, key)) {
       Atom[] others = plan.after(trigger);
       doneCount = 0;
       allDone = true;
       if (!exhausted.isStill(newcomerKey, others)) {
-        extend(others, 0);
+        if (gate == null) {
+          extend(others, 0);
+        } else {
+          long visitor = (long) process.number() << TERM_BITS | trigger.term();
+          gate.overlaps().forEach(visitor, binding, () -> extendOverlap(gate, trigger));
+        }
       }
       if (allDone && doneCount >= Exhausted.MIN_PROPOSALS && track != NULL) {
         exhausted.add(newcomerKey, others);
@@ -79,6 +86,32 @@ final class Join {
   /** Call for every rise, proposed or not. */
   void countRise(int flag) {
     exhausted.countRise(flag);
+  }
+
+  /**
+   * Returns true if no later rise of this trigger on the newcomer's process need try this overlap.
+   */
+  private boolean extendOverlap(Gate gate, Atom trigger) {
+    run.effort().spend(LOOKUP_EFFORT);
+    if (!gate.atoms().stream().allMatch(this::mayOverlap)) {
+      return true;
+    }
+    Atom[] others = plan.after(trigger);
+    lastWasDone = false;
+    extend(others, 0);
+    boolean onlyInstance =
+        others.length == gate.atoms().size() && trigger.keyVariable() == Atom.NO_VARIABLE;
+    return lastWasDone && onlyInstance;
+  }
+
+  /** For an atom whose variables are bound. */
+  private boolean mayOverlap(Atom atom) {
+    return atom.flag() == Atom.EXISTS
+        || newcomer.mayOverlap(
+            index.track(
+                requireNonNull(binding.processOf(atom)),
+                atom.flag(),
+                requireNonNull(binding.keyOf(atom))));
   }
 
   private void extend(Atom[] order, int from) {
@@ -95,8 +128,7 @@ final class Join {
         chooseKey(order, at, process);
         return;
       }
-      if (atom.flag() != Atom.EXISTS
-          && !newcomer.mayOverlap(index.track(process, atom.flag(), key))) {
+      if (!mayOverlap(atom)) {
         return;
       }
     }
@@ -121,7 +153,7 @@ final class Join {
       return;
     }
     boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
-    BitSet done = isPair ? doneWith.getOrDefault(newcomerKey, nobody) : nobody;
+    BitSet done = isPair ? doneWith.of(newcomerKey) : NOBODY;
     index.forEachRival(
         atom.flag(),
         key,
@@ -131,25 +163,18 @@ final class Join {
           Timeline holder = tracks.timeline(track);
           if (!binding.bind(atom, holder, key)) {
             if (!done.isEmpty()) {
-              done.set(holder.number());
+              doneWith.add(newcomerKey, holder.number());
             }
           } else if (newcomer.mayOverlap(track)) {
             extend(order, at + 1);
             if (isPair && lastWasDone) {
-              markDone(holder);
+              doneWith.add(newcomerKey, holder.number());
             }
           } else if (done.cardinality() < MANY_DONE) {
             index.succession().visitedInVain(track);
           }
           binding.undo(mark);
         });
-  }
-
-  private void markDone(Timeline holder) {
-    if (doneWith.size() == MAX_REMEMBERED_TRACKS && !doneWith.containsKey(newcomerKey)) {
-      doneWith.clear();
-    }
-    doneWith.computeIfAbsent(newcomerKey, key -> new BitSet()).set(holder.number());
   }
 
   private void chooseKey(Atom[] order, int at, Timeline process) {

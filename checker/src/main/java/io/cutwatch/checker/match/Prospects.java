@@ -3,21 +3,20 @@ package io.cutwatch.checker.match;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The instances that were proposed but could not be decided at once, in scratch.
  *
  * <pre>
  * prospect:  low half of the id, is pending, four words for {@link Agenda}, parts,
- *            each part's place, then for each variable its timeline + 1 (or 0) and its text
+ *            each part's place, then its {@link StoredBindings binding}
  * </pre>
  */
 final class Prospects {
@@ -26,13 +25,13 @@ final class Prospects {
   private static final int PART_COUNT = 6;
   private static final int PLACES = 7;
 
-  private final RunIndex run;
+  private final StoredBindings bindings;
   private final Scratch scratch;
   private final Pattern pattern;
   private final HashIndex index;
 
   Prospects(RunIndex run, Pattern pattern) {
-    this.run = run;
+    bindings = new StoredBindings(run, IntStream.range(0, pattern.variables().size()).toArray());
     this.pattern = pattern;
     scratch = run.scratch();
     index = new HashIndex(scratch);
@@ -43,37 +42,18 @@ final class Prospects {
   }
 
   long create(Instance instance, Binding binding, int parts) {
-    int variables = pattern.variables().size();
-    long words = (long) PLACES + parts;
-    for (int i = 0; i < variables; i++) {
-      words += 1 + Scratch.wordsFor(Objects.requireNonNull(binding.text(i)));
-    }
+    long words = PLACES + parts + bindings.wordsFor(binding);
     long prospect = scratch.allocate(Arena.INSTANCES, words);
     scratch.set(prospect, instance.idLow());
     scratch.set(prospect + PART_COUNT, parts);
-    long at = prospect + PLACES + parts;
-    for (int i = 0; i < variables; i++) {
-      Timeline process = binding.process(i);
-      String text = Objects.requireNonNull(binding.text(i));
-      scratch.set(at, process == null ? 0 : process.number() + 1);
-      scratch.setText(at + 1, text);
-      at += 1 + Scratch.wordsFor(text);
-    }
+    bindings.write(prospect + PLACES + parts, binding);
     index.add(instance.idHigh(), prospect);
     return prospect;
   }
 
   Binding binding(long prospect) {
     Binding binding = new Binding(pattern);
-    long at = prospect + PLACES + scratch.get(prospect + PART_COUNT);
-    for (int i = 0; i < pattern.variables().size(); i++) {
-      String text = scratch.getText(at + 1);
-      binding.bindText(i, text);
-      if (scratch.get(at) != 0) {
-        binding.bindProcess(i, run.numbered((int) scratch.get(at) - 1));
-      }
-      at += 1 + Scratch.wordsFor(text);
-    }
+    bindings.read(prospect + PLACES + scratch.get(prospect + PART_COUNT), binding);
     return binding;
   }
 

@@ -111,12 +111,17 @@ final class VariableMatcher implements Matcher {
 
   private void proposeAs(int flag, Timeline process, String key, long track) {
     List<Atom> atoms = triggers.getOrDefault(flag, List.of());
-    boolean possible = true;
-    for (Gate gate : gates) {
-      possible &= atoms.stream().anyMatch(atom -> gate.admits(atom, process, key, track));
-    }
-    for (int i = 0; possible && i < atoms.size(); i++) {
-      join.propose(atoms.get(i), process, key, track);
+    gates.forEach(gate -> gate.show(atoms, process, key, track));
+    for (Atom atom : atoms) {
+      boolean admitted = true;
+      Gate other = null;
+      for (Gate gate : gates) {
+        admitted &= gate.admits(atom);
+        other = gate.has(atom) ? other : gate;
+      }
+      if (admitted) {
+        join.propose(atom, process, key, track, other);
+      }
     }
   }
 

@@ -46,6 +46,12 @@ public final class Saver {
     return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
+  /** Adds all that another has been given. */
+  void append(Saver other) {
+    int length = other.bytes.position() - Integer.BYTES;
+    room(length).put(other.bytes.array(), Integer.BYTES, length);
+  }
+
   static int checksum(byte[] bytes, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, length);
@@ -54,7 +60,7 @@ public final class Saver {
 
   private ByteBuffer room(int needed) {
     if (bytes.remaining() < needed) {
-      bytes = ByteBuffer.allocate(2 * bytes.capacity()).put(bytes.flip());
+      bytes = ByteBuffer.allocate(2 * bytes.capacity() + needed).put(bytes.flip());
     }
     return bytes;
   }

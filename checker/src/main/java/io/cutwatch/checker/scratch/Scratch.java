@@ -26,22 +26,31 @@ public final class Scratch {
   private static final int MIN_FRAMES = 4;
   private static final int CHARS_PER_WORD = 4;
 
-  /** Frames lie in slabs, so that reaching a word misses the processor's cache only once. */
-  private static final int SLAB_SHIFT = 15;
+  /** Frames lie in a few slabs, so that reaching a word misses the processor's cache only once. */
+  private static final int SLAB_SHIFT = 19;
 
   private static final int SLAB_WORDS = 1 << SLAB_SHIFT;
-  private static final byte USED = 1;
-  private static final byte DIRTY = 2;
+
+  private static final int IN_MEMORY = 1;
+  private static final int USED = 2;
+  private static final int DIRTY = 4;
+
+  /** A snapshot needs the page as it is now, so it must be written before it changes. */
+  private static final int OWED = 8;
+
+  private static final int MARKS = PAGE_WORDS - 1;
 
   private final ShadowedFile file;
   private final long[][] slabs;
   private final int[] pageIn;
-  private final byte[] marks;
   private int frameCount;
   private int hand;
 
-  /** For each page, 1 + the index of its frame, or 0. */
-  private int[] frameOf = new int[1];
+  /** No earlier frame holds an owed page. */
+  private int nextOwing;
+
+  /** For each page in memory, its frame's first word among all the slabs', plus its marks. */
+  private int[] places = new int[1];
 
   private int pageCount = 1;
   private long[] arenaNext = new long[Arena.values().length];
@@ -50,26 +59,38 @@ public final class Scratch {
   public Scratch(PageFile file, long memoryBytes) {
     this.file = new ShadowedFile(file);
     int frames = (int) Math.max(MIN_FRAMES, memoryBytes / (PAGE_WORDS * Long.BYTES));
-    slabs = new long[(frames >> (SLAB_SHIFT - PAGE_SHIFT)) + 1][];
+    slabs = new long[(frames >> (SLAB_SHIFT - PAGE_SHIFT)) + 1][0];
     pageIn = new int[frames];
-    marks = new byte[frames];
   }
 
   public long get(long address) {
-    int word = locate(address, USED);
-    return slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)];
+    int place = places[pageOf(address)];
+    if ((place & USED) == 0) {
+      place = use(pageOf(address));
+    }
+    return slabs[place >>> SLAB_SHIFT][inSlab(place, address)];
   }
 
   /** The word, or 0 if its page is not in memory. */
   long peek(long address) {
-    int frame = frameOf[(int) (address >>> PAGE_SHIFT)] - 1;
-    int word = frame << PAGE_SHIFT | ((int) address & (PAGE_WORDS - 1));
-    return frame < 0 ? 0 : slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)];
+    int place = places[pageOf(address)];
+    return place == 0 ? 0 : slabs[place >>> SLAB_SHIFT][inSlab(place, address)];
   }
 
   public void set(long address, long value) {
-    int word = locate(address, USED | DIRTY);
-    slabs[word >>> SLAB_SHIFT][word & (SLAB_WORDS - 1)] = value;
+    int place = places[pageOf(address)];
+    if ((place & MARKS) != (IN_MEMORY | USED | DIRTY)) {
+      place = useForWriting(pageOf(address));
+    }
+    slabs[place >>> SLAB_SHIFT][inSlab(place, address)] = value;
+  }
+
+  private static int pageOf(long address) {
+    return (int) (address >>> PAGE_SHIFT);
+  }
+
+  private static int inSlab(int place, long address) {
+    return (place & (SLAB_WORDS - PAGE_WORDS)) | ((int) address & (PAGE_WORDS - 1));
   }
 
   @SuppressWarnings("EnumOrdinal") // An array beats a map here, and the checkpoint has a version.
@@ -89,9 +110,8 @@ public final class Scratch {
   void release(long address, long words) {
     for (long left = words / PAGE_WORDS; left > 0; left--) {
       int page = (int) ((address >>> PAGE_SHIFT) + left - 1);
-      if (frameOf[page] != 0) {
-        marks[frameOf[page] - 1] = 0;
-      }
+      pay(page);
+      places[page] &= ~(USED | DIRTY);
       file.discard(page);
     }
   }
@@ -130,18 +150,48 @@ public final class Scratch {
     return misses;
   }
 
+  /**
+   * Writes and syncs all that has changed, at once. A {@link Snapshot} does it little by little.
+   */
   public void save(Saver out) {
-    for (int i = 0; i < frameCount; i++) {
-      writeBack(i);
+    Saver heap = new Saver();
+    freeze(heap);
+    saveFrozen(out);
+    file.sync();
+    out.append(heap);
+  }
+
+  /** Keeps the words as they are now, for {@link #saveFrozen}, however they are changed later. */
+  void freeze(Saver heap) {
+    for (int frame = 0; frame < frameCount; frame++) {
+      places[pageIn[frame]] |= (places[pageIn[frame]] & DIRTY) == 0 ? 0 : OWED;
     }
-    file.save(out);
-    out.put(pageCount).put(arenaNext, arenaNext.length);
+    nextOwing = 0;
+    file.freeze();
+    heap.put(pageCount).put(arenaNext, arenaNext.length);
+  }
+
+  /** Writes up to so many frozen pages, and returns whether there may be more. */
+  boolean writeFrozen(int pages) {
+    for (int left = pages; left > 0 && nextOwing < frameCount; nextOwing++) {
+      left -= pay(pageIn[nextOwing]) ? 1 : 0;
+    }
+    return nextOwing < frameCount;
+  }
+
+  void saveFrozen(Saver out) {
+    writeFrozen(Integer.MAX_VALUE);
+    file.saveFrozen(out);
+  }
+
+  void sync() {
+    file.sync();
   }
 
   public void load(Loader in) {
     file.load(in);
     pageCount = in.nextInt();
-    frameOf = new int[pageCount];
+    places = new int[pageCount];
     arenaNext = in.nextLongs();
   }
 
@@ -161,53 +211,74 @@ public final class Scratch {
   private long newPages(long count) {
     long address = (long) pageCount << PAGE_SHIFT;
     pageCount = Math.toIntExact(pageCount + count);
-    if (pageCount > frameOf.length) {
-      frameOf = Arrays.copyOf(frameOf, pageCount + pageCount / 2);
+    if (pageCount > places.length) {
+      places = Arrays.copyOf(places, pageCount + pageCount / 2);
     }
     return address;
   }
 
-  private int locate(long address, int mark) {
-    int page = (int) (address >>> PAGE_SHIFT);
-    int frame = frameOf[page] - 1;
-    if (frame < 0) {
-      frame = bringIn(page);
-    }
-    marks[frame] |= (byte) mark;
-    return frame << PAGE_SHIFT | ((int) address & (PAGE_WORDS - 1));
+  private int use(int page) {
+    places[page] = (places[page] == 0 ? bringIn(page) : places[page]) | USED;
+    return places[page];
+  }
+
+  private int useForWriting(int page) {
+    pay(page);
+    places[page] = use(page) | DIRTY;
+    return places[page];
   }
 
   private int bringIn(int page) {
     misses++;
-    int frame = frameCount < marks.length ? frameCount++ : evict();
-    int word = frame << PAGE_SHIFT;
-    if (slabs[word >>> SLAB_SHIFT] == null) {
-      slabs[word >>> SLAB_SHIFT] = new long[SLAB_WORDS];
-    }
-    file.read(page, slabs[word >>> SLAB_SHIFT], word & (SLAB_WORDS - 1));
+    int frame = frameCount < pageIn.length ? addFrame() : evict();
+    int place = frame << PAGE_SHIFT;
+    file.read(page, slabs[place >>> SLAB_SHIFT], inSlab(place, 0));
     pageIn[frame] = page;
-    frameOf[page] = frame + 1;
-    return frame;
+    return place | IN_MEMORY;
+  }
+
+  /** The first slab starts small, since most runs are. */
+  private int addFrame() {
+    int place = frameCount << PAGE_SHIFT;
+    long[] slab = slabs[place >>> SLAB_SHIFT];
+    if (inSlab(place, 0) == slab.length) {
+      int words = Math.min(SLAB_WORDS, Math.max(MIN_FRAMES * PAGE_WORDS, 2 * place));
+      slabs[place >>> SLAB_SHIFT] = Arrays.copyOf(slab, words);
+    }
+    return frameCount++;
   }
 
   /** The clock algorithm: takes the first frame not used since the hand last passed it. */
   private int evict() {
     while (true) {
-      hand = (hand + 1) % marks.length;
-      if ((marks[hand] & USED) == 0) {
-        writeBack(hand);
-        frameOf[pageIn[hand]] = 0;
+      hand = (hand + 1) % pageIn.length;
+      int page = pageIn[hand];
+      if ((places[page] & USED) == 0) {
+        writeBack(page);
+        places[page] = 0;
         return hand;
       }
-      marks[hand] &= ~USED;
+      places[page] &= ~USED;
     }
   }
 
-  private void writeBack(int frame) {
-    if ((marks[frame] & DIRTY) != 0) {
-      int word = frame << PAGE_SHIFT;
-      file.write(pageIn[frame], slabs[word >>> SLAB_SHIFT], word & (SLAB_WORDS - 1));
-      marks[frame] &= ~DIRTY;
+  /** Writes the page, and returns true, if a snapshot is waiting for it. */
+  private boolean pay(int page) {
+    boolean owed = (places[page] & OWED) != 0;
+    if (owed) {
+      writeBack(page);
+    }
+    return owed;
+  }
+
+  private void writeBack(int page) {
+    int place = places[page];
+    if ((place & DIRTY) != 0) {
+      file.write(page, slabs[place >>> SLAB_SHIFT], inSlab(place, 0));
+      if ((place & OWED) != 0) {
+        file.freeze(page);
+      }
+      places[page] &= ~(DIRTY | OWED);
     }
   }
 }

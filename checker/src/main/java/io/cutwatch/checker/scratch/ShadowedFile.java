@@ -26,6 +26,8 @@ final class ShadowedFile {
 
   private int[] slots = {};
   private int[] checksums = {};
+  private int[] frozenSlots = {};
+  private int[] frozenChecksums = {};
   private BitSet taken = new BitSet();
   private BitSet frozen = new BitSet();
   private BitSet latestCheckpoint = new BitSet();
@@ -72,29 +74,51 @@ final class ShadowedFile {
     }
   }
 
-  void save(Saver out) {
+  void sync() {
     file.sync();
-    latestCheckpoint = slotsInUse();
-    frozen.or(latestCheckpoint);
-    out.put(slots, slots.length).put(checksums, checksums.length);
+  }
+
+  /** Starts a checkpoint with every page as it was last written. */
+  void freeze() {
+    frozenSlots = slots.clone();
+    frozenChecksums = checksums.clone();
+    frozen.or(setOf(slots));
+  }
+
+  /** The checkpoint is to have the page as it was just written. */
+  void freeze(int page) {
+    if (page >= frozenSlots.length) {
+      frozenSlots = Arrays.copyOf(frozenSlots, slots.length);
+      frozenChecksums = Arrays.copyOf(frozenChecksums, slots.length);
+    }
+    frozenSlots[page] = slots[page];
+    frozenChecksums[page] = checksums[page];
+    frozen.set(slots[page]);
+  }
+
+  void saveFrozen(Saver out) {
+    latestCheckpoint = setOf(frozenSlots);
+    out.put(frozenSlots, frozenSlots.length).put(frozenChecksums, frozenChecksums.length);
+    frozenSlots = new int[0];
+    frozenChecksums = frozenSlots;
   }
 
   void load(Loader in) {
     slots = in.nextInts();
     checksums = in.nextInts();
-    latestCheckpoint = slotsInUse();
+    latestCheckpoint = setOf(slots);
     checkpointStored();
   }
 
   /** Frees the slots that only older checkpoints needed. */
   void checkpointStored() {
     frozen = (BitSet) latestCheckpoint.clone();
-    taken = slotsInUse();
+    taken = setOf(slots);
     taken.or(frozen);
     firstFree = 1;
   }
 
-  private BitSet slotsInUse() {
+  private static BitSet setOf(int[] slots) {
     BitSet used = new BitSet();
     for (int slot : slots) {
       used.set(slot);

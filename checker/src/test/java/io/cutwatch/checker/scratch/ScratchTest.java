@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each structure against its counterpart in the heap, with only four pages of memory. */
@@ -71,6 +72,39 @@ class ScratchTest {
     }
   }
 
+  @Test
+  void aSnapshotKeepsItsMomentWhileWordsChangeAndTablesAreReplaced() {
+    Scratch roomy = new Scratch(file, 12L * Scratch.PAGE_WORDS * Long.BYTES);
+    HashIndex index = new HashIndex(roomy);
+    for (long size = 100; size < 10_000; size *= 2) {
+      long kept = size;
+      LongStream.rangeClosed(1, kept).forEach(value -> put(index, value));
+      Snapshot snapshot = new Snapshot(roomy, index::save);
+      LongStream.rangeClosed(kept + 1, 2 * kept).forEach(value -> put(index, value));
+      Loader stored = new Loader(snapshot.finishAndSync());
+      roomy.checkpointStored();
+      LongStream.rangeClosed(1, 2 * kept).forEach(value -> assertThat(has(index, value)).isTrue());
+
+      Scratch restored = new Scratch(file, 0);
+      HashIndex then = new HashIndex(restored);
+      restored.load(stored);
+      then.load(stored);
+      for (long value = 1; value <= 2 * kept; value++) {
+        assertThat(has(then, value)).isEqualTo(value <= kept);
+      }
+    }
+  }
+
+  private static void put(HashIndex index, long value) {
+    if (!has(index, value)) {
+      index.add(new SplittableRandom(value).nextLong(), value);
+    }
+  }
+
+  private static boolean has(HashIndex index, long value) {
+    return index.find(new SplittableRandom(value).nextLong(), found -> found == value) == value;
+  }
+
   private void scribble(long first, long[] words) {
     for (int left = 30; left > 0; left--) {
       int i = random.nextInt(words.length);
@@ -80,9 +114,7 @@ class ScratchTest {
   }
 
   private byte[] checkpoint() {
-    Saver out = new Saver();
-    scratch.save(out);
-    return out.finish();
+    return new Snapshot(scratch, rest -> {}).finishAndSync();
   }
 
   @Test

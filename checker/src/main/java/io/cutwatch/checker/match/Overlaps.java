@@ -1,0 +1,116 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.scratch.HashIndex;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The bindings under which a {@link Gate}'s flags may have overlapped, in a list in scratch with
+ * the latest overlap first.
+ *
+ * <pre>
+ * entry:  a second hash, stamp, older entry, newer entry, {@link StoredBindings binding}
+ * </pre>
+ */
+final class Overlaps {
+  private static final int STAMP = 1;
+  private static final int OLDER = 2;
+  private static final int NEWER = 3;
+  private static final int BINDING = 4;
+
+  private static final int MAX_VISITORS = 16_384;
+
+  private final Scratch scratch;
+  private final StoredBindings bindings;
+  private final HashIndex index;
+  private long newest = NULL;
+  private long stamps;
+
+  /** For each visitor, a stamp up to which it is done with every entry. */
+  private final Long2LongHashMap doneThrough = new Long2LongHashMap(0);
+
+  Overlaps(RunIndex run, int[] variables) {
+    scratch = run.scratch();
+    bindings = new StoredBindings(run, variables);
+    index = new HashIndex(scratch);
+  }
+
+  boolean isEmpty() {
+    return newest == NULL;
+  }
+
+  /** Adds it, or moves it to the front, where every visitor will see it again. */
+  void add(Binding binding) {
+    long hash = bindings.hash(1, binding);
+    long check = bindings.hash(2, binding);
+    long entry = index.find(hash, found -> scratch.get(found) == check);
+    if (entry == NULL) {
+      entry = scratch.allocate(Arena.INSTANCES, BINDING + bindings.wordsFor(binding));
+      scratch.set(entry, check);
+      bindings.write(entry + BINDING, binding);
+      index.add(hash, entry);
+    } else {
+      link(scratch.get(entry + NEWER), scratch.get(entry + OLDER));
+    }
+    link(entry, newest);
+    link(NULL, entry);
+    scratch.set(entry + STAMP, ++stamps);
+  }
+
+  private void link(long newer, long older) {
+    if (newer == NULL) {
+      newest = older;
+    } else {
+      scratch.set(newer + OLDER, older);
+    }
+    if (older != NULL) {
+      scratch.set(older + NEWER, newer);
+    }
+  }
+
+  /**
+   * Extends the binding by each entry that fits it, except some that this visitor is done with.
+   *
+   * @param visitor stands for a process as one trigger
+   * @param visit returns true if the visitor is done with the entry until that is added again
+   */
+  void forEach(long visitor, Binding binding, BooleanSupplier visit) {
+    long skipped = doneThrough.get(visitor);
+    long done = stamps;
+    int mark = binding.mark();
+    long entry = newest;
+    for (; entry != NULL && stamp(entry) > skipped; entry = scratch.get(entry + OLDER)) {
+      if (bindings.read(entry + BINDING, binding) && !visit.getAsBoolean()) {
+        done = stamp(entry) - 1;
+      }
+      binding.undo(mark);
+    }
+    if (done > skipped) {
+      if (doneThrough.size() == MAX_VISITORS) {
+        doneThrough.clear();
+      }
+      doneThrough.put(visitor, done);
+    }
+  }
+
+  private long stamp(long entry) {
+    return scratch.get(entry + STAMP);
+  }
+
+  void save(Saver out) {
+    index.save(out.put(newest).put(stamps));
+  }
+
+  void load(Loader in) {
+    newest = in.nextLong();
+    stamps = in.nextLong();
+    index.load(in);
+  }
+}
