@@ -1,0 +1,31 @@
+package io.cutwatch.checker.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyTest {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7, 1_000_000_000_000_000_000L, Long.MAX_VALUE})
+  void aNumberIsOneKeyHoweverItWasWritten(long number) {
+    assertThat(Key.of(Long.toString(number))).isEqualTo(Key.of(number));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "00",
+        "017",
+        "-1",
+        "+1",
+        "1a",
+        "١",
+        "9223372036854775808",
+        "18446744073709551617"
+      })
+  void anyOtherSpellingStaysText(String text) {
+    assertThat(Key.of(text).spelling()).isEqualTo(text);
+  }
+}
