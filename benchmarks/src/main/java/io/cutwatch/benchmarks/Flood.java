@@ -8,6 +8,7 @@ import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -83,7 +84,9 @@ public final class Flood {
 
   private void take(Detection detection) {
     if (detection.watch().equals("quiet")) {
-      long delayNanos = System.nanoTime() - raisedNanos.get(detection.bindings().get("key"));
+      long delayNanos =
+          System.nanoTime()
+              - Objects.requireNonNull(raisedNanos.get(detection.bindings().get("key")));
       delayMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(delayNanos));
     } else {
       toCome.decrementAndGet();
