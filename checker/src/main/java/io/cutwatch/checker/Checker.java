@@ -1,5 +1,6 @@
 package io.cutwatch.checker;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
@@ -7,6 +8,7 @@ import io.cutwatch.checker.explain.MissInquiry;
 import io.cutwatch.checker.index.LocalIndex;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
+import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -43,10 +45,23 @@ public final class Checker {
   private long gapsVersion = -1;
 
   public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
+    this(Base.START, source, file, memoryBytes, findings);
+  }
+
+  private Checker(
+      Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
     this.findings = findings;
     scratch = new Scratch(file, memoryBytes - memoryBytes / 3);
-    run = new LocalIndex(source, scratch, memoryBytes / 3);
+    run = new LocalIndex(base, source, scratch, memoryBytes / 3);
     handoffs = new Handoffs(run);
+  }
+
+  /** Makes a checker that reads no history before the base. */
+  public static Checker at(
+      Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
+    Checker checker = new Checker(base, source, file, memoryBytes, findings);
+    checker.run.takePreludes();
+    return checker;
   }
 
   /**
@@ -56,13 +71,25 @@ public final class Checker {
    */
   public static Checker restore(
       byte[] checkpoint, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    Checker checker = new Checker(source, file, memoryBytes, findings);
+    return restore(checkpoint, Base.START, source, file, memoryBytes, findings);
+  }
+
+  /** The same, for a checker that started at this base. */
+  public static Checker restore(
+      byte[] checkpoint,
+      Base base,
+      HistorySource source,
+      PageFile file,
+      long memoryBytes,
+      Findings findings) {
+    Checker checker = new Checker(base, source, file, memoryBytes, findings);
     Loader in = new Loader(checkpoint);
     checker.scratch.load(in);
     checker.run.load(in);
     for (int left = in.nextInt(); left > 0; left--) {
       checker.assign(Assignment.load(in)).load(in);
     }
+    checker.run.takePreludes();
     return checker;
   }
 
@@ -85,8 +112,11 @@ public final class Checker {
 
   /** Checks one of so many shares of a watch's instances. Adding the same again does nothing. */
   public void addWatch(WatchSpec spec, int share, int shares) {
-    Assignment assignment = new Assignment(spec, share, shares);
-    WatchChecker present = watches.get(spec.name());
+    addWatch(new Assignment(spec, share, shares));
+  }
+
+  public void addWatch(Assignment assignment) {
+    WatchChecker present = watches.get(assignment.spec().name());
     if (present == null || !present.assignment().equals(assignment)) {
       assign(assignment);
     }
@@ -155,6 +185,15 @@ public final class Checker {
     WatchChecker asked = Objects.requireNonNull(watches.get(watch), watch);
     return new MissInquiry(
         run, asked, () -> !run.facts().finished() || concludedVersions.containsKey(watch));
+  }
+
+  /**
+   * Starts to find out what history the present watches still need. Step it just after the checker.
+   *
+   * @param goneBeforeMicros nothing is kept for a process that ended before this wall time
+   */
+  public NeedsSurvey survey(long goneBeforeMicros) {
+    return new NeedsSurvey(run, watches.values(), goneBeforeMicros);
   }
 
   private List<Gap> gaps() {

@@ -13,6 +13,11 @@ public interface Findings {
     return hasRoom();
   }
 
+  /** Whether a detection of the instance is known to be committed, by any checker. */
+  default boolean isCommitted(String watch, String instance) {
+    return false;
+  }
+
   void detected(Detection detection);
 
   void concluded(Conclusion conclusion);

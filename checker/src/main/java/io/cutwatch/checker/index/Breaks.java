@@ -42,8 +42,9 @@ public final class Breaks {
     }
   }
 
+  /** A SKIP that follows no GAP, as in a base's prelude, loses nothing. */
   void skippedTo(long time) {
-    if (firstHole != NEVER) {
+    if (firstHole != NEVER && pairs.get(holes, holeCount() - 1, 1) == NEVER) {
       scratch.set(pairs.entry(holes, holeCount() - 1) + 1, time);
     }
   }

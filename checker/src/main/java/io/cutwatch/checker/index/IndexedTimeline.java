@@ -140,4 +140,9 @@ public final class IndexedTimeline extends Timeline {
     }
     blocks.load(in, supply().readBytes());
   }
+
+  @Override
+  public boolean declares(int flag) {
+    return blocks.hasFlag(flag);
+  }
 }

@@ -1,7 +1,9 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.RunFacts;
 
 /** An index of histories whose bytes this node can read. */
 public final class LocalIndex extends RunIndex {
@@ -10,21 +12,43 @@ public final class LocalIndex extends RunIndex {
   /** Reading far ahead of a busy watch would push its blocks out of memory. */
   private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
 
+  private final Base base;
   private final HistorySource source;
   private final BlockCache cache;
   private final Summaries summaries;
   private final Intake intake = new Intake(this);
 
   public LocalIndex(HistorySource source, Scratch scratch, long cacheBytes) {
+    this(Base.START, source, scratch, cacheBytes);
+  }
+
+  /** It reads a prelude in place of each history's bytes before the base. */
+  public LocalIndex(Base base, HistorySource source, Scratch scratch, long cacheBytes) {
     super(scratch);
-    this.source = source;
+    this.base = base;
+    this.source = base.over(source);
     cache = new BlockCache(cacheBytes);
     summaries = new Summaries(scratch, effort());
   }
 
   /** So many bytes of a history are confirmed. */
   public void grew(long history, long confirmedLength, long aliveMicros) {
-    intake.grew(history, confirmedLength, aliveMicros);
+    intake.grew(history, base.length(history, confirmedLength), aliveMicros);
+  }
+
+  /** Call once, after any checkpoint has been loaded. */
+  public void takePreludes() {
+    base.cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
+  }
+
+  @Override
+  public void setFacts(RunFacts newFacts) {
+    super.setFacts(base.apply(newFacts));
+  }
+
+  @Override
+  public Base base() {
+    return base;
   }
 
   @Override

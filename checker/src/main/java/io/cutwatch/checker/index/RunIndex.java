@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
@@ -193,5 +194,10 @@ public abstract class RunIndex {
     for (int left = in.nextInt(); left > 0; left--) {
       firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
+  }
+
+  /** Where its histories start. */
+  public Base base() {
+    return Base.START;
   }
 }

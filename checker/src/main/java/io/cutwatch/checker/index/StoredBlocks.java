@@ -87,6 +87,10 @@ public final class StoredBlocks implements Blocks {
     peers[peerCount++] = sender;
   }
 
+  boolean hasFlag(int flag) {
+    return Arrays.stream(flags, 0, flagCount).anyMatch(own -> own == flag);
+  }
+
   void addFlag(int flag) {
     if (flagCount == flags.length) {
       flags = Arrays.copyOf(flags, 2 * flagCount + 2);

@@ -196,4 +196,9 @@ public abstract class Timeline {
     supply.load(in);
     breaks.load(in);
   }
+
+  /** Whether it may have declared the name with this plain flag. */
+  public boolean declares(int flag) {
+    return true;
+  }
 }

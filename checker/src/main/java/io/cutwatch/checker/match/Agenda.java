@@ -7,6 +7,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.checker.scratch.Stacks;
+import java.util.stream.IntStream;
 
 /**
  * When each pending prospect gets its next try. All the queues are in scratch.
@@ -133,6 +134,11 @@ final class Agenda {
       settled &= stacks.isEmpty(queues + queue) || roundVersions[queue] == version;
     }
     return settled;
+  }
+
+  /** Whether the only pending prospects are those that wait for a flag to fall. */
+  boolean isEmpty() {
+    return IntStream.range(READY, SPARE).allMatch(queue -> stacks.isEmpty(queues + queue));
   }
 
   boolean isWaitingForHistory() {

@@ -158,8 +158,8 @@ final class Elimination {
     boolean proved = true;
     for (Intervals part : parts) {
       if (part.isOpen()
-          && limits.any()
-          && limits.excludesAlive(part.aliveWall(), latestStartWall)) {
+          && (isInPrelude(part)
+              || (limits.any() && limits.excludesAlive(part.aliveWall(), latestStartWall)))) {
         awaited = part.timeline();
         proved = false;
       }
@@ -176,10 +176,16 @@ final class Elimination {
     for (Intervals part : parts) {
       long lastKnown = part.isOpen() ? part.through() : part.end();
       if (mayEnd(part)) {
-        proved &= accept(part, hidden.mayInclude(part.timeline(), lastKnown));
+        Answer answer = hidden.mayInclude(part.timeline(), lastKnown);
+        proved &= accept(part, answer == Answer.NO ? watch.origin().mayHide(part, parts) : answer);
       }
     }
     return proved;
+  }
+
+  /** A prelude leaves events out, so it says what holds only at its end. */
+  private boolean isInPrelude(Intervals part) {
+    return part.through() < watch.origin().floor(part.timeline());
   }
 
   private boolean accept(Intervals part, Answer endPrecedesAStart) {

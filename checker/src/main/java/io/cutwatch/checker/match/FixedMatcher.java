@@ -39,7 +39,8 @@ final class FixedMatcher implements Matcher {
     elimination = new Elimination(watch);
     chase = Chase.suits(parts) ? new Chase(run, parts, elimination) : null;
     keepUp = new KeepUp(chase != null);
-    done = !watch.owns(instance.idHigh()) || watch.isDetected(instance);
+    done =
+        !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
   }
 
   @Override
@@ -84,6 +85,21 @@ final class FixedMatcher implements Matcher {
   @Override
   public boolean isSettled() {
     return done || (checkedVersion == run.version() && outcome != Outcome.INTERRUPTED);
+  }
+
+  /** What it has dropped can match nothing, and nothing can if a part will never hold again. */
+  @Override
+  public boolean need(Spare spare) {
+    if (done
+        || parts.stream()
+            .anyMatch(p -> !p.hasHead() && p.isSearchedWhole() && spare.isGone(p.timeline()))) {
+      return true;
+    }
+    Timeline other = starved != null ? starved.timeline() : elimination.awaited();
+    for (StreamedIntervals part : parts) {
+      spare.keepFor(part.isOpen() ? null : other, part.timeline(), part.end() - 1);
+    }
+    return true;
   }
 
   @Override

@@ -14,6 +14,9 @@ interface Matcher {
   /** Whether it has reported every match that the history read so far proves. */
   boolean isSettled();
 
+  /** Says which history it still needs, or returns false if it cannot say just now. */
+  boolean need(Spare spare);
+
   /** A rough count of the events that it has yet to look at. */
   long eventsBehind();
 

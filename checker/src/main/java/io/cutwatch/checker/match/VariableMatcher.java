@@ -140,6 +140,15 @@ final class VariableMatcher implements Matcher {
   }
 
   @Override
+  public boolean need(Spare spare) {
+    boolean decided = processesSeen == run.opened().size() && decider.agenda().isEmpty();
+    if (decided) {
+      new CommonPast(watch, pattern, flags, changes::through).limit(spare);
+    }
+    return decided;
+  }
+
+  @Override
   public long eventsBehind() {
     return changes.eventsBehind();
   }

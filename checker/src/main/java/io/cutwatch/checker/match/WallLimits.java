@@ -4,8 +4,11 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
-/** What a watch asks of the wall clocks: WITHIN, and a time by which nothing may have ended. */
-record WallLimits(@Nullable Long withinMicros, @Nullable Long sinceMicros) {
+/**
+ * What a watch asks of the wall clocks: WITHIN, and a time by which nothing may have ended. Nor may
+ * anything have ended before its origin.
+ */
+record WallLimits(@Nullable Long withinMicros, @Nullable Long sinceMicros, Origin origin) {
   boolean any() {
     return withinMicros != null || sinceMicros != null;
   }
@@ -17,7 +20,8 @@ record WallLimits(@Nullable Long withinMicros, @Nullable Long sinceMicros) {
 
   /** Whether an interval that ends with this event is out, given a start at that wall time. */
   boolean excludesEnd(Timeline timeline, long end, long startWall) {
-    return (withinMicros != null && isTooEarly(timeline.wallAt(end), startWall))
+    return end <= origin.floor(timeline)
+        || (withinMicros != null && isTooEarly(timeline.wallAt(end), startWall))
         || (sinceMicros != null && timeline.lastAliveBefore(end) < sinceMicros);
   }
 

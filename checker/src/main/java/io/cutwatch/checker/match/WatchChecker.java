@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one watch, from the start of the run to its conclusion. */
@@ -35,6 +37,7 @@ public final class WatchChecker {
   private final Assignment assignment;
   private final Condition condition;
   private final Findings findings;
+  private final Origin origin;
   private final WatchContext context;
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
@@ -47,7 +50,9 @@ public final class WatchChecker {
     this.assignment = assignment;
     this.findings = findings;
     condition = ConditionParser.parse(assignment.spec().condition());
-    WallLimits limits = new WallLimits(condition.withinMicros(), assignment.spec().sinceMicros());
+    origin = new Origin(run, handoffs.cones(), assignment, condition);
+    Long since = origin.since(assignment.spec().sinceMicros());
+    WallLimits limits = new WallLimits(condition.withinMicros(), since, origin);
     context = new WatchContext(run, handoffs, assignment, limits, findings);
     tallies = condition.terms().stream().map(term -> new Tally(run, term)).toList();
   }
@@ -124,6 +129,17 @@ public final class WatchChecker {
         name(), lag, waitingFor, gaps(runGaps), counts(), assignment.share(), assignment.shares());
   }
 
+  /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
+  @Nullable Standing need(Spare spare) {
+    String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
+    if (!awaited.isEmpty()) {
+      spare.keepAll("it waits for " + awaited);
+    } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(spare))) {
+      return null;
+    }
+    return origin.standing(spare, context.hasSkipped());
+  }
+
   /** A few intervals around the latest near miss. */
   public List<Holding> recentIntervals() {
     return matchers.values().stream()
@@ -152,11 +168,14 @@ public final class WatchChecker {
   private List<Gap> gaps(List<Gap> runGaps) {
     List<Gap> gaps = new ArrayList<>(runGaps);
     gaps.addAll(recast().gaps());
+    gaps.addAll(origin.gaps());
     return gaps;
   }
 
   private List<TermCount> counts() {
-    return tallies.stream().map(Tally::count).toList();
+    return IntStream.range(0, tallies.size())
+        .mapToObj(i -> origin.amend(i, tallies.get(i).count()))
+        .toList();
   }
 
   private String name() {

@@ -42,6 +42,7 @@ final class WatchContext {
     this.findings = findings;
     this.handoffs = handoffs;
     detected = new HashIndex(run.scratch());
+    skipped = origin().hadSkipped();
   }
 
   RunIndex run() {
@@ -54,6 +55,15 @@ final class WatchContext {
 
   WallLimits limits() {
     return limits;
+  }
+
+  Origin origin() {
+    return limits.origin();
+  }
+
+  /** Whether a checker that started before this one's base has reported the instance. */
+  boolean wasDetected(Instance instance) {
+    return !run.base().isEmpty() && findings.isCommitted(assignment.spec().name(), instance.id());
   }
 
   boolean ownsAll() {
@@ -97,7 +107,7 @@ final class WatchContext {
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     detected.add(instance.idHigh(), instance.idLow());
-    findings.detected(
+    var found =
         new Detection(
             assignment.spec().name(),
             instance.id(),
@@ -105,7 +115,8 @@ final class WatchContext {
             cut,
             join,
             Proof.overlapOnWallClock(cut),
-            gapsBefore(heads)));
+            gapsBefore(heads));
+    findings.detected(origin().amend(found, instance));
   }
 
   private List<Gap> gapsBefore(List<? extends Intervals> heads) {

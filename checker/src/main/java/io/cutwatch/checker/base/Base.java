@@ -1,0 +1,166 @@
+package io.cutwatch.checker.base;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place other than a run's start at which checking can begin: a consistent cut, with a {@link
+ * Prelude} in place of each history's bytes before it. A checker reads each prelude and then the
+ * rest of the history as if they were one, and passes over the intervals that end in the cut.
+ */
+public final class Base {
+  /** The start of any run. */
+  public static final Base START = new Base((offset, length) -> new byte[0], Contents.EMPTY);
+
+  private final BaseBytes bytes;
+  private final Contents contents;
+  private final long latestWall;
+
+  private Base(BaseBytes bytes, Contents contents) {
+    this.bytes = bytes;
+    this.contents = contents;
+    latestWall = cutoffs().stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
+  }
+
+  /** What a {@link BaseMaker} wrote. With no bytes, it is the start. */
+  public static Base read(BaseBytes bytes, long length) {
+    return length == 0 ? START : new Base(bytes, Contents.read(bytes, length));
+  }
+
+  /** Whether it stands for no history at all. */
+  public boolean isEmpty() {
+    return contents.histories().isEmpty();
+  }
+
+  public List<Cutoff> cutoffs() {
+    return contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
+  }
+
+  /** All zeros for a history that it leaves whole. */
+  public Cutoff cutoff(long history) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null ? Cutoff.NONE : entry.cutoff();
+  }
+
+  /** No record in the cut is later than this. */
+  public long latestWall() {
+    return latestWall;
+  }
+
+  /** Lost records in the cut may have heard anything older than this time. 0 if none was lost. */
+  public long hiddenThrough() {
+    return contents.hiddenThrough();
+  }
+
+  public byte[] prelude(long history) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null ? new byte[0] : bytes.read(entry.preludeAt(), entry.preludeBytes());
+  }
+
+  /** The length of a prelude and the rest, when the store has so many bytes of the history. */
+  public long length(long history, long stored) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null
+        ? stored
+        : entry.preludeBytes() + Math.max(0, stored - entry.cutoff().offset());
+  }
+
+  /** The histories with their preludes. It reads nothing before the cut from the store. */
+  public HistorySource over(HistorySource stored) {
+    return isEmpty() ? stored : (id, at, into, length) -> read(stored, id, at, into, length);
+  }
+
+  private void read(HistorySource stored, long history, long offset, byte[] into, int length) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    if (entry == null) {
+      stored.read(history, offset, into, length);
+      return;
+    }
+    int early = (int) Math.max(0, Math.min(length, entry.preludeBytes() - offset));
+    if (early < length) {
+      long from = entry.cutoff().offset() + offset + early - entry.preludeBytes();
+      stored.read(history, from, into, length - early);
+    }
+    if (early > 0) {
+      System.arraycopy(into, 0, into, early, length - early);
+      System.arraycopy(bytes.read(entry.preludeAt() + offset, early), 0, into, 0, early);
+    }
+  }
+
+  /** The facts, with lengths as {@link #length} gives them. */
+  public RunFacts apply(RunFacts facts) {
+    List<RunFacts.Listed> listed =
+        facts.listed().stream()
+            .map(
+                h ->
+                    new RunFacts.Listed(
+                        h.history(), h.process(), length(h.history(), h.length()), h.aliveMicros()))
+            .toList();
+    return new RunFacts(
+        facts.version(),
+        facts.roster(),
+        facts.finished(),
+        facts.unconfirmedHosts(),
+        listed,
+        facts.losses());
+  }
+
+  /** Where the watch that has this id in the ledger stands, if it starts here. */
+  public Standing standing(WatchSpec spec, long id) {
+    Contents.WatchEntry entry = entryOf(spec.name(), spec.condition());
+    Long since = spec.sinceMicros();
+    // A watch that was re-armed after the cut wants nothing from it but the numbers.
+    if (entry != null && (entry.id() == id || (since != null && since > latestWall))) {
+      return entry.standing();
+    }
+    if (isEmpty()) {
+      return new Standing(spec.name(), spec.condition(), null, null, false, Map.of());
+    }
+    Gap gap = trimmed(Gap.WHOLE_RUN, "history was trimmed before the watch was added");
+    return new Standing(spec.name(), spec.condition(), gap, latestWall, false, Map.of());
+  }
+
+  /** The history in the cut, as a gap. */
+  public Gap trimmed(String process, String reason) {
+    Long until = latestWall == HistoryFormat.NO_WALL ? null : latestWall;
+    return new Gap(process, reason, true, null, null, until);
+  }
+
+  /** Of the changes that make a watch's term hold, how many are in no prelude. */
+  long uncounted(String watch, String condition, int term) {
+    Contents.WatchEntry entry = entryOf(watch, condition);
+    return entry == null ? 0 : entry.uncountedByTerm().get(term);
+  }
+
+  private Contents.@Nullable WatchEntry entryOf(String watch, String condition) {
+    Contents.WatchEntry entry = contents.watches().get(watch);
+    return entry != null && entry.standing().condition().equals(condition) ? entry : null;
+  }
+
+  /** How many more intervals the part had in the cut than the history's prelude shows. */
+  long uncounted(long history, PartShape shape, List<String> binding) {
+    CountTable table = tableOf(history, shape);
+    return table == null
+        ? 0
+        : shape.generalisations(binding).stream()
+            .mapToLong(wider -> table.get(bytes, PartShape.spell(wider)))
+            .sum();
+  }
+
+  Map<String, Long> counts(long history, PartShape shape) {
+    CountTable table = tableOf(history, shape);
+    return table == null ? new HashMap<>() : table.all(bytes);
+  }
+
+  private @Nullable CountTable tableOf(long history, PartShape shape) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null ? null : entry.tables().get(shape.text());
+  }
+}

@@ -1,0 +1,111 @@
+package io.cutwatch.checker.base;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Makes the next base from an earlier one and the histories since. It reads those twice, and holds
+ * the flags and counts of one history at a time.
+ */
+public final class BaseMaker {
+  private final Base parent;
+  private final HistorySource source;
+  private final Map<Long, Long> lengths = new TreeMap<>();
+  private final List<Needs> needs;
+  private final ConsistentCut cut;
+
+  /**
+   * Finds the cut.
+   *
+   * @param confirmed the lengths of the histories in the store
+   * @param needs of checkers that started at the parent, and that between them check all of the
+   *     run's watches
+   */
+  public BaseMaker(
+      Base parent,
+      HistorySource stored,
+      Map<Long, Long> confirmed,
+      RunFacts facts,
+      List<Needs> needs) {
+    this.parent = parent;
+    this.needs = needs;
+    source = parent.over(stored);
+    parent.cutoffs().forEach(at -> lengths.put(at.history(), parent.length(at.history(), 0)));
+    confirmed.forEach((history, length) -> lengths.put(history, parent.length(history, length)));
+    var lost =
+        facts.losses().stream()
+            .map(RunFacts.Loss::history)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    cut = new ConsistentCut(parent, source, lengths, this::spare, lost);
+  }
+
+  private long spare(long history) {
+    return needs.stream()
+        .mapToLong(checker -> checker.spare().getOrDefault(history, 0L))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether the cut is beyond the parent's. */
+  public boolean advances() {
+    return lengths.keySet().stream().anyMatch(id -> cut.bytes(id) > parent.length(id, 0));
+  }
+
+  /** The late histories that held the cut back. */
+  public List<Needs.Hold> holds() {
+    return cut.holds();
+  }
+
+  /**
+   * Hands over the base's bytes, in order.
+   *
+   * @param watchIds by name, the ledger's id of each of the run's watches
+   */
+  public void write(Map<String, Long> watchIds, Consumer<byte[]> sink) {
+    Map<String, Standing> standings = new TreeMap<>();
+    for (Needs checker : needs) {
+      checker.standings().forEach(own -> standings.merge(own.watch(), own, Standing::and));
+    }
+    standings.keySet().retainAll(watchIds.keySet());
+    Map<String, Condition> conditions = new TreeMap<>();
+    standings.forEach(
+        (watch, own) -> conditions.put(watch, ConditionParser.parse(own.condition())));
+
+    var condenser = new Condenser(parent, source, List.copyOf(conditions.values()));
+    Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
+    long offset = 0;
+    for (long history : lengths.keySet()) {
+      if (cut.bytes(history) > 0) {
+        var out = new Packing();
+        histories.put(history, condenser.condense(history, cut.bytes(history), out, offset));
+        offset += out.size();
+        sink.accept(out.toByteArray());
+      }
+    }
+    Map<String, Contents.WatchEntry> watches = new LinkedHashMap<>();
+    watchIds.forEach(
+        (watch, id) -> {
+          Standing standing = Objects.requireNonNull(standings.get(watch), watch);
+          List<Long> uncounted = new ArrayList<>();
+          for (Term term : Objects.requireNonNull(conditions.get(watch)).terms()) {
+            long before = parent.uncounted(watch, standing.condition(), uncounted.size());
+            uncounted.add(before + condenser.uncounted(term));
+          }
+          watches.put(watch, new Contents.WatchEntry(id, standing, uncounted));
+        });
+    long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
+    sink.accept(new Contents(hidden, histories, watches).encode(offset));
+  }
+}

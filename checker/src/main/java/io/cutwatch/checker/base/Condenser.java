@@ -1,0 +1,128 @@
+package io.cutwatch.checker.base;
+
+import static io.cutwatch.history.HistoryDecoder.HEARD;
+import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+
+/** Turns the start of each history into a prelude, and counts what the preludes leave out. */
+final class Condenser {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final Base parent;
+  private final HistorySource source;
+  private final List<Condition> conditions;
+  private final Set<FlagKind> negated;
+  private final Map<Term, long[]> uncounted = new HashMap<>();
+
+  /** {@code source} has the parent's preludes. */
+  Condenser(Base parent, HistorySource source, List<Condition> conditions) {
+    this.parent = parent;
+    this.source = source;
+    this.conditions = conditions;
+    conditions.forEach(each -> each.terms().forEach(term -> uncounted.put(term, new long[1])));
+    negated =
+        uncounted.keySet().stream()
+            .filter(Term::negated)
+            .map(FlagKind::of)
+            .collect(Collectors.toSet());
+  }
+
+  /** Of the changes that make the term hold, how many the parent showed and the preludes do not. */
+  long uncounted(Term term) {
+    return uncounted.getOrDefault(term, new long[1])[0];
+  }
+
+  /** Condenses so many bytes into {@code out}, which will start at this offset of the base. */
+  Contents.HistoryEntry condense(long history, long bytes, Packing out, long offset) {
+    var replay = new Replay(source, history, bytes, BUFFER_BYTES);
+    var prelude = new Prelude(replay, negated);
+    prelude.take(replay.next());
+    Map<PartShape, Map<String, Long>> counts = countsSoFar(history, prelude.process());
+    count(replay, prelude.process(), counts, 1, prelude::take);
+
+    byte[] condensed = prelude.finish();
+    HistorySource again =
+        (id, at, into, size) -> System.arraycopy(condensed, (int) at, into, 0, size);
+    var kept = new Replay(again, history, condensed.length, BUFFER_BYTES);
+    count(kept, prelude.process(), counts, -1, type -> {});
+
+    out.writeBytes(condensed);
+    Map<String, CountTable> tables = new TreeMap<>();
+    counts.values().removeIf(Map::isEmpty);
+    counts.forEach((shape, own) -> tables.put(shape.text(), CountTable.write(own, out, offset)));
+    HistoryDecoder last = replay.record;
+    var cutoff =
+        new Cutoff(
+            history,
+            prelude.process(),
+            parent.cutoff(history).offset() + bytes - parent.length(history, 0),
+            last.time(),
+            last.position(),
+            last.wall(),
+            Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
+    return new Contents.HistoryEntry(cutoff, offset, condensed.length, tables);
+  }
+
+  private Map<PartShape, Map<String, Long>> countsSoFar(long history, String process) {
+    Map<String, PartShape> shapes = new LinkedHashMap<>();
+    for (Condition condition : conditions) {
+      PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
+    }
+    Map<PartShape, Map<String, Long>> counts = new LinkedHashMap<>();
+    shapes.values().forEach(shape -> counts.put(shape, parent.counts(history, shape)));
+    return counts;
+  }
+
+  private void count(
+      Replay replay,
+      String process,
+      Map<PartShape, Map<String, Long>> counts,
+      int sign,
+      IntConsumer alsoTo) {
+    var intervals = new IntervalCounter(counts, sign);
+    Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
+    for (Map.Entry<Term, long[]> term : uncounted.entrySet()) {
+      if (term.getKey().appliesTo(process)) {
+        terms.computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>()).add(term);
+      }
+    }
+    for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
+      if (type == HEARD) {
+        continue;
+      }
+      alsoTo.accept(type);
+      if (type == GAP || type == RESUME || type == RESTART) {
+        intervals.split(type);
+      } else if (replay.isChange()) {
+        FlagKind flag = replay.flag();
+        String key = replay.key();
+        intervals.change(flag, key, replay.raises());
+        for (Map.Entry<Term, long[]> term : terms.getOrDefault(flag, List.of())) {
+          term.getValue()[0] += comesToHold(term.getKey(), key, replay.raises()) ? sign : 0;
+        }
+      }
+    }
+  }
+
+  private static boolean comesToHold(Term term, String key, boolean raised) {
+    return term.negated() != raised
+        && !(term.key() instanceof Name name && !name.text().equals(key));
+  }
+}

@@ -1,0 +1,191 @@
+package io.cutwatch.checker.base;
+
+import static io.cutwatch.history.HistoryDecoder.HEARD;
+import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
+import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
+import static io.cutwatch.probe.internal.HistoryFormat.PEER;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Finds the largest cut within some limits that has the sending of each message it receives. No
+ * chain of messages leads into such a cut, so what is left alone says whether a later end precedes
+ * a start.
+ */
+final class ConsistentCut {
+  private static final int ALL_BUFFERS_BYTES = 32 << 20;
+  private static final int MAX_BUFFER_BYTES = 256 << 10;
+
+  private final Map<Long, Edge> edges = new LinkedHashMap<>();
+  private final Map<Long, Edge> absent = new HashMap<>();
+  private final HistorySource source;
+  private final Set<Long> lost;
+  private long hiddenThrough;
+
+  /**
+   * Reads on from the parent's cut.
+   *
+   * @param lengths of the histories as {@code source} has them, preludes included
+   * @param spare for a history, the latest time that may be in the cut
+   * @param lost the histories of which no more will come
+   */
+  ConsistentCut(
+      Base parent,
+      HistorySource source,
+      Map<Long, Long> lengths,
+      LongUnaryOperator spare,
+      Set<Long> lost) {
+    this.source = source;
+    this.lost = lost;
+    int share = Math.min(MAX_BUFFER_BYTES, ALL_BUFFERS_BYTES / Math.max(1, lengths.size()));
+    int bufferBytes = Math.max(2 * HistoryDecoder.MAX_RECORD_BYTES, share);
+    lengths.forEach(
+        (history, length) -> {
+          long limit = Math.max(spare.applyAsLong(history), parent.cutoff(history).time());
+          edges.put(history, new Edge(history, length, bufferBytes, limit));
+        });
+    List<Edge> moving = new ArrayList<>(edges.values());
+    for (boolean moved = true; moved; moving.removeIf(edge -> edge.stopped)) {
+      moved = false;
+      for (Edge edge : moving) {
+        moved |= edge.advance();
+      }
+    }
+  }
+
+  /** How many of the history's bytes are in the cut. */
+  long bytes(long history) {
+    return edgeOf(history).bytes;
+  }
+
+  /** Lost records in the cut may have heard anything older than this time. */
+  long hiddenThrough() {
+    return hiddenThrough;
+  }
+
+  /** The histories that are late, and that the cut could not pass without. */
+  List<Needs.Hold> holds() {
+    Map<String, Long> since = new LinkedHashMap<>();
+    for (Edge edge : edges.values()) {
+      if (!edge.stopped && edge.sender().exhausted) {
+        since.merge(edge.sender().name, edge.replay.record.wall(), Math::min);
+      }
+    }
+    return since.entrySet().stream()
+        .map(late -> new Needs.Hold("more history is due from " + late.getKey(), late.getValue()))
+        .filter(hold -> hold.sinceMicros() != NO_WALL)
+        .toList();
+  }
+
+  private Edge edgeOf(long history) {
+    Edge edge = edges.get(history);
+    return edge != null ? edge : absent.computeIfAbsent(history, id -> new Edge(id, 0, 0, 0));
+  }
+
+  /** The cut's place in one history, and the record after it. */
+  private final class Edge {
+    final Replay replay;
+    final List<Edge> peers = new ArrayList<>();
+    final long limit;
+    String name;
+    long bytes;
+    long time;
+    boolean isLost;
+
+    /** All of its bytes are in the cut. */
+    boolean exhausted;
+
+    boolean stopped;
+
+    /** The record is a receive that waits for its sender. */
+    boolean waiting;
+
+    boolean inHole;
+
+    Edge(long history, long length, int bufferBytes, long limit) {
+      this.limit = limit;
+      replay = new Replay(source, history, length, bufferBytes);
+      name = "history " + HistoryIds.format(history);
+      isLost = lost.contains(history);
+      exhausted = length == 0;
+    }
+
+    Edge sender() {
+      return peers.get((int) replay.record.argument());
+    }
+
+    /** Returns whether anything changed that another edge may be waiting for. */
+    boolean advance() {
+      long before = bytes;
+      while (!stopped) {
+        int type = waiting ? HEARD : read();
+        stopped = exhausted || replay.record.time() > limit;
+        waiting = !stopped && type == HEARD && !isSent();
+        if (stopped || waiting) {
+          break;
+        }
+        take(type);
+      }
+      return stopped || bytes > before;
+    }
+
+    private int read() {
+      try {
+        int type = replay.next();
+        exhausted = type == INCOMPLETE;
+        return type;
+      } catch (CorruptHistoryException unreadable) {
+        exhausted = true;
+        isLost = true;
+        return INCOMPLETE;
+      }
+    }
+
+    private boolean isSent() {
+      Edge sender = sender();
+      long sentAt = replay.record.sentAt();
+      if (sentAt <= sender.time) {
+        return true;
+      }
+      if (sender.isLost && sender.exhausted) {
+        // Should those bytes turn up after all, this receive will not be there to order them.
+        hiddenThrough = Math.max(hiddenThrough, sentAt + 1);
+        return true;
+      }
+      return false;
+    }
+
+    private void take(int type) {
+      if (type == OPEN) {
+        name = replay.record.text();
+      } else if (type == PEER) {
+        peers.add(edgeOf(replay.record.id()));
+      } else if (type == GAP) {
+        inHole = true;
+      } else if (type == SKIP && inHole) {
+        inHole = false;
+        // A vector stamp brings its whole clock, so a hole elsewhere hides none of its causes.
+        hiddenThrough = Math.max(hiddenThrough, replay.record.direct() ? replay.record.time() : 1);
+      }
+      // A note stays with its event, and a gap with its end.
+      if (type != NOTE && !inHole) {
+        bytes = replay.offset();
+        time = replay.record.time();
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutwatch.checker.base;
+
+import io.cutwatch.model.Gap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The end of a base's bytes, which says what the rest is.
+ *
+ * <pre>
+ * base:  for each history its prelude and its {@link CountTable}s; these contents; their offset
+ * </pre>
+ *
+ * @param hiddenThrough lost records before the cut may have heard anything older than this time
+ */
+record Contents(
+    long hiddenThrough, Map<Long, HistoryEntry> histories, Map<String, WatchEntry> watches) {
+  static final Contents EMPTY = new Contents(0, Map.of(), Map.of());
+
+  private static final int VERSION = 1;
+
+  /** The tables are by the text of their {@link PartShape}. */
+  record HistoryEntry(
+      Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, CountTable> tables) {}
+
+  /** For each term, how many of the changes that make it hold are in no prelude. */
+  record WatchEntry(long id, Standing standing, List<Long> uncountedByTerm) {}
+
+  /** The bytes that end a base which has so many before them. */
+  byte[] encode(long offset) {
+    Packing out = new Packing().number(VERSION).number(hiddenThrough).number(histories.size());
+    histories.values().forEach(history -> put(out, history));
+    out.number(watches.size());
+    watches.values().forEach(watch -> put(out, watch));
+    return out.fixed(offset, Long.BYTES).toByteArray();
+  }
+
+  static Contents read(BaseBytes bytes, long length) {
+    long end = length - Long.BYTES;
+    long offset = new Unpacking(bytes.read(end, Long.BYTES)).fixed(Long.BYTES);
+    var in = new Unpacking(bytes.read(offset, Math.toIntExact(end - offset)));
+    long version = in.number();
+    if (version != VERSION) {
+      throw new IllegalStateException("a base has format " + version + ", not " + VERSION);
+    }
+    var contents = new Contents(in.number(), new LinkedHashMap<>(), new LinkedHashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      HistoryEntry history = history(in);
+      contents.histories.put(history.cutoff().history(), history);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      WatchEntry watch = watch(in);
+      contents.watches.put(watch.standing().watch(), watch);
+    }
+    return contents;
+  }
+
+  private static void put(Packing out, HistoryEntry entry) {
+    Cutoff cutoff = entry.cutoff();
+    out.number(cutoff.history()).text(cutoff.process()).number(cutoff.offset());
+    out.number(cutoff.time()).number(cutoff.position()).signed(cutoff.wall());
+    out.number(cutoff.lastEvent()).number(entry.preludeAt()).number(entry.preludeBytes());
+    out.number(entry.tables().size());
+    entry
+        .tables()
+        .forEach((shape, table) -> out.text(shape).number(table.at()).number(table.buckets()));
+  }
+
+  private static HistoryEntry history(Unpacking in) {
+    var cutoff =
+        new Cutoff(
+            in.number(),
+            in.text(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.signed(),
+            in.number());
+    var entry = new HistoryEntry(cutoff, in.number(), in.count(), new HashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      entry.tables().put(in.text(), new CountTable(in.number(), in.count()));
+    }
+    return entry;
+  }
+
+  private static void put(Packing out, WatchEntry entry) {
+    Standing standing = entry.standing();
+    Gap missed = standing.missed();
+    out.number(entry.id()).text(standing.watch()).text(standing.condition()).flag(missed != null);
+    if (missed != null) {
+      out.text(missed.process()).text(missed.reason()).optional(missed.toMicros());
+    }
+    out.optional(standing.blindMicros()).flag(standing.skipped());
+    out.number(standing.vouched().size());
+    // FOR_GOOD, which nearly all are, wraps round to one byte.
+    standing.vouched().forEach((id, time) -> out.number(id).number((time + 1) & Long.MAX_VALUE));
+    out.number(entry.uncountedByTerm().size());
+    entry.uncountedByTerm().forEach(out::number);
+  }
+
+  private static WatchEntry watch(Unpacking in) {
+    long id = in.number();
+    var standing =
+        new Standing(
+            in.text(),
+            in.text(),
+            in.flag() ? new Gap(in.text(), in.text(), true, null, null, in.optional()) : null,
+            in.optional(),
+            in.flag(),
+            new HashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      standing.vouched().put(in.number(), (in.number() - 1) & Long.MAX_VALUE);
+    }
+    List<Long> uncounted = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      uncounted.add(in.number());
+    }
+    return new WatchEntry(id, standing, uncounted);
+  }
+}

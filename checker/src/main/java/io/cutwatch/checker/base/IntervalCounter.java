@@ -1,0 +1,130 @@
+package io.cutwatch.checker.base;
+
+import io.cutwatch.checker.base.PartShape.Slot;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the intervals that the events of one history start, for every binding of some shapes. A
+ * history counted up and its prelude counted down leave what the prelude does not show.
+ */
+final class IntervalCounter {
+  private final Map<PartShape, Map<String, Long>> counts;
+  private final int sign;
+  private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
+  private final Map<FlagKind, Set<String>> up = new HashMap<>();
+  private boolean inGap;
+
+  /** Adds {@code sign} to {@code counts} for each interval. */
+  IntervalCounter(Map<PartShape, Map<String, Long>> counts, int sign) {
+    this.counts = counts;
+    this.sign = sign;
+    for (PartShape shape : counts.keySet()) {
+      for (FlagKind flag : shape.slots().stream().map(Slot::flag).distinct().toList()) {
+        shapesByFlag.computeIfAbsent(flag, absent -> new ArrayList<>()).add(shape);
+      }
+    }
+  }
+
+  void change(FlagKind flag, String key, boolean raised) {
+    List<PartShape> shapes = shapesByFlag.get(flag);
+    if (shapes == null || !(raised ? keysUp(flag).add(key) : keysUp(flag).remove(key)) || inGap) {
+      return;
+    }
+    for (PartShape shape : shapes) {
+      // A part comes to hold when one of its terms does, and the others hold too.
+      List<Slot> fulfilled = new ArrayList<>(1);
+      Set<List<String>> bindings = new HashSet<>();
+      for (Slot slot : shape.slots()) {
+        boolean fits = slot.flag().equals(flag) && (slot.variable() >= 0 || slot.key().equals(key));
+        if (fits && slot.negated() != raised) {
+          fulfilled.add(slot);
+          bind(shape, new ArrayList<>(), slot.variable(), key, bindings);
+        }
+      }
+      count(shape, bindings, b -> fulfilled.stream().anyMatch(slot -> slot.keyIn(b).equals(key)));
+    }
+  }
+
+  /** A GAP, RESUME or RESTART, which ends every interval. */
+  void split(int type) {
+    inGap = type == HistoryFormat.GAP;
+    if (type != HistoryFormat.RESUME) {
+      up.clear();
+    }
+    for (PartShape shape : inGap ? Set.<PartShape>of() : counts.keySet()) {
+      Set<List<String>> bindings = new HashSet<>();
+      bind(shape, new ArrayList<>(), -1, null, bindings);
+      count(shape, bindings, any -> true);
+    }
+  }
+
+  /** Finds the bindings whose count could change, in which one variable has the changed key. */
+  private void bind(
+      PartShape shape,
+      List<String> sofar,
+      int changed,
+      @Nullable String changedKey,
+      Set<List<String>> found) {
+    int variable = sofar.size();
+    if (variable == shape.variables().size()) {
+      found.add(List.copyOf(sofar));
+      return;
+    }
+    Set<String> keys = new HashSet<>();
+    if (changedKey != null) {
+      keys.add(changedKey);
+    }
+    if (variable != changed) {
+      keys.add(PartShape.ANY);
+      for (Slot slot : shape.slots()) {
+        if (slot.variable() == variable && slot.negated() == shape.isUnbound(variable)) {
+          keys.addAll(keysUp(slot.flag()));
+        }
+      }
+    }
+    for (String key : keys) {
+      sofar.add(key);
+      bind(shape, sofar, changed, changedKey, found);
+      sofar.remove(variable);
+    }
+  }
+
+  /** Each binding gets what its generalisations do not account for, by inclusion and exclusion. */
+  private void count(PartShape shape, Set<List<String>> bindings, Predicate<List<String>> isNew) {
+    for (List<String> binding : bindings) {
+      List<List<String>> wider = shape.generalisations(binding);
+      long difference = 0;
+      for (int i = 0; i < wider.size(); i++) {
+        if (holds(shape, wider.get(i)) && isNew.test(wider.get(i))) {
+          difference += Integer.bitCount(i) % 2 == 0 ? sign : -sign;
+        }
+      }
+      if (difference != 0) {
+        counts
+            .computeIfAbsent(shape, absent -> new HashMap<>())
+            .merge(PartShape.spell(binding), difference, (a, b) -> a + b == 0 ? null : a + b);
+      }
+    }
+  }
+
+  private boolean holds(PartShape shape, List<String> binding) {
+    for (Slot slot : shape.slots()) {
+      if (keysUp(slot.flag()).contains(slot.keyIn(binding)) == slot.negated()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Set<String> keysUp(FlagKind flag) {
+    return up.computeIfAbsent(flag, absent -> new HashSet<>());
+  }
+}

@@ -1,0 +1,20 @@
+package io.cutwatch.checker.base;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one checker's watches still need. It holds only once all that the checker had found by then
+ * is committed.
+ *
+ * @param spare by history, the time up to which they need no record; 0 for one that is not here
+ * @param holds why the watches that need old history do so
+ */
+public record Needs(Map<Long, Long> spare, List<Standing> standings, List<Hold> holds) {
+  /**
+   * Something that keeps history from being trimmed.
+   *
+   * @param sinceMicros the wall time of the oldest history that it keeps
+   */
+  public record Hold(String reason, long sinceMicros) {}
+}

@@ -1,0 +1,135 @@
+package io.cutwatch.checker.base;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Operand;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A local part whose keys may be variables. A <em>binding</em> gives a key for each variable, in
+ * their order.
+ *
+ * <p>A variable that only negated terms use has endless keys for which the part holds. Those are
+ * counted together under {@link #ANY}, and a key that was ever up only has the difference.
+ */
+final class PartShape {
+  /** Stands for the keys whose flags are all down. No key has a lone surrogate. */
+  static final String ANY = "\ud800";
+
+  /** A term without its process. The key is empty if there is none, or if it is a variable. */
+  record Slot(boolean negated, FlagKind flag, String key, int variable) {
+    String keyIn(List<String> binding) {
+      return variable < 0 ? key : binding.get(variable);
+    }
+  }
+
+  private final List<String> variables = new ArrayList<>();
+  private final List<Slot> slots;
+  private final String text;
+
+  /** A bit for each variable that only negated terms use. */
+  private final long unbound;
+
+  private PartShape(List<Term> terms) {
+    slots =
+        terms.stream()
+            .sorted(Comparator.comparing(Term::flag).thenComparing(Term::negated))
+            .map(this::slotOf)
+            .distinct()
+            .toList();
+    Packing spelled = new Packing();
+    long bound = 0;
+    for (Slot slot : slots) {
+      spelled.flag(slot.negated).text(slot.flag.name()).flag(slot.flag.keyed());
+      spelled.text(slot.key).signed(slot.variable);
+      bound |= slot.negated || slot.variable < 0 ? 0 : 1L << slot.variable;
+    }
+    text = spelled.toString(ISO_8859_1);
+    unbound = ((1L << variables.size()) - 1) & ~bound;
+  }
+
+  private Slot slotOf(Term term) {
+    int variable = -1;
+    if (term.key() instanceof Variable key) {
+      if (!variables.contains(key.name())) {
+        variables.add(key.name());
+      }
+      variable = variables.indexOf(key.name());
+    }
+    String key = term.key() instanceof Name name ? name.text() : "";
+    return new Slot(term.negated(), FlagKind.of(term), key, variable);
+  }
+
+  /** Every part that an instance of the condition can have on a process of this name. */
+  static List<PartShape> of(Condition condition, String process) {
+    List<Term> named = new ArrayList<>();
+    Map<Operand, List<Term>> byVariable = new LinkedHashMap<>();
+    for (Term term : condition.terms()) {
+      if (term.process() instanceof Variable) {
+        byVariable.computeIfAbsent(term.process(), variable -> new ArrayList<>()).add(term);
+      } else if (term.appliesTo(process)) {
+        named.add(term);
+      }
+    }
+    List<List<Term>> parts = new ArrayList<>(byVariable.values());
+    if (!named.isEmpty()) {
+      parts.add(named);
+      for (List<Term> own : byVariable.values()) {
+        parts.add(Stream.concat(named.stream(), own.stream()).toList());
+      }
+    }
+    return parts.stream().map(PartShape::new).toList();
+  }
+
+  /** Equal for shapes that differ only in the names of their variables. It is stored. */
+  String text() {
+    return text;
+  }
+
+  List<Slot> slots() {
+    return slots;
+  }
+
+  List<String> variables() {
+    return variables;
+  }
+
+  boolean isUnbound(int variable) {
+    return (unbound >> variable & 1) != 0;
+  }
+
+  /**
+   * The binding with {@link #ANY} for each subset of its unbound variables' keys. The number of
+   * replaced keys is odd in just those with an odd number of bits in their index.
+   */
+  List<List<String>> generalisations(List<String> binding) {
+    List<List<String>> all = new ArrayList<>(List.of(binding));
+    for (int variable = 0; variable < binding.size(); variable++) {
+      if (isUnbound(variable) && !binding.get(variable).equals(ANY)) {
+        for (List<String> narrower : List.copyOf(all)) {
+          List<String> wider = new ArrayList<>(narrower);
+          wider.set(variable, ANY);
+          all.add(wider);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** The binding's key in a {@link CountTable}. */
+  static String spell(List<String> binding) {
+    return binding.stream()
+        .map(key -> key.equals(ANY) ? "*" : (char) ('0' + key.length()) + key)
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,233 @@
+package io.cutwatch.checker.base;
+
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.ID_BYTES;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
+import static io.cutwatch.probe.internal.HistoryFormat.PEER;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
+import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
+import static io.cutwatch.probe.internal.HistoryFormat.VERSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.history.HistoryDecoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Boils the start of a history down to the records that still matter, in the same format. A reader
+ * ends it with the same tables, flags and numbers, and can go on with the rest of the history.
+ *
+ * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
+ * its last fall; and the rare records of restarts, gaps and damage. A SKIP with no GAP before it
+ * leads from each to the next.
+ */
+final class Prelude {
+  private record Key(FlagKind flag, String key) {}
+
+  /** A record, with the reader's numbers after it. */
+  private record Kept(
+      long offset,
+      int type,
+      long argument,
+      long keyNumber,
+      String key,
+      @Nullable String note,
+      long time,
+      long position,
+      long wall) {}
+
+  private final Replay replay;
+  private final Set<FlagKind> negated;
+  private final Map<Key, Kept> rises = new HashMap<>();
+  private final Map<Key, Kept> falls = new HashMap<>();
+  private final List<Kept> rare = new ArrayList<>();
+  private final Packing out = new Packing();
+  private @Nullable String note;
+  private String process = "";
+  private boolean inHole;
+  private boolean tainted;
+  private long endMark = MARK_ALIVE;
+  private long unstamped;
+  private long lastEvent;
+
+  // What a reader of the bytes written so far would have.
+  private long time;
+  private long wall;
+
+  /** {@code negated} are the keyed flags whose falls are kept. */
+  Prelude(Replay replay, Set<FlagKind> negated) {
+    this.replay = replay;
+    this.negated = negated;
+  }
+
+  /** Takes the record that the replay has just read. */
+  void take(int type) {
+    HistoryDecoder record = replay.record;
+    switch (type) {
+      case OPEN -> open(record);
+      case NOTE -> note = record.text();
+      case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type);
+      case DAMAGE -> rare.add(keep(type));
+      case GAP, RESUME, RESTART -> split(type);
+      case SKIP -> {
+        if (inHole) {
+          rare.add(keep(type));
+        }
+        inHole = false;
+      }
+      case TAINT -> {
+        if (!tainted) {
+          rare.add(keep(type));
+        }
+        tainted = true;
+      }
+      case MARK -> endMark = record.argument() == MARK_ALIVE ? endMark : record.argument();
+      case UNSTAMPED -> unstamped += record.argument();
+      default -> {
+        // The replay has the tables, and no receive matters any more.
+      }
+    }
+  }
+
+  private void open(HistoryDecoder record) {
+    process = record.text();
+    wall = record.wall();
+    head(OPEN, record.argument()).number(VERSION).fixed(record.id(), ID_BYTES);
+    out.text(process).text(record.host()).signed(wall);
+  }
+
+  private void change(int type) {
+    var key = new Key(replay.flag(), replay.key());
+    Kept change = keep(type);
+    boolean up = rises.containsKey(key) && !falls.containsKey(key);
+    if (replay.raises() == up) {
+      return;
+    }
+    if (!up) {
+      rises.put(key, change);
+      falls.remove(key);
+    } else if (!key.flag().keyed() || negated.contains(key.flag())) {
+      falls.put(key, change);
+    } else {
+      rises.remove(key);
+    }
+  }
+
+  private void split(int type) {
+    rare.add(keep(type));
+    endMark = MARK_ALIVE;
+    inHole = type == GAP;
+    if (type != RESUME) {
+      rises.clear();
+      falls.clear();
+    }
+  }
+
+  private Kept keep(int type) {
+    HistoryDecoder record = replay.record;
+    String own = null;
+    if (isEvent(type)) {
+      lastEvent = record.time();
+      own = note;
+      note = null;
+    }
+    return new Kept(
+        replay.offset(),
+        type,
+        record.argument(),
+        record.keyNumber(),
+        record.text(),
+        own,
+        record.time(),
+        record.position(),
+        record.wall());
+  }
+
+  private static boolean isEvent(int type) {
+    return type != SKIP && type != TAINT;
+  }
+
+  String process() {
+    return process;
+  }
+
+  long lastEvent() {
+    return lastEvent;
+  }
+
+  /** Call once, after the last record. */
+  byte[] finish() {
+    replay.peers.forEachOrderedLong(peer -> head(PEER, 0).fixed(peer, ID_BYTES));
+    replay.flags.forEach(name -> head(FLAG, 0).text(name));
+    List<Kept> all = new ArrayList<>(rare);
+    all.addAll(rises.values());
+    all.addAll(falls.values());
+    all.sort(Comparator.comparingLong(Kept::offset));
+    all.forEach(this::write);
+    if (unstamped > 0) {
+      head(UNSTAMPED, unstamped);
+    }
+    HistoryDecoder last = replay.record;
+    head(MARK, MARK_ALIVE).number(last.wall() - wall);
+    skipTo(last.time(), last.position());
+    if (endMark != MARK_ALIVE) {
+      head(MARK, endMark).number(0);
+    }
+    return out.toByteArray();
+  }
+
+  private void write(Kept kept) {
+    int events = isEvent(kept.type()) ? 1 : 0;
+    if (kept.type() == SKIP || kept.time() - events > time) {
+      skipTo(kept.time() - events, kept.position() - events);
+    }
+    if (kept.note() != null) {
+      head(NOTE, 0).text(kept.note());
+    }
+    if (kept.type() != SKIP) {
+      head(kept.type(), kept.argument());
+    }
+    if (events > 0) {
+      out.number(kept.wall() - wall);
+      wall = kept.wall();
+    }
+    if (kept.type() == RAISE_KEY || kept.type() == LOWER_KEY) {
+      writeKey(kept);
+    }
+    time = kept.time();
+  }
+
+  private void writeKey(Kept kept) {
+    if (kept.keyNumber() == HistoryDecoder.TEXT_KEY) {
+      byte[] text = kept.key().getBytes(UTF_8);
+      out.number(2L * text.length + 1).writeBytes(text);
+    } else {
+      out.number(2 * kept.keyNumber());
+    }
+  }
+
+  private void skipTo(long toTime, long toPosition) {
+    head(SKIP, 0).number(toTime).number(toPosition);
+  }
+
+  private Packing head(int type, long argument) {
+    return out.number(argument * 32 + type * 2L + 1);
+  }
+}

@@ -1,0 +1,69 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a checker's watches what history they still need, one watch between two of its steps. */
+public final class NeedsSurvey {
+  /** A busy watch mostly has something undecided for only a step or two. */
+  private static final int TRIES_PER_WATCH = 50;
+
+  private final RunIndex run;
+  private final long goneBeforeMicros;
+  private final Queue<WatchChecker> unasked;
+  private final Map<Long, Long> through = new HashMap<>();
+  private final List<Standing> standings = new ArrayList<>();
+  private final List<Needs.Hold> holds = new ArrayList<>();
+  private int tries;
+
+  /** A process that ended before {@code goneBeforeMicros} is not expected back. */
+  public NeedsSurvey(RunIndex run, Collection<WatchChecker> watches, long goneBeforeMicros) {
+    this.run = run;
+    this.goneBeforeMicros = goneBeforeMicros;
+    unasked = new ArrayDeque<>(watches);
+    run.opened().forEach(timeline -> through.put(timeline.history(), timeline.known()));
+  }
+
+  /** Null until all have been asked. A watch that could not say has no standing in the answer. */
+  public @Nullable Needs step() {
+    WatchChecker watch = unasked.peek();
+    if (watch == null) {
+      return new Needs(through, standings, holds);
+    }
+    var spare = new Spare(run, watch.assignment().spec().name(), goneBeforeMicros);
+    Standing standing = hasReadPreludes() ? watch.need(spare) : null;
+    if (standing != null) {
+      standings.add(standing);
+    } else if (++tries < TRIES_PER_WATCH) {
+      return null;
+    } else {
+      spare.keepAll("it has candidates that wait for history or for the ledger");
+    }
+    through.replaceAll((history, time) -> Math.min(time, spare.through(run.timeline(history))));
+    if (spare.oldestHold() != null) {
+      holds.add(spare.oldestHold());
+    }
+    unasked.remove();
+    tries = 0;
+    return null;
+  }
+
+  private boolean hasReadPreludes() {
+    return run.base().cutoffs().stream()
+        .allMatch(
+            cutoff -> {
+              Timeline timeline = run.timeline(cutoff.history());
+              return timeline.isOpened() && timeline.known() >= cutoff.time();
+            });
+  }
+}

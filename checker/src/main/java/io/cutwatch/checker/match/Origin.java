@@ -1,0 +1,187 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.base.Amender;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.watch.Condition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What it means for one watch that its checker starts at a {@link Base}. */
+final class Origin {
+  private final RunIndex run;
+  private final Cones cones;
+  private final Base base;
+  private final Standing standing;
+  private final Condition condition;
+  private final Roles roles;
+  private final Strangers strangers;
+  private final Amender amender;
+
+  /** By timeline, the time of the cut. */
+  private long[] floors = {};
+
+  Origin(RunIndex run, Cones cones, Assignment assignment, Condition condition) {
+    this.run = run;
+    this.cones = cones;
+    this.condition = condition;
+    base = run.base();
+    standing = base.standing(assignment.spec(), assignment.id());
+    roles = new Roles(run, condition);
+    strangers = new Strangers(run, cones, standing, roles);
+    amender = new Amender(base, standing, condition);
+  }
+
+  Roles roles() {
+    return roles;
+  }
+
+  /** An interval that had ended by this time is in no match that has yet to be reported. */
+  long floor(Timeline timeline) {
+    if (timeline.number() >= floors.length) {
+      floors = new long[run.all().size()];
+      Arrays.setAll(floors, number -> base.cutoff(run.numbered(number).history()).time());
+    }
+    return floors[timeline.number()];
+  }
+
+  /**
+   * The watch's {@code since}. For a watch that was added after a trim, when a keyed flag fell may
+   * be unknown. WITHIN cannot be broken by that if every end is later than all that was trimmed.
+   */
+  @Nullable Long since(@Nullable Long given) {
+    Long blind = standing.blindMicros();
+    if (blind == null
+        || condition.withinMicros() == null
+        || condition.terms().stream().noneMatch(term -> term.negated() && term.key() != null)) {
+      return given;
+    }
+    return given == null ? blind : Math.max(given, blind);
+  }
+
+  /**
+   * Whether lost records or a damaged stamp in the cut could carry a part's end to one of the
+   * starts, now that no search can come across them. Never YES.
+   */
+  Answer mayHide(Intervals part, List<? extends Intervals> parts) {
+    if (base.isEmpty()) {
+      return Answer.NO;
+    }
+    long end = part.end();
+    if (end < base.hiddenThrough() && parts.stream().anyMatch(other -> other.start() > end)) {
+      return Answer.LOST;
+    }
+    if (parts.stream().noneMatch(other -> other.timeline().breaks().isTainted(other.start()))) {
+      return Answer.NO;
+    }
+    Answer answer = base.hiddenThrough() > 0 ? Answer.LOST : Answer.NO;
+    for (Cutoff cutoff : base.cutoffs()) {
+      answer = answer == Answer.NO ? mayPrecedeDamage(part, cutoff) : answer;
+    }
+    return answer;
+  }
+
+  private Answer mayPrecedeDamage(Intervals part, Cutoff cutoff) {
+    Timeline other = run.timeline(cutoff.history());
+    if (other.known() < cutoff.time()) {
+      return Answer.LATE;
+    }
+    long damage = other.breaks().lastDamage(cutoff.time());
+    long lastKnown = part.isOpen() ? part.through() : part.end();
+    Answer follows =
+        damage == 0 ? Answer.YES : cones.of(part.timeline(), lastKnown).contains(other, damage);
+    return follows == Answer.YES ? Answer.NO : follows == Answer.LATE ? follows : Answer.LOST;
+  }
+
+  boolean hadSkipped() {
+    return standing.skipped();
+  }
+
+  /** Trimmed history in which the watch may have a match that it never reported. */
+  List<Gap> gaps() {
+    Gap missed = strangers.missed();
+    return missed == null ? List.of() : List.of(missed);
+  }
+
+  TermCount amend(int term, TermCount count) {
+    return amender.amend(term, count);
+  }
+
+  Detection amend(Detection found, Instance instance) {
+    if (base.isEmpty()) {
+      return found;
+    }
+    Map<String, Set<Amender.Ground>> parts = new HashMap<>();
+    for (Literal term : instance.literals()) {
+      boolean keyed = FlagNames.isKeyed(term.flag());
+      parts
+          .computeIfAbsent(HistoryIds.format(term.process().history()), id -> new HashSet<>())
+          .add(new Amender.Ground(term.negated(), term.flagName(), keyed, term.key()));
+    }
+    Map<String, Long> join = found.join() == null ? null : new LinkedHashMap<>(found.join());
+    if (join != null) {
+      amender.raise(join, found.cut());
+    }
+    List<CutEntry> cut = new ArrayList<>();
+    for (CutEntry entry : found.cut()) {
+      Set<Amender.Ground> part = parts.getOrDefault(entry.history(), Set.of());
+      cut.add(amender.amend(entry, part, found.bindings(), found.cut(), join != null));
+    }
+    List<Gap> gaps = new ArrayList<>(found.afterGaps());
+    gaps.addAll(gaps());
+    return new Detection(
+        found.watch(),
+        found.instance(),
+        found.bindings(),
+        cut,
+        join,
+        Proof.overlapOnWallClock(cut),
+        gaps);
+  }
+
+  /** A process of the roster that has yet to appear, and that a variable might bind; or empty. */
+  String awaited() {
+    List<String> roster = run.facts().roster();
+    if (roster == null || !roles.isOpenToAll()) {
+      return "";
+    }
+    return roster.stream()
+        .filter(name -> run.named(name).isEmpty())
+        .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)))
+        .map(name -> "process " + name + " to appear")
+        .findFirst()
+        .orElse("");
+  }
+
+  /** What the next base is to remember; null while that cannot be said. */
+  @Nullable Standing standing(Spare spare, boolean skipped) {
+    if (strangers.isUndecided()) {
+      return null;
+    }
+    return new Standing(
+        standing.watch(),
+        standing.condition(),
+        strangers.missed(),
+        standing.blindMicros(),
+        skipped,
+        strangers.vouched(spare));
+  }
+}

@@ -1,0 +1,67 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How much of each history one watch can do without: at most, all that has been read. */
+final class Spare {
+  private final RunIndex run;
+  private final String watch;
+  private final long goneBeforeMicros;
+  private final long[] through;
+  private Needs.@Nullable Hold oldest;
+
+  /** A process that ended before {@code goneBeforeMicros} is not expected back. */
+  Spare(RunIndex run, String watch, long goneBeforeMicros) {
+    this.run = run;
+    this.watch = watch;
+    this.goneBeforeMicros = goneBeforeMicros;
+    through = run.all().stream().mapToLong(Timeline::known).toArray();
+  }
+
+  /** Whether nothing is kept for its sake. Should it return, it is one of the {@link Strangers}. */
+  boolean isGone(Timeline process) {
+    return process.isSpent() || (process.hasEnded() && process.latestWall() < goneBeforeMicros);
+  }
+
+  /** The watch needs the records after this time, since they may match an interval on another. */
+  void keepFor(@Nullable Timeline other, Timeline process, long time) {
+    keep(
+        process,
+        time,
+        () ->
+            other == null
+                ? "it has yet to get past " + process.describe()
+                : "an interval on " + process.describe() + " may yet match on " + other.describe());
+  }
+
+  void keepAll(String reason) {
+    run.opened().forEach(p -> keep(p, run.base().cutoff(p.history()).time(), () -> reason));
+  }
+
+  private void keep(Timeline process, long time, Supplier<String> reason) {
+    if (time >= through[process.number()]) {
+      return;
+    }
+    through[process.number()] = time;
+    long wall = process.wallAt(Math.max(time, run.base().cutoff(process.history()).time()) + 1);
+    // The little that an ended process has left is not worth a mention.
+    if (wall != HistoryFormat.NO_WALL
+        && !process.hasEnded()
+        && (oldest == null || wall < oldest.sinceMicros())) {
+      oldest = new Needs.Hold("watch " + watch + ": " + reason.get(), wall);
+    }
+  }
+
+  long through(Timeline process) {
+    return process.number() < through.length ? through[process.number()] : 0;
+  }
+
+  Needs.@Nullable Hold oldestHold() {
+    return oldest;
+  }
+}

@@ -1,0 +1,145 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.BlockCursor;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Gap;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks at the processes that a base did not reckon with: those that are new, that have newly
+ * declared a watched flag, or that are back after a long absence. The first interval of such a
+ * <em>stranger</em> must follow all that was trimmed, or the watch may have missed a match.
+ */
+final class Strangers {
+  private static final long NO_START = -1;
+
+  private final RunIndex run;
+  private final Cones cones;
+  private final Base base;
+  private final Standing standing;
+  private final Roles roles;
+  private final BitSet cleared = new BitSet();
+  private @Nullable Gap missed;
+  private boolean undecided;
+  private long lookedVersion = -1;
+
+  Strangers(RunIndex run, Cones cones, Standing standing, Roles roles) {
+    this.run = run;
+    this.cones = cones;
+    this.standing = standing;
+    this.roles = roles;
+    base = run.base();
+  }
+
+  /** Null if what has been read shows that nothing in the base could have matched. */
+  @Nullable Gap missed() {
+    if (base.isEmpty() || roles.isSolo() || standing.missed() != null) {
+      return standing.missed();
+    }
+    if (lookedVersion != run.version()) {
+      lookedVersion = run.version();
+      missed = null;
+      undecided = false;
+      run.opened().stream().filter(this::isStranger).forEach(this::examine);
+    }
+    return missed;
+  }
+
+  /** Whether history that is yet to arrive could take the gap away. */
+  boolean isUndecided() {
+    return missed() != null && undecided;
+  }
+
+  /** For the next base: {@link Standing#vouched}, if the watch spares no more than it must. */
+  Map<Long, Long> vouched(Spare spare) {
+    boolean moot = base.isEmpty() || roles.isSolo() || missed() != null;
+    Map<Long, Long> vouched = new HashMap<>();
+    for (Timeline process : run.opened().stream().filter(roles::includes).toList()) {
+      if (moot || !isStranger(process) || isPastTrimmed(process)) {
+        vouched.put(process.history(), spare.isGone(process) ? process.known() : Standing.FOR_GOOD);
+      } else if (standing.vouched().containsKey(process.history())) {
+        vouched.put(process.history(), vouchedThrough(process));
+      }
+    }
+    return vouched;
+  }
+
+  private boolean isPastTrimmed(Timeline process) {
+    return followsTrimmed(process, process.known()) == Answer.YES;
+  }
+
+  private boolean isStranger(Timeline process) {
+    return !cleared.get(process.number())
+        && vouchedThrough(process) != Standing.FOR_GOOD
+        && roles.includes(process);
+  }
+
+  private long vouchedThrough(Timeline process) {
+    return standing.vouched().getOrDefault(process.history(), NO_START);
+  }
+
+  private void examine(Timeline process) {
+    long start = firstStart(process);
+    if (start == NO_START) {
+      return;
+    }
+    Answer follows = followsTrimmed(process, start);
+    if (follows == Answer.YES) {
+      cleared.set(process.number());
+      return;
+    }
+    undecided |= follows == Answer.LATE;
+    missed = base.trimmed(process.process(), "it took part before it had heard of trimmed history");
+  }
+
+  /** No interval of the watch starts earlier on it, but for those that were vouched for. */
+  private long firstStart(Timeline process) {
+    long after = vouchedThrough(process);
+    if (process.known() <= after) {
+      return NO_START;
+    }
+    if (roles.holdsUnraised(process)) {
+      return Math.max(0, after);
+    }
+    List<Integer> flags = roles.raisedFlags(process);
+    if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {
+      return NO_START;
+    }
+    EventCursor event = new BlockCursor(process, process.positionAt(Math.max(0, after)));
+    for (; event.hasNext(); event.skip()) {
+      if (event.time() > after && event.raises() && flags.contains(event.flag())) {
+        return event.time();
+      }
+    }
+    return NO_START;
+  }
+
+  private Answer followsTrimmed(Timeline process, long time) {
+    for (Cutoff cutoff : base.cutoffs()) {
+      Timeline other = run.timeline(cutoff.history());
+      if (other.known() < cutoff.time() || !other.isOpened()) {
+        return Answer.LATE;
+      }
+      if (other != process && cutoff.lastEvent() > 0 && roles.includes(other)) {
+        Cone past = cones.of(process, time);
+        Answer answer = past.contains(other, cutoff.lastEvent());
+        if (answer != Answer.YES) {
+          return answer;
+        }
+      }
+    }
+    return Answer.YES;
+  }
+}

@@ -1,0 +1,173 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.Interval;
+import io.cutwatch.oracle.Match;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Faults.Fault;
+import io.cutwatch.properties.Recording.History;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Trimming changes no answer. Where it might have, there is a gap, and never a false alarm. */
+class RetentionTest {
+  private static final int ROUNDS = 12;
+
+  private final LongAdder bytes = new LongAdder();
+  private final LongAdder trimmedBytes = new LongAdder();
+  private final LongAdder foundAfterATrim = new LongAdder();
+
+  @ParameterizedTest
+  @EnumSource
+  void theAnswersAreThoseOfTheWholeHistory(StampKind kind) {
+    Seeds.Property exact = (scenario, seed) -> agreesWithOracle(scenario, kind, seed);
+    Seeds.check(Shape.TINY, 200, exact);
+    Seeds.check(Shape.SMALL, 200, exact);
+    Seeds.check(Shape.MEDIUM, 20, exact);
+    Seeds.check(Shape.CROWD, 1, exact);
+    assertThat(trimmedBytes.sum()).isGreaterThan(bytes.sum() / 4);
+    assertThat(foundAfterATrim.sum()).isGreaterThan(100);
+  }
+
+  private void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
+    var recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
+    var judge = new Judge(scenario);
+    var host = new TrimmingHost[1];
+    host[0] =
+        new TrimmingHost(
+            Seeds.random(seed),
+            scenario,
+            recording,
+            detection -> {
+              judge.detected(detection);
+              boolean trimmed = host[0].base().cutoffs().stream().anyMatch(c -> c.position() > 0);
+              foundAfterATrim.add(trimmed ? 1 : 0);
+            });
+    List<RunFacts> facts = Runs.facts(recording);
+    host[0].tell(facts.get(0));
+    Judge.watches(scenario).forEach(host[0]::addWatch);
+    host[0].play(0, scenario.steps().size(), ROUNDS);
+    host[0].finish(facts.get(2));
+
+    var untrimmed = new TrimmingHost(Seeds.random(seed), scenario, recording, detection -> {});
+    Judge.watches(scenario).forEach(untrimmed::addWatch);
+    untrimmed.finish(facts.get(2));
+    for (WatchSpec watch : Judge.watches(scenario)) {
+      assertThat(judge.missed(watch.name())).as("missed by %s", watch).isEmpty();
+      for (Conclusion conclusion : host[0].conclusions(watch.name())) {
+        assertThat(conclusion.gaps().stream().map(Gap::process).collect(Collectors.toSet()))
+            .as("gaps of %s", conclusion)
+            .isEqualTo(scenario.unfinished());
+        assertThat(held(conclusion))
+            .as("how often each term of %s held", watch)
+            .isEqualTo(held(untrimmed.conclusions(watch.name()).get(0)));
+      }
+    }
+    recording.histories().forEach(history -> bytes.add(history.bytes().length));
+    trimmedBytes.add(host[0].base().cutoffs().stream().mapToLong(Cutoff::offset).sum());
+  }
+
+  private static List<Long> held(Conclusion conclusion) {
+    return conclusion.terms().stream().map(term -> term.held()).toList();
+  }
+
+  /** With no roster, any process may turn up late. One that has ended may come back. */
+  @ParameterizedTest
+  @EnumSource
+  void strangersAndLateWatchesMissNothingWithoutAGap(StampKind kind) {
+    isHonest(kind, Set.of());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void trimmingLostHistoryGivesNoFalseAlarm(StampKind kind) {
+    isHonest(kind, EnumSet.allOf(Fault.class));
+    isHonest(kind, Set.of(Fault.BAD_STAMP));
+    isHonest(kind, Set.of(Fault.SPOOL_FULL, Fault.SPOOL_FREED));
+  }
+
+  private static void isHonest(StampKind kind, Set<Fault> kinds) {
+    for (Shape shape : List.of(Shape.TINY, Shape.SMALL, Shape.MEDIUM)) {
+      Seeds.check(
+          shape == Shape.MEDIUM ? 4 : 80,
+          seed -> Timed.generate(seed, shape),
+          (scenario, seed) -> {
+            var faults = new RandomFaults(seed, kinds, shape.steps() / 3);
+            new Trial(scenario, new Recording(scenario, kind, faults)).run(Seeds.random(seed));
+          });
+    }
+  }
+
+  private static final class Trial {
+    private final Scenario scenario;
+    private final Recording recording;
+    private final Judge judge;
+    private final Set<List<Object>> found = new HashSet<>();
+
+    Trial(Scenario scenario, Recording recording) {
+      this.scenario = scenario;
+      this.recording = recording;
+      judge = new Judge(scenario);
+    }
+
+    void run(Random random) {
+      var host = new TrimmingHost(random, scenario, recording, this::detected);
+      if (random.nextBoolean()) {
+        host.expectNobodyBack();
+      }
+      RunFacts last = Runs.abandoned(recording);
+      List<RunFacts.Loss> losses = last.losses().stream().filter(l -> l.history() != null).toList();
+      List<String> roster = random.nextBoolean() ? last.roster() : null;
+      host.tell(new RunFacts(1, roster, false, List.of(), List.of(), losses));
+      List<WatchSpec> watches = Judge.watches(scenario);
+      int early = random.nextInt(watches.size() + 1);
+      int middle = random.nextInt(scenario.steps().size() + 1);
+      watches.subList(0, early).forEach(host::addWatch);
+      host.play(0, middle, ROUNDS / 2);
+      watches.subList(early, watches.size()).forEach(host::addWatch);
+      host.play(middle, scenario.steps().size(), ROUNDS / 2);
+      host.finish(last);
+      watches.forEach(watch -> concluded(watch.name(), host.conclusions(watch.name())));
+    }
+
+    private void detected(Detection detection) {
+      Answer answer = judge.answer(detection.watch());
+      Match earliest = answer.matchOf(detection.bindings());
+      found.add(List.of(detection.watch(), earliest.instance()));
+      List<Interval> match =
+          Timed.trueMatch(detection, answer, earliest, recording)
+              .orElseThrow(() -> new AssertionError("false alarm: " + detection));
+      if (!earliest.cut().values().containsAll(match)) {
+        assertThat(detection.afterGaps())
+            .as("gaps of %s, after %s", detection, earliest)
+            .isNotEmpty();
+      }
+    }
+
+    private void concluded(String watch, List<Conclusion> shares) {
+      if (shares.stream().allMatch(share -> share.gaps().isEmpty())) {
+        assertThat(recording.histories()).allMatch(History::whole);
+        assertThat(judge.answer(watch).matches())
+            .as("matches of %s", watch)
+            .allMatch(match -> found.contains(List.of(watch, match.instance())));
+      }
+    }
+  }
+}

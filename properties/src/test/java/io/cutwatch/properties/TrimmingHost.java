@@ -1,0 +1,231 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.properties.Recording.History;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A cluster that trims as early and as often as it may: at each base the bytes before it are gone,
+ * and so are all checkers and checkpoints. Like the ledger, it keeps an instance's first detection.
+ */
+final class TrimmingHost implements Findings {
+  private static final long MEMORY_BYTES = 1 << 20;
+
+  private final Random random;
+  private final Scenario scenario;
+  private final Recording recording;
+  private final Consumer<Detection> detections;
+  private final int shares;
+  private final Map<Long, Long> confirmed = new LinkedHashMap<>();
+  private final Map<WatchSpec, Long> watches = new LinkedHashMap<>();
+  private final Set<List<String>> committed = new HashSet<>();
+  private final Map<String, Map<Integer, Conclusion>> conclusions = new HashMap<>();
+  private final List<Checker> checkers = new ArrayList<>();
+  private final List<MemoryPageFile> files = new ArrayList<>();
+  private Base base = Base.START;
+  private List<Needs.Hold> holds = List.of();
+  private RunFacts facts = RunFacts.NONE;
+  private long goneBeforeMicros = Long.MIN_VALUE;
+  private long lastWatchId;
+  private long nowNanos;
+  private boolean room = true;
+
+  TrimmingHost(
+      Random random, Scenario scenario, Recording recording, Consumer<Detection> detections) {
+    this.random = random;
+    this.scenario = scenario;
+    this.recording = recording;
+    this.detections = detections;
+    shares = random.nextInt(4) == 0 ? 2 : 1;
+    startAtBase();
+  }
+
+  /** Has it keep nothing for a process that has ended. */
+  void expectNobodyBack() {
+    goneBeforeMicros = Long.MAX_VALUE;
+  }
+
+  void addWatch(WatchSpec spec) {
+    watches.keySet().removeIf(old -> old.name().equals(spec.name()));
+    committed.removeIf(instance -> instance.get(0).equals(spec.name()));
+    watches.put(spec, ++lastWatchId);
+    tellAll();
+  }
+
+  void tell(RunFacts changed) {
+    facts = changed;
+    tellAll();
+  }
+
+  /** Confirms these steps in some rounds, with a base after each. Some histories come late. */
+  void play(int fromStep, int toStep, int rounds) {
+    int lateOneIn = 2 + random.nextInt(20);
+    Map<String, Long> firstLengths = new HashMap<>();
+    for (int round = 1; round <= rounds; round++) {
+      Map<String, Long> lengths = new HashMap<>();
+      for (int step = 0; step < fromStep + (long) (toStep - fromStep) * round / rounds; step++) {
+        String process = scenario.steps().get(step).process();
+        lengths.put(process, recording.lengthAfter(step));
+        firstLengths.putIfAbsent(process, recording.lengthAfter(step));
+      }
+      for (History history : recording.histories()) {
+        long length = Math.min(history.bytes().length, lengths.getOrDefault(history.process(), 0L));
+        boolean late = round < rounds && random.nextInt(lateOneIn) == 0;
+        if (length > 0) {
+          long arrived = late ? random.nextLong(length) : length;
+          // A process that seemed to have declared no flag would be a stranger.
+          long declared = Math.min(length, firstLengths.get(history.process()));
+          confirmed.merge(history.id(), arrived < declared ? 0 : arrived, Math::max);
+        }
+      }
+      tellAll();
+      room = round == rounds || random.nextInt(8) > 0;
+      step(round < rounds && random.nextInt(4) == 0 ? 1 : 30);
+      trim();
+      room = true;
+    }
+  }
+
+  /** Confirms all that is left, and ends the run with these facts. */
+  void finish(RunFacts last) {
+    recording.histories().stream()
+        .filter(history -> history.bytes().length > 0)
+        .forEach(history -> confirmed.put(history.id(), (long) history.bytes().length));
+    tell(last);
+    step(30);
+  }
+
+  /** One for each share. */
+  List<Conclusion> conclusions(String watch) {
+    assertThat(conclusions.get(watch)).as("conclusions of %s", watch).hasSize(shares);
+    return List.copyOf(conclusions.get(watch).values());
+  }
+
+  Base base() {
+    return base;
+  }
+
+  /** What held the last base back. */
+  List<Needs.Hold> holds() {
+    return holds;
+  }
+
+  /** Steps until every checker has been idle so many times; just once, if that is 1. */
+  private void step(int idleSteps) {
+    for (int idle = 0, steps = 0; idle < idleSteps; steps++) {
+      assertThat(steps).as("steps without going idle").isLessThan(300_000);
+      nowNanos += 10_000_000;
+      boolean more = false;
+      for (Checker checker : checkers) {
+        more |= checker.step(nowNanos);
+      }
+      idle = more && idleSteps > 1 ? 0 : idle + 1;
+    }
+  }
+
+  private void trim() {
+    List<Needs> needs = checkers.stream().map(this::survey).toList();
+    var maker = new BaseMaker(base, this::read, confirmed, facts, needs);
+    holds = new ArrayList<>(maker.holds());
+    needs.forEach(own -> holds.addAll(own.holds()));
+    if (needs.stream().allMatch(own -> own.standings().size() == watches.size())) {
+      Map<String, Long> ids = new HashMap<>();
+      watches.forEach((spec, id) -> ids.put(spec.name(), id));
+      var out = new ByteArrayOutputStream();
+      maker.write(ids, out::writeBytes);
+      byte[] bytes = out.toByteArray();
+      base = Base.read((at, n) -> Arrays.copyOfRange(bytes, (int) at, (int) at + n), bytes.length);
+      startAtBase();
+    }
+    if (random.nextInt(4) == 0) {
+      step(1);
+      byte[] saved = checkers.get(0).checkpoint();
+      checkers.set(0, Checker.restore(saved, base, this::read, files.get(0), MEMORY_BYTES, this));
+      tellAll();
+    }
+  }
+
+  private Needs survey(Checker checker) {
+    NeedsSurvey survey = checker.survey(goneBeforeMicros);
+    Needs needs = survey.step();
+    for (; needs == null; needs = survey.step()) {
+      step(1);
+    }
+    return needs;
+  }
+
+  private void startAtBase() {
+    checkers.clear();
+    files.clear();
+    for (int share = 0; share < shares; share++) {
+      files.add(new MemoryPageFile());
+      checkers.add(Checker.at(base, this::read, files.get(share), MEMORY_BYTES, this));
+    }
+    tellAll();
+  }
+
+  private void tellAll() {
+    for (Checker checker : checkers) {
+      confirmed.forEach(
+          (id, length) ->
+              checker.historyGrew(id, length, recording.history(id).aliveMicros(length)));
+      checker.factsChanged(facts);
+      int share = checkers.indexOf(checker);
+      watches.forEach((spec, id) -> checker.addWatch(new Assignment(spec, id, share, shares)));
+    }
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    assertThat(offset).as("a read's offset").isGreaterThanOrEqualTo(base.cutoff(history).offset());
+    assertThat(offset + length).as("a read's end").isLessThanOrEqualTo(confirmed.get(history));
+    System.arraycopy(recording.history(history).bytes(), (int) offset, into, 0, length);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return room;
+  }
+
+  @Override
+  public boolean isCommitted(String watch, String instance) {
+    return committed.contains(List.of(watch, instance));
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    if (committed.add(List.of(detection.watch(), detection.instance()))) {
+      detections.accept(detection);
+    }
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    conclusions
+        .computeIfAbsent(conclusion.watch(), watch -> new HashMap<>())
+        .put(conclusion.share(), conclusion);
+  }
+}
