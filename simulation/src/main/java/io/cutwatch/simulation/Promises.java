@@ -179,17 +179,18 @@ final class Promises {
   }
 
   /** A store may lack bytes, but must never serve wrong ones. */
-  private static boolean serves(Store store, FakeSpool spool, long length) {
-    byte[] bytes = new byte[(int) length];
+  private boolean serves(Store store, FakeSpool spool, long length) {
+    int from = (int) Math.min(length, world.trimming.base.cutoff(spool.history.id()).offset());
+    byte[] bytes = new byte[(int) length - from];
     try {
-      if (length > 0) {
-        store.read(World.RUN, spool.history.id(), 0, bytes, bytes.length);
+      if (length > from) {
+        store.read(World.RUN, spool.history.id(), from, bytes, bytes.length);
       }
     } catch (UncheckedIOException lacking) {
       return false;
     }
     require(
-        Arrays.equals(bytes, 0, bytes.length, spool.history.bytes(), 0, bytes.length),
+        Arrays.equals(bytes, 0, bytes.length, spool.history.bytes(), from, (int) length),
         "a store served wrong bytes of " + spool.process());
     return true;
   }

@@ -4,6 +4,10 @@ import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.PageFile;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Conclusion;
@@ -27,6 +31,7 @@ final class SimulatedChecking implements Findings {
   static final class Workspace implements PageFile {
     FakeFile pages = new FakeFile();
     byte @Nullable [] checkpoint;
+    Base base = Base.START;
 
     @Override
     public void read(long offset, ByteBuffer into) {
@@ -50,33 +55,43 @@ final class SimulatedChecking implements Findings {
 
   private final World world;
   private final SimulatedNode node;
+  private final Base base;
+  private final HistorySource source;
   private final Checker checker;
+  private final Map<Long, Long> lengths = new HashMap<>();
   private final Map<String, Long> watchIds = new HashMap<>();
   private final Queue<Runnable> outbox = new ArrayDeque<>();
   private final int outboxLimit;
   private @Nullable CompletableFuture<Void> inFlight;
   private byte @Nullable [] unstoredCheckpoint;
   private int findingsBeforeCheckpoint;
+  private @Nullable NeedsSurvey survey;
   private int sent;
   private long factsVersion = -1;
 
-  SimulatedChecking(World world, SimulatedNode node, Store store) {
+  SimulatedChecking(World world, SimulatedNode node, Store store, Base base) {
+    this.base = base;
     this.world = world;
     this.node = node;
     outboxLimit = 1 << world.random.nextInt(8);
-    HistorySource source =
+    source =
         (history, offset, into, length) -> store.read(World.RUN, history, offset, into, length);
     Workspace workspace = node.workspace;
+    if (workspace.base != base) {
+      workspace.base = base;
+      workspace.checkpoint = null;
+    }
     long memoryBytes = 1L << 20;
     checker =
         workspace.checkpoint == null
-            ? new Checker(source, workspace, memoryBytes, this)
-            : Checker.restore(workspace.checkpoint, source, workspace, memoryBytes, this);
+            ? Checker.at(base, source, workspace, memoryBytes, this)
+            : Checker.restore(workspace.checkpoint, base, source, workspace, memoryBytes, this);
     store.histories(
         World.RUN, (run, history, length, alive) -> historyGrew(history, length, alive));
   }
 
   void historyGrew(long history, long length, long aliveMicros) {
+    lengths.put(history, length);
     checker.historyGrew(history, length, aliveMicros);
   }
 
@@ -87,15 +102,28 @@ final class SimulatedChecking implements Findings {
     }
     for (var watch : run.watches()) {
       if (watchIds.put(watch.name(), watch.id()) == null) {
-        checker.addWatch(watch.spec());
+        checker.addWatch(new Assignment(watch.spec(), watch.id(), 0, 1));
       }
     }
     int steps = 1 + world.random.nextInt(MAX_STEPS_PER_TICK);
     while (steps > 0 && checker.step(world.time.millis() * 1_000_000)) {
       steps--;
     }
+    survey(run, steps > 0);
     commit();
     checkpoint();
+  }
+
+  /** The base goes to the ledger behind the findings that it rests on. */
+  private void survey(Run run, boolean caughtUp) {
+    if (survey == null && caughtUp && world.trimming.isDue(run, lengths)) {
+      survey = checker.survey(Long.MIN_VALUE);
+    }
+    Needs needs = survey == null ? null : survey.step();
+    if (needs != null) {
+      survey = null;
+      outbox.add(world.trimming.make(run, base, source, lengths, needs));
+    }
   }
 
   private void commit() {
@@ -136,8 +164,17 @@ final class SimulatedChecking implements Findings {
   }
 
   @Override
+  public boolean isCommitted(String watch, String instance) {
+    return world.ledger.detections().stream()
+        .anyMatch(found -> found.watch().equals(watch) && found.instance().equals(instance));
+  }
+
+  @Override
   public void detected(Detection detection) {
-    world.promises.checkDetection(detection);
+    // After a base, an instance that was detected before it may be found again, with a later match.
+    if (base.isEmpty() || !isCommitted(detection.watch(), detection.instance())) {
+      world.promises.checkDetection(detection);
+    }
     long watchId = Objects.requireNonNull(watchIds.get(detection.watch()));
     outbox.add(() -> world.ledger.record(watchId, detection));
   }

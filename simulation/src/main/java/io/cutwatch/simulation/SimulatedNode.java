@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
@@ -26,6 +27,7 @@ final class SimulatedNode {
   private @Nullable Store store;
   private @Nullable SimulatedChecking checking;
   private @Nullable Run run;
+  private Base base = Base.START;
   private long seenVersion;
 
   SimulatedNode(String name, World world) {
@@ -51,6 +53,7 @@ final class SimulatedNode {
     store = null;
     checking = null;
     run = null;
+    base = Base.START;
     seenVersion = -1;
     life.runNow(this::open);
   }
@@ -99,12 +102,17 @@ final class SimulatedNode {
   }
 
   private void tick(Store opened) {
-    if (seenVersion != world.ledger.version()
+    if ((seenVersion != world.ledger.version() || base != world.trimming.base)
         && world.random.nextBoolean()
         && world.ledger.isReachableFrom(this)) {
       seenVersion = world.ledger.version();
       opened.viewChanged(world.ledger.view());
       run = world.ledger.hasRun() ? world.ledger.run() : null;
+      if (base != world.trimming.base) {
+        base = world.trimming.base;
+        opened.trim(World.RUN, base.offsets());
+        checking = null;
+      }
     }
     opened.mirror(World.RUN, checks);
     if (!checks || run == null) {
@@ -113,7 +121,7 @@ final class SimulatedNode {
     }
     try {
       if (checking == null) {
-        checking = new SimulatedChecking(world, this, opened);
+        checking = new SimulatedChecking(world, this, opened, base);
       }
       checking.tick(run);
     } catch (UncheckedIOException storeLacksBytes) {

@@ -32,6 +32,7 @@ final class World {
   final SimulatedLedger ledger;
   final Promises promises;
   final Neighbour neighbour;
+  final SimulatedTrimming trimming;
 
   /** Members, former members and a spare. */
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -57,6 +58,7 @@ final class World {
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);
     neighbour = new Neighbour(this);
+    trimming = new SimulatedTrimming(this, seed);
 
     int size = pick(CLUSTER_SIZES);
     for (int i = 0; i <= size; i++) {

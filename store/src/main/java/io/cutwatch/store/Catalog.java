@@ -45,19 +45,25 @@ final class Catalog {
     return placement;
   }
 
+  /** That of a deleted run is a dummy. */
+  StoredRun findOrMakeRun(String name) {
+    boolean deleted = deletedRuns.contains(name);
+    StoredRun run = deleted ? new StoredRun(name) : runs.computeIfAbsent(name, StoredRun::new);
+    run.deleted = deleted;
+    return run;
+  }
+
   /** Finds or makes a copy. That of a deleted run is a dummy, which takes no bytes. */
   Copy copy(String runName, long history) {
-    boolean deleted = deletedRuns.contains(runName);
-    StoredRun run =
-        deleted ? new StoredRun(runName) : runs.computeIfAbsent(runName, StoredRun::new);
-    run.deleted = deleted;
+    StoredRun run = findOrMakeRun(runName);
     Copy copy = run.copies.get(history);
     if (copy == null) {
       String path = run.directory + "/" + HistoryIds.format(history);
       copy = new Copy(run, history, new HistoryFile(disk, path, history, blockBytes));
       copy.belongsHere = placement.belongsOn(member, history);
       run.copies.put(history, copy);
-      if (!deleted) {
+      copy.startWhereTrimmed();
+      if (!run.deleted) {
         copies.add(copy);
       }
     }

@@ -49,6 +49,26 @@ final class Copy {
     this.contents = new Contents(file);
   }
 
+  /**
+   * Gives up the bytes that its run has trimmed, and counts them as held even if it never had them.
+   * Returns false if there are none.
+   */
+  boolean startWhereTrimmed() {
+    long start = run.starts.getOrDefault(history, 0L);
+    if (start <= contents.file.start()) {
+      return false;
+    }
+    contents.file.startAt(start);
+    if (contents.filed().length() <= start) {
+      contents.setFiled(new HistoryFile.Extent(start, 0));
+      damagedAt = UNDAMAGED;
+    }
+    damagedAt = Math.max(damagedAt, start);
+    synced = Math.max(synced, start);
+    confirmed = Math.max(confirmed, start);
+    return true;
+  }
+
   /** The length that this store vouches for. */
   long held() {
     return Math.min(synced, damagedAt);

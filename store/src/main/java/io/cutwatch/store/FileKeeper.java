@@ -38,6 +38,7 @@ final class FileKeeper {
   private final StoreLimits limits;
   private final DiskHealth health;
   private final Scrubber scrubber;
+  private final Trimmer trimmer;
   private final Queue<String> doomedRuns = new ArrayDeque<>();
   private final Map<Copy, Patch> patches = new LinkedHashMap<>();
   private final Map<Copy, Long> suspects = new LinkedHashMap<>();
@@ -62,6 +63,7 @@ final class FileKeeper {
     this.limits = limits;
     this.health = new DiskHealth("write its history files", clock);
     this.scrubber = new Scrubber(catalog, clock);
+    this.trimmer = new Trimmer(disk, catalog, limits.blockBytes());
     this.sealAtMillis = clock.millis() + MAX_LOG_AGE_MILLIS;
   }
 
@@ -71,7 +73,13 @@ final class FileKeeper {
 
   /** A read from this offset on has failed. */
   void suspect(Copy copy, long offset) {
-    suspects.merge(copy, offset, Math::min);
+    if (offset >= copy.contents.file.start()) {
+      suspects.merge(copy, offset, Math::min);
+    }
+  }
+
+  void trim(String run, Map<Long, Long> offsets) {
+    trimmer.request(run, offsets);
   }
 
   /** Offers good bytes for the place where a file is damaged. */
@@ -107,12 +115,26 @@ final class FileKeeper {
     } else if (!suspects.isEmpty()) {
       Copy copy = suspects.keySet().iterator().next();
       check(copy, Objects.requireNonNull(suspects.remove(copy)), Long.MAX_VALUE);
-    } else {
+    } else if (!trimSome()) {
       Scrubber.Stretch stretch = scrubber.next();
       if (stretch != null) {
         check(stretch.copy(), stretch.from(), stretch.to());
       }
     }
+  }
+
+  private boolean trimSome() {
+    Trimmer.Task task = trimmer.next(catalog::updateHeld);
+    if (task != null) {
+      run(
+          task.job(),
+          result -> {
+            health.succeeded();
+            task.done().run();
+            log.recountUnfiled();
+          });
+    }
+    return task != null;
   }
 
   private void sealLogIfDue() {

@@ -8,7 +8,8 @@ import java.util.zip.CRC32C;
 /**
  * The file of one history: blocks of its bytes, each followed by a CRC-32C of them and their place.
  * The checksum of a last, partial block is kept in the run's manifest instead, so that growing the
- * file never rewrites a byte that is already safe.
+ * file never rewrites a byte that is already safe. A trimmed start is a hole in a sparse file, so
+ * that every byte keeps its place.
  */
 final class HistoryFile {
   /** How much of a history is in its file. */
@@ -16,16 +17,64 @@ final class HistoryFile {
     static final Extent EMPTY = new Extent(0, 0);
   }
 
+  private static final int COPY_BYTES = 1 << 20;
+  private static final int MOST_COPIED_PER_FREED = 8;
+
   private final Disk disk;
   private final String path;
   private final long history;
   private final int blockBytes;
+  private volatile long start;
+
+  /** For the worker: the file is known to take no space before this offset. */
+  private volatile long shedTo;
 
   HistoryFile(Disk disk, String path, long history, int blockBytes) {
     this.disk = disk;
     this.path = path;
     this.history = history;
     this.blockBytes = blockBytes;
+  }
+
+  /** The first byte that is kept. It starts a block. */
+  long start() {
+    return start;
+  }
+
+  void startAt(long offset) {
+    start = offset;
+  }
+
+  /** About how much space it takes. */
+  long diskBytes(Extent extent) {
+    return position(extent.length()) - position(Math.min(start, extent.length()));
+  }
+
+  /**
+   * Frees the space before its start, by copying the rest. It returns false, and waits for a later
+   * call, if that would gain little.
+   */
+  boolean shed(Extent extent) throws IOException {
+    long first = start;
+    if (first - shedTo < (extent.length() - first) / MOST_COPIED_PER_FREED) {
+      return false;
+    }
+    long end = Math.min(disk.size(path), position(extent.length()));
+    String next = path + ".next";
+    disk.delete(next);
+    for (long at = position(first); at < end; at += COPY_BYTES) {
+      byte[] bytes = new byte[(int) Math.min(COPY_BYTES, end - at)];
+      disk.read(path, at, bytes);
+      disk.write(next, at, bytes);
+    }
+    if (end > position(first)) {
+      disk.sync(next);
+      disk.rename(next, path);
+    } else {
+      disk.delete(path);
+    }
+    shedTo = first;
+    return true;
   }
 
   /** Reads from within the extent, and throws rather than return a damaged byte. */
@@ -52,7 +101,7 @@ final class HistoryFile {
   long findDamage(Extent extent, long from, long to) {
     int stride = 64 * blockBytes;
     byte[] scratch = new byte[stride];
-    for (long at = blockStart(from); at < to; at += stride) {
+    for (long at = Math.max(start, blockStart(from)); at < to; at += stride) {
       long end = Math.min(to, at + stride);
       if (!canRead(extent, at, end, scratch)) {
         for (long block = at; block < end; block += blockBytes) {
@@ -68,8 +117,8 @@ final class HistoryFile {
   /** As {@link #findDamage}, but going only by the file's size. */
   long findTruncation(Extent extent) throws IOException {
     long size = disk.size(path);
-    return size < position(extent.length())
-        ? size / (blockBytes + Integer.BYTES) * blockBytes
+    return size < position(extent.length()) && extent.length() > start
+        ? Math.max(start, size / (blockBytes + Integer.BYTES) * blockBytes)
         : Copy.UNDAMAGED;
   }
 

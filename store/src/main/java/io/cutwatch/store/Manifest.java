@@ -13,7 +13,6 @@ final class Manifest {
   record Entry(long history, Extent filed, long confirmed) {}
 
   private static final String NAME = "/manifest";
-  private static final String NEXT_NAME = "/manifest.next";
 
   private Manifest() {}
 
@@ -23,13 +22,7 @@ final class Manifest {
       body.number(entry.history()).number(entry.confirmed());
       body.number(entry.filed().length()).signed(entry.filed().lastChecksum());
     }
-    disk.delete(run.directory + NEXT_NAME);
-    disk.write(run.directory + NEXT_NAME, 0, Records.frame(body));
-    disk.sync(run.directory + NEXT_NAME);
-    // The manifest must not reach the disk before the names of the files that it lists.
-    disk.syncDirectory(run.directory);
-    disk.rename(run.directory + NEXT_NAME, run.directory + NAME);
-    disk.syncDirectory(run.directory);
+    Records.replace(disk, run.directory, NAME, body);
   }
 
   static void load(Disk disk, String directory, Catalog catalog) throws IOException {

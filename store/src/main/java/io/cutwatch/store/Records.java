@@ -32,6 +32,18 @@ final class Records {
         .array();
   }
 
+  /** Replaces a file of one record, atomically and durably. The name starts with a slash. */
+  static void replace(Disk disk, String directory, String name, Encoder body) throws IOException {
+    String next = directory + name + ".next";
+    disk.delete(next);
+    disk.write(next, 0, frame(body));
+    disk.sync(next);
+    // A manifest must not reach the disk before the names of the files that it lists.
+    disk.syncDirectory(directory);
+    disk.rename(next, directory + name);
+    disk.syncDirectory(directory);
+  }
+
   /** Reads a file's records up to the first that is torn or damaged. */
   static void readAll(Disk disk, String file, Consumer<Decoder> bodies) throws IOException {
     long size = disk.size(file);

@@ -34,7 +34,7 @@ final class Scrubber {
     }
     while (now >= nextStretchAtMillis && !remaining.isEmpty()) {
       Copy copy = remaining.element();
-      long from = offset;
+      long from = Math.max(offset, copy.contents.file.start());
       offset = Math.min(from + STRETCH_BYTES, copy.contents.filed().length());
       if (offset > from && !copy.run.deleted) {
         nextStretchAtMillis = now + (offset - from) / BYTES_PER_MILLI;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,7 @@ public final class Store {
     for (String name : names) {
       if (name.startsWith(StoredRun.DIRECTORY_PREFIX)) {
         Manifest.load(disk, name, catalog);
+        Trimmer.load(disk, name, catalog);
       }
     }
     for (String name : names) {
@@ -182,6 +184,11 @@ public final class Store {
     viewShown &= !repairer.mirror(run, wanted);
   }
 
+  /** Gives up, for good, each history's bytes before an offset. They must have been confirmed. */
+  public void trim(String run, Map<Long, Long> offsets) {
+    files.trim(run, offsets);
+  }
+
   public void tick() {
     long now = clock.millis();
     showView();
@@ -271,6 +278,10 @@ public final class Store {
                   + " is not here to byte "
                   + (offset + length)));
     }
+    if (offset < copy.contents.file.start()) {
+      throw new UncheckedIOException(
+          new IOException("history " + HistoryIds.format(history) + " has been trimmed"));
+    }
     try {
       copy.contents.read(offset, into, length);
     } catch (IOException e) {
@@ -285,7 +296,7 @@ public final class Store {
     int missingCopies = 0;
     long missingBytes = 0;
     for (Copy copy : catalog.copies()) {
-      diskBytes += copy.contents.file.position(copy.contents.filed().length());
+      diskBytes += copy.contents.file.diskBytes(copy.contents.filed());
       histories += copy.synced > 0 ? 1 : 0;
       if (repairer.isMissing(copy)) {
         missingCopies++;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -115,6 +116,11 @@ public final class StoreServer implements AutoCloseable {
   /** Whether to keep every history of a run here, and not only those that belong here. */
   public void mirror(String run, boolean wanted) {
     transport.execute(() -> store.mirror(run, wanted));
+  }
+
+  /** As {@link Store#trim}. Does not block. */
+  public void trim(String run, Map<Long, Long> offsets) {
+    transport.execute(() -> store.trim(run, offsets));
   }
 
   /** Tells a listener, on this thread, how much of each of a run's histories can be read now. */

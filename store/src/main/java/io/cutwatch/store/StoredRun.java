@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,10 @@ final class StoredRun {
   final String name;
   final String directory;
   final Map<Long, Copy> copies = new ConcurrentHashMap<>();
+
+  /** For each history that has been trimmed, the first byte that is kept, as the disk has it. */
+  final Map<Long, Long> starts = new HashMap<>();
+
   boolean deleted;
 
   StoredRun(String name) {

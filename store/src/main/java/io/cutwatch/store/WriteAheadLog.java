@@ -196,7 +196,8 @@ final class WriteAheadLog {
     }
     catalog.touched = touched;
     for (Pending pending : batch) {
-      pending.copy().synced = pending.length();
+      // A trim may have moved it further meanwhile.
+      pending.copy().synced = Math.max(pending.copy().synced, pending.length());
       catalog.updateHeld(pending.copy());
     }
     if (sealWanted) {

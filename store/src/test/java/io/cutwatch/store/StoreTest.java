@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -168,6 +169,36 @@ class StoreTest {
 
     assertThat(store.status().problem()).isNull();
     assertThat(shipperLink.reading).isTrue();
+  }
+
+  @Test
+  void aTrimFreesWholeBlocksAndKeepsTheRest() {
+    ship(0, 100, 0);
+    peerHolds(100);
+    nowMillis += 60_000;
+    settle();
+    long before = store.status().diskBytes();
+
+    store.trim(RUN, Map.of(HISTORY, 70L));
+    settle();
+
+    store.read(RUN, HISTORY, 64, new byte[36], 36);
+    assertThatThrownBy(() -> store.read(RUN, HISTORY, 63, new byte[1], 1))
+        .hasMessageContaining("trimmed");
+    assertThat(store.status().diskBytes()).isEqualTo(before - 4 * (16 + 4));
+  }
+
+  @Test
+  void aCopyThatEndsBeforeATrimGoesOnFromThere() {
+    ship(0, 10, 0);
+    store.trim(RUN, Map.of(HISTORY, 70L));
+    settle();
+    ship(64, 16, 0);
+    peerHolds(80);
+    settle();
+
+    assertThat(growth).endsWith("80 alive 0");
+    store.read(RUN, HISTORY, 70, new byte[10], 10);
   }
 
   @Test

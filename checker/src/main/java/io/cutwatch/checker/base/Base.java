@@ -8,6 +8,7 @@ import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ public final class Base {
 
   public List<Cutoff> cutoffs() {
     return contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
+  }
+
+  /** By history, the first byte that a checker reads from the store. */
+  public Map<Long, Long> offsets() {
+    return cutoffs().stream().collect(Collectors.toMap(Cutoff::history, Cutoff::offset));
   }
 
   /** All zeros for a history that it leaves whole. */

@@ -22,12 +22,12 @@ record CountTable(long at, int buckets) {
     var table = new CountTable(offset + out.size(), 1 + counts.size() / KEYS_PER_BUCKET);
     List<Packing> contents = Stream.generate(Packing::new).limit(table.buckets).toList();
     counts.forEach((key, count) -> contents.get(table.bucketOf(key)).text(key).signed(count));
-    long start = (long) Integer.BYTES * (table.buckets + 1);
+    int start = Integer.BYTES * (table.buckets + 1);
     for (Packing bucket : contents) {
       out.fixed(start, Integer.BYTES);
-      start += bucket.size();
+      start = Math.addExact(start, bucket.size());
     }
-    out.fixed(Math.toIntExact(start), Integer.BYTES);
+    out.fixed(start, Integer.BYTES);
     contents.forEach(bucket -> out.writeBytes(bucket.toByteArray()));
     return table;
   }

@@ -1,0 +1,68 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** The ledger's base, in the runs that have a retention. All that is before it goes at once. */
+final class SimulatedTrimming {
+  private final World world;
+  private final SplittableRandom random;
+  private final boolean enabled;
+  private final Map<String, Long> declaredBy = new HashMap<>();
+  Base base = Base.START;
+
+  SimulatedTrimming(World world, long seed) {
+    this.world = world;
+    random = new SplittableRandom(~seed);
+    enabled = random.nextInt(3) == 0 && world.bug == PlantedBug.NONE;
+    for (int step = 0; step < world.scenario.steps().size(); step++) {
+      declaredBy.putIfAbsent(
+          world.scenario.steps().get(step).process(), world.recording.lengthAfter(step));
+    }
+  }
+
+  /**
+   * Whether a checker that has read so much should say what it needs. It waits for every watch, and
+   * for every process to declare its flags: a latecomer may rightly lead to a gap, which the oracle
+   * does not have.
+   */
+  boolean isDue(Run run, Map<Long, Long> lengths) {
+    return enabled
+        && !run.facts().finished()
+        && run.watches().size() == world.scenario.watches().size()
+        && random.nextInt(4) == 0
+        && world.recording.histories().stream()
+            .allMatch(
+                h -> lengths.getOrDefault(h.id(), 0L) >= declaredBy.getOrDefault(h.process(), 0L));
+  }
+
+  /** Makes a base now, and returns what commits it unless the ledger has moved on. */
+  Runnable make(Run run, Base parent, HistorySource store, Map<Long, Long> lengths, Needs needs) {
+    Map<String, Long> ids =
+        run.watches().stream().collect(Collectors.toMap(Watch::name, Watch::id));
+    if (needs.standings().size() < ids.size()) {
+      return () -> {};
+    }
+    var out = new ByteArrayOutputStream();
+    new BaseMaker(parent, store, lengths, run.facts(), List.of(needs)).write(ids, out::writeBytes);
+    byte[] bytes = out.toByteArray();
+    Base made =
+        Base.read((at, n) -> Arrays.copyOfRange(bytes, (int) at, (int) at + n), bytes.length);
+    return () -> {
+      if (base == parent && !world.ledger.run().facts().finished()) {
+        base = made;
+      }
+    };
+  }
+}
