@@ -17,7 +17,7 @@ final class Packing extends ByteArrayOutputStream {
   }
 
   Packing signed(long value) {
-    return number(value << 1 ^ value >> 63);
+    return number((value << 1) ^ (value >> 63));
   }
 
   Packing flag(boolean value) {
@@ -31,7 +31,7 @@ final class Packing extends ByteArrayOutputStream {
   /** Little-endian. */
   Packing fixed(long value, int bytes) {
     for (int i = 0; i < bytes; i++) {
-      write((int) (value >>> Byte.SIZE * i));
+      write((int) (value >>> (Byte.SIZE * i)));
     }
     return this;
   }

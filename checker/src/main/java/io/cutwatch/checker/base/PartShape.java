@@ -105,7 +105,7 @@ final class PartShape {
   }
 
   boolean isUnbound(int variable) {
-    return (unbound >> variable & 1) != 0;
+    return ((unbound >> variable) & 1) != 0;
   }
 
   /**

@@ -34,7 +34,7 @@ final class Unpacking {
 
   long signed() {
     long zigzag = number();
-    return zigzag >>> 1 ^ -(zigzag & 1);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   boolean flag() {
@@ -48,7 +48,7 @@ final class Unpacking {
   long fixed(int count) {
     long value = 0;
     for (int i = 0; i < count; i++) {
-      value |= (bytes.get() & 0xffL) << Byte.SIZE * i;
+      value |= (bytes.get() & 0xffL) << (Byte.SIZE * i);
     }
     return value;
   }
