@@ -16,7 +16,7 @@ final class BriefLock extends AtomicInteger {
   private static final long LONGEST_SLEEP_NANOS = 500_000;
 
   void lock() {
-    if (!compareAndSet(0, 1)) {
+    if (getAndSet(1) != 0) {
       await();
     }
   }
@@ -29,7 +29,7 @@ final class BriefLock extends AtomicInteger {
   private void await() {
     long sleepNanos = FIRST_SLEEP_NANOS;
     boolean interrupted = false;
-    for (int spins = 0; get() != 0 || !compareAndSet(0, 1); spins++) {
+    for (int spins = 0; get() != 0 || getAndSet(1) != 0; spins++) {
       if (spins < SPINS) {
         Thread.onSpinWait();
       } else {

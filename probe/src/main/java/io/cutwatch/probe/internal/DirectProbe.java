@@ -39,9 +39,26 @@ final class DirectProbe extends RecordingProbe implements Channel {
    */
   private long clock;
 
+  /**
+   * The last stamp's check and, while it fits in 32 bits, its clock: one word, so that senders need
+   * no lock. Messages made back to back have equal stamps, which are hashed once.
+   */
+  private long lastSent;
+
+  /**
+   * The last stamp taken in, which a repeat matches without the lock. A race can pair the words of
+   * two stamps, but a third matches those no more often than damage passes the check.
+   */
+  private long heardFirst;
+
+  private long heardSecond;
+
   DirectProbe(String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     super(id, sink, state, wallMicros);
     key = Hash.of(Stamps.DIRECT_SEED, run);
+    lastSent = check(id, 0); // Both start as this history's stamp at time 0, which tells nothing.
+    heardFirst = id;
+    heardSecond = lastSent;
   }
 
   @Override
@@ -71,10 +88,17 @@ final class DirectProbe extends RecordingProbe implements Channel {
     }
     long first = id | (now << ID_BITS);
     long rest = now >>> (Long.SIZE - ID_BITS);
+    long checked = lastSent;
+    if ((checked & LOW_HALF) != now) {
+      checked = check(first, rest);
+      if (now <= LOW_HALF) {
+        lastSent = checked | now;
+      }
+    }
     int at = into.position();
     try {
       LittleEndian.putWord(into, at, first);
-      LittleEndian.putWord(into, at + Long.BYTES, rest | check(first, rest));
+      LittleEndian.putWord(into, at + Long.BYTES, rest | (checked & ~LOW_HALF));
       into.position(at + STAMP_BYTES);
     } catch (ReadOnlyBufferException noRoom) {
       refuse(now, into);
@@ -131,6 +155,18 @@ final class DirectProbe extends RecordingProbe implements Channel {
   }
 
   private void acceptWords(long first, long second) {
+    if (isLastHeard(first, second) && !closed) {
+      VarHandle.acquireFence(); // The clock was shown before these words were stored.
+    } else {
+      hear(first, second);
+    }
+  }
+
+  private boolean isLastHeard(long first, long second) {
+    return first == heardFirst && second == heardSecond;
+  }
+
+  private void hear(long first, long second) {
     long rest = second & LOW_HALF;
     long sent = (first >>> ID_BITS) | (rest << (Long.SIZE - ID_BITS));
     if (second != (rest | check(first, rest)) || sent >= 2 * Stamps.TIME_LIMIT) {
@@ -158,6 +194,11 @@ final class DirectProbe extends RecordingProbe implements Channel {
         HeardTable.setTime(peers, slot, sentAt);
       }
       show(writer.clock());
+      if (slot != NO_SLOT && !writer.dropping) {
+        VarHandle.releaseFence();
+        heardFirst = first;
+        heardSecond = second;
+      }
     } finally {
       lock.unlock();
     }

@@ -15,9 +15,6 @@ public interface HistorySink {
   /** Publishes what has been written and the state that goes with it, as one step. */
   void commit(WriterState state);
 
-  /** Whether a record of two words surely fits. If not, {@link #hasRoom} may still say yes. */
-  boolean takesShort();
-
   /** Starts a short record with the low bytes of a little-endian word. */
   void writeShort(long word, int length);
 

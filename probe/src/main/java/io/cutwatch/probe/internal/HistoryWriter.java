@@ -28,6 +28,9 @@ final class HistoryWriter extends WriterState {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
+  private static final long NO_KEY = -1;
+  private static final int SHORT_RECORD_BYTES = 2 * Long.BYTES;
+
   private final HistorySink sink;
   private final LongSupplier wallMicros;
   private final BooleanSupplier resume;
@@ -75,33 +78,32 @@ final class HistoryWriter extends WriterState {
   boolean heard(int peer, long sentAt, int tick) {
     long head = (long) peer << 1;
     long ahead = Encoder.zigzag(sentAt - time);
-    if (dropping || !sink.takesShort() || (head | ahead) >>> Varints.SHORT_BITS != 0) {
+    if (dropping || !sink.hasRoom(SHORT_RECORD_BYTES) || (head | ahead) >>> Varints.SHORT_BITS != 0) {
       return heardAtLength(head, ahead, sentAt, tick);
     }
-    int headLength = Varints.shortLength((int) head);
-    int aheadLength = Varints.shortLength((int) ahead);
-    long word = Varints.shortWord((int) ahead, aheadLength) << (headLength << 3);
-    word |= Varints.shortWord((int) head, headLength);
+    long word = Varints.pair(head, ahead);
     time = Math.max(time, sentAt) + tick;
-    sink.commitShort(word, headLength + aheadLength, this, true);
+    sink.commitShort(word, Varints.pairLength(word), this, true);
     return true;
   }
 
   /** Records a RAISE or a LOWER. */
   void change(int type, int flag, @Nullable String note) {
-    if (note != null || !changeBriefly(type, flag, 0, 0)) {
+    if (note != null || !changeBriefly(type, flag, NO_KEY)) {
       changeAtLength(type, flag, note);
     }
   }
 
   /** Records a RAISE_KEY or a LOWER_KEY. The key is the text, or the number if that is null. */
   void changeKey(int type, int flag, long number, @Nullable String text, @Nullable String note) {
-    if (note == null && text == null && number >>> (Varints.WORD_BITS - 1) == 0) {
-      int keyLength = Varints.wordLength(number << 1);
-      if (changeBriefly(type, flag, Varints.word(number << 1, keyLength), keyLength)) {
-        return;
-      }
+    boolean fitsWord = text == null && number >>> (Varints.WORD_BITS - 1) == 0;
+    if (note != null || !fitsWord || !changeBriefly(type, flag, number << 1)) {
+      changeKeyAtLength(type, flag, number, text, note);
     }
+  }
+
+  private void changeKeyAtLength(
+      int type, int flag, long number, @Nullable String text, @Nullable String note) {
     long now = now();
     beginEvent(type, flag, note, now);
     if (text == null) {
@@ -182,24 +184,22 @@ final class HistoryWriter extends WriterState {
   }
 
   /** Returns false, having written nothing, if the change must take the long way. */
-  private boolean changeBriefly(int type, int flag, long key, int keyLength) {
+  private boolean changeBriefly(int type, int flag, long key) {
     long head = HistoryFormat.head(type, flag);
     long elapsed = now() - wall;
-    if (dropping || !sink.takesShort() || (head | elapsed) >>> Varints.SHORT_BITS != 0) {
+    if (dropping || !sink.hasRoom(SHORT_RECORD_BYTES) || (head | elapsed) >>> Varints.SHORT_BITS != 0) {
       return false;
     }
-    int headLength = Varints.shortLength((int) head);
-    int elapsedLength = Varints.shortLength((int) elapsed);
-    long word = Varints.shortWord((int) elapsed, elapsedLength) << (headLength << 3);
-    word |= Varints.shortWord((int) head, headLength);
+    long word = Varints.pair(head, elapsed);
     wall += elapsed;
     time++;
     position++;
-    if (keyLength == 0) {
-      sink.commitShort(word, headLength + elapsedLength, this, false);
+    if (key == NO_KEY) {
+      sink.commitShort(word, Varints.pairLength(word), this, false);
     } else {
-      sink.writeShort(word, headLength + elapsedLength);
-      sink.commitShort(key, keyLength, this, false);
+      sink.writeShort(word, Varints.pairLength(word));
+      int keyLength = Varints.wordLength(key);
+      sink.commitShort(Varints.word(key, keyLength), keyLength, this, false);
     }
     return true;
   }

@@ -31,11 +31,6 @@ final class MemorySink implements HistorySink {
   }
 
   @Override
-  public boolean takesShort() {
-    return true;
-  }
-
-  @Override
   public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
     writeShort(word, count);
   }

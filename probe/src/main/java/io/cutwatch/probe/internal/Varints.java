@@ -2,8 +2,7 @@ package io.cutwatch.probe.internal;
 
 /**
  * Varints as little-endian words, so that one store writes a record or half of one. There is no
- * branch to mispredict, and the methods for short numbers are small enough for the quick compiler
- * to inline.
+ * branch to mispredict.
  */
 final class Varints {
   /** A short number has at most this many bits, and takes up to three bytes. */
@@ -12,14 +11,28 @@ final class Varints {
   /** The most bits of a number whose varint fits in a word. */
   static final int WORD_BITS = 56;
 
+  /** Multiplying by this puts a number in both halves of a word. */
+  private static final long HALVES = 0x1_0000_0001L;
+
   private Varints() {}
 
-  static int shortLength(int value) {
-    return 1 + ((0x7f - value) >>> 31) + ((0x3fff - value) >>> 31);
+  /**
+   * Two short numbers, encoded at once in the halves of a word and then closed up. The top byte,
+   * which they never reach, holds their {@link #pairLength}.
+   */
+  static long pair(long first, long second) {
+    long both = first | (second << 32);
+    long hasSecondByte = ((both + (0x20_0000 - 0x80) * HALVES) >>> SHORT_BITS) & HALVES;
+    long hasThirdByte = ((both + (0x20_0000 - 0x4000) * HALVES) >>> SHORT_BITS) & HALVES;
+    long spread = both + (both & (0x1f_ff80 * HALVES)) + ((both & (0x1f_c000 * HALVES)) << 1);
+    long bytes = spread | (hasSecondByte << 7) | (hasThirdByte << 15);
+    long lengths = HALVES + hasSecondByte + hasThirdByte;
+    long closedUp = (int) bytes | ((bytes >>> 32) << ((int) lengths << 3));
+    return closedUp | ((lengths + (lengths >>> 32)) << 56);
   }
 
-  static long shortWord(int value, int length) {
-    return spread(value) | (0x8080 >>> (24 - (length << 3)));
+  static int pairLength(long pair) {
+    return (int) (pair >>> 56);
   }
 
   static int wordLength(long value) {
@@ -31,9 +44,5 @@ final class Varints {
     long quarters = (halves & 0x3fff_0000_3fffL) | ((halves << 2) & 0x3fff_0000_3fff_0000L);
     long bytes = (quarters & 0x7f_007f_007f_007fL) | ((quarters << 1) & 0x7f00_7f00_7f00_7f00L);
     return bytes | (0x80_8080_8080_8080L >>> (64 - (length << 3)));
-  }
-
-  private static int spread(int value) {
-    return (value & 0x7f) | ((value << 1) & 0x7f00) | ((value << 2) & 0x7f_0000);
   }
 }

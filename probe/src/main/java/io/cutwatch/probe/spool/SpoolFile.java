@@ -8,6 +8,7 @@ import io.cutwatch.probe.internal.PeerTable;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.WriterState;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -63,7 +64,11 @@ class SpoolFile {
   private static final int ENDED = 4;
   private static final int FLAGS_SHIFT = 3;
 
-  private final MappedByteBuffer map;
+  /** The quick compiler inlines this, where the buffer's own methods are two calls. */
+  private static final VarHandle WORDS =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final ByteBuffer map;
 
   private SpoolFile(MappedByteBuffer map) {
     this.map = map;
@@ -173,9 +178,9 @@ class SpoolFile {
     int at = stateAt(commitWord);
     int bits =
         (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
-    map.putLong(at + 8, state.position);
-    map.putLong(at + 16, state.wall);
-    map.putLong(at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
+    WORDS.set(map, at + 8, state.position);
+    WORDS.set(map, at + 16, state.wall);
+    WORDS.set(map, at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
   }
 
   /**
@@ -183,8 +188,10 @@ class SpoolFile {
    * one store. So a kill at any instruction leaves a length and a state that agree.
    */
   void commitTime(long commitWord, long time) {
-    map.putLong(stateAt(commitWord), time);
-    release(COMMIT_AT, commitWord);
+    WORDS.set(map, stateAt(commitWord), time);
+    VarHandle.releaseFence();
+    WORDS.set(map, COMMIT_AT, commitWord);
+    VarHandle.storeStoreFence();
   }
 
   /** The last committed state. It may be torn while a writer is at work. */
@@ -205,12 +212,12 @@ class SpoolFile {
 
   /** Returns once the header is on disk. */
   void syncHeader() {
-    map.force(0, SLOTS_AT);
+    ((MappedByteBuffer) map).force(0, SLOTS_AT);
   }
 
   public void saveEntry(int index, long history, long time) {
     int at = ENTRIES_AT + index * ENTRY_BYTES;
-    map.putLong(at + 8, time);
+    WORDS.set(map, at + 8, time);
     release(at, history | ENTRY_PRESENT);
   }
 
@@ -239,7 +246,11 @@ class SpoolFile {
   }
 
   void putWord(int address, long word) {
-    map.putLong(address, word);
+    WORDS.set(map, address, word);
+  }
+
+  void putByte(int address, byte value) {
+    map.put(address, value);
   }
 
   void get(int address, byte[] into, int at, int count) {
@@ -247,7 +258,7 @@ class SpoolFile {
   }
 
   private long acquire(int at) {
-    long value = map.getLong(at);
+    long value = (long) WORDS.get(map, at);
     VarHandle.acquireFence();
     return value;
   }
@@ -255,7 +266,7 @@ class SpoolFile {
   /** Stores after all earlier stores, and before all later ones. */
   private void release(int at, long value) {
     VarHandle.releaseFence();
-    map.putLong(at, value);
+    WORDS.set(map, at, value);
     VarHandle.storeStoreFence();
   }
 

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolSink extends SpoolFile implements HistorySink {
   private static final int GAP_BYTES = 16;
-  private static final int SHORT_RECORD_BYTES = 2 * Long.BYTES;
 
   /** Ordinary records leave room for a GAP and for the few that end or restart a history. */
   private static final int RESERVED_BYTES = 256;
@@ -44,9 +43,6 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private int address;
 
   private long blockEnd;
-
-  /** Up to this length, a short record fits both in the block and in the room. */
-  private long shortEnd = -1;
 
   private volatile boolean spillWanted;
   private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
@@ -88,7 +84,6 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   public void overdraw(boolean allowed) {
     overdrawing = allowed;
     roomEnd = 0;
-    shortEnd = -1;
   }
 
   @Override
@@ -102,24 +97,21 @@ final class SpoolSink extends SpoolFile implements HistorySink {
       advance(piece);
       done += piece;
     }
-    shortEnd = Math.min(blockEnd, roomEnd) - SHORT_RECORD_BYTES;
-  }
-
-  @Override
-  public boolean takesShort() {
-    return length <= shortEnd;
   }
 
   @Override
   public void writeShort(long word, int count) {
-    putWord(address, word); // What this puts past the record is never published.
-    advance(count);
+    if (blockEnd - length < Long.BYTES) {
+      writeNearBlockEnd(word, count);
+    } else {
+      putWord(address, word); // What this puts past the record is never published.
+      advance(count);
+    }
   }
 
   @Override
   public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
-    putWord(address, word);
-    advance(count);
+    writeShort(word, count);
     long commitWord = nextCommitWord();
     if (copiesDiffer || !onlyTime) {
       putAllButTime(commitWord, state);
@@ -208,6 +200,16 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private void advance(int count) {
     length += count;
     address += count;
+  }
+
+  private void writeNearBlockEnd(long word, int count) {
+    for (int done = 0; done < count; done++) {
+      if (length == blockEnd) {
+        startBlock();
+      }
+      putByte(address, (byte) (word >>> (done * Byte.SIZE)));
+      advance(1);
+    }
   }
 
   private void startBlock() {
