@@ -76,6 +76,14 @@ class RecordLengthsTest {
     assertThat(probe.stamp()).isEqualTo(stamp(0xa1, history.time));
   }
 
+  @Test
+  void stampsWhoseTimesShareTheirLowBitsHaveTheirOwnChecks() {
+    for (long time = 2; time < 1L << 34; time += 1L << 31) {
+      probe.accept(stamp(0xb2, time - 1));
+      assertThat(List.of(probe.stamp(), probe.stamp())).containsOnly(stamp(0xa1, time));
+    }
+  }
+
   private static LongStream edge(long bits) {
     return LongStream.of((1L << bits) - 1, 1L << bits);
   }

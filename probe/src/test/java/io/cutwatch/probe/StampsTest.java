@@ -32,6 +32,29 @@ class StampsTest {
   }
 
   @Test
+  void aRepeatedDirectStampIsSkippedOnlyIfItIsWholeAndWasRecorded() {
+    byte[] stamp = stampAfterEvent(open(0xa, StampKind.DIRECT));
+    ScriptedProbe receiver = open(0xb, StampKind.DIRECT);
+    receiver.probe().accept(new byte[stamp.length]);
+    receiver.beginGap();
+    receiver.probe().accept(stamp);
+    receiver.endGap();
+    receiver.probe().accept(stamp);
+    assertThat(DecodedHistory.of(receiver).heard).containsKey(0xaL);
+
+    for (int at = 0; at < stamp.length; at++) {
+      byte[] damaged = stamp.clone();
+      damaged[at]++;
+      receiver.probe().accept(damaged);
+    }
+    assertThat(DecodedHistory.of(receiver).count("damage")).isEqualTo(1 + stamp.length);
+
+    receiver.probe().close();
+    receiver.probe().accept(stamp);
+    assertThat(receiver.probe().stamp()).hasSize(1);
+  }
+
+  @Test
   void vectorEntriesPassThroughAProcessWithNoFlagsAndAreRecordedBeforeTheNextEvent() {
     ScriptedProbe a = open(0xa, StampKind.VECTOR);
     ScriptedProbe relay = open(0xb, StampKind.VECTOR);

@@ -78,7 +78,9 @@ final class HistoryWriter extends WriterState {
   boolean heard(int peer, long sentAt, int tick) {
     long head = (long) peer << 1;
     long ahead = Encoder.zigzag(sentAt - time);
-    if (dropping || !sink.hasRoom(SHORT_RECORD_BYTES) || (head | ahead) >>> Varints.SHORT_BITS != 0) {
+    if (dropping
+        || !sink.hasRoom(SHORT_RECORD_BYTES)
+        || (head | ahead) >>> Varints.SHORT_BITS != 0) {
       return heardAtLength(head, ahead, sentAt, tick);
     }
     long word = Varints.pair(head, ahead);
@@ -187,7 +189,9 @@ final class HistoryWriter extends WriterState {
   private boolean changeBriefly(int type, int flag, long key) {
     long head = HistoryFormat.head(type, flag);
     long elapsed = now() - wall;
-    if (dropping || !sink.hasRoom(SHORT_RECORD_BYTES) || (head | elapsed) >>> Varints.SHORT_BITS != 0) {
+    if (dropping
+        || !sink.hasRoom(SHORT_RECORD_BYTES)
+        || (head | elapsed) >>> Varints.SHORT_BITS != 0) {
       return false;
     }
     long word = Varints.pair(head, elapsed);

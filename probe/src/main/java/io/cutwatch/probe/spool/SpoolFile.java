@@ -180,7 +180,8 @@ class SpoolFile {
         (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
     WORDS.set(map, at + 8, state.position);
     WORDS.set(map, at + 16, state.wall);
-    WORDS.set(map, at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
+    WORDS.set(
+        map, at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
   }
 
   /**
