@@ -1,6 +1,7 @@
 package io.cutwatch.load.soak;
 
 import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Workload;
 import java.util.List;
 
 /**
@@ -9,6 +10,14 @@ import java.util.List;
  * @param cores in the order of the pairs; noise can make one negative
  */
 record Rise(List<Double> cores) {
+  /**
+   * How long each run of a pair is measured: a sixth of the main run, from 5 s to a minute. The
+   * compiling of the library's rare paths, which is paid once, weighs less in a longer window.
+   */
+  static long windowSeconds(Workload main) {
+    return Math.max(5, Math.min(60, main.windowMillis() / 1000 / 6));
+  }
+
   /** Compares CPU time a message, so that a run that delivered fewer does not look cheaper. */
   static double of(Window without, Window with) {
     double microsPerMessage =

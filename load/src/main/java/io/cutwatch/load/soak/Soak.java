@@ -50,7 +50,7 @@ public final class Soak {
 
   public Figures run() throws IOException, InterruptedException {
     rig.measureNodes();
-    Workload brief = plan.workload().cutTo(Trial.OPENING_SECONDS * 1000L);
+    Workload brief = plan.workload().cutTo(Rise.windowSeconds(plan.workload()) * 1000L);
     List<Double> rises = new ArrayList<>();
     Answers earlier = Answers.NONE;
     Window without = null;

@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * One run of the service: warm-up, the measured window, the finish, and the check of its answers.
  */
 public final class Trial {
-  /** The length of a run that serves only to compare the service's CPU with another's. */
-  static final int OPENING_SECONDS = 5;
-
   private static final long SECOND_MICROS = 1_000_000;
   private static final long POLL_MS = 250;
 
@@ -190,7 +187,7 @@ public final class Trial {
     for (int second = 1; openMicros + second * SECOND_MICROS < closeMicros; second++) {
       sleepUntil(openMicros + second * SECOND_MICROS);
       observer.secondPassed(second);
-      if (second == OPENING_SECONDS) {
+      if (second == Rise.windowSeconds(workload)) {
         opening = new Window(first, snapshot());
       }
       if (period > 0 && second % period == 0) {

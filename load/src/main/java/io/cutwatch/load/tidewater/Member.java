@@ -79,7 +79,6 @@ final class Member {
 
   /** Works from {@code beginNanos} until {@link #stop}, then closes its sockets and its probe. */
   void run(long beginNanos) throws IOException {
-    Network network = seat.network();
     Link.Receiver receiver = this::receive;
     // A busy flag gets a tick for each change, so that messages fall inside all of its intervals.
     long tickMicros =
@@ -88,20 +87,27 @@ final class Member {
             : TICK_MICROS;
     long phaseMicros = seat.random().nextLong(tickMicros);
     while (!stopping) {
-      long sinceTick = Math.floorMod(microsSince(beginNanos) - phaseMicros, tickMicros);
-      LockSupport.parkNanos((tickMicros - sinceTick) * 1000);
-      long nowMicros = microsSince(beginNanos);
-      if (nowMicros >= 0) {
-        network.receive(nowMicros, receiver);
-        for (Behaviour behaviour : behaviours) {
-          behaviour.tick(nowMicros);
-        }
-        network.flush(nowMicros);
-        seat.tally().publish();
-      }
+      sleepAndTick(beginNanos, phaseMicros, tickMicros, receiver);
     }
     seat.instruments().close();
-    network.close();
+    seat.network().close();
+  }
+
+  /** A method of its own, since the loop around it runs for minutes before it is compiled. */
+  private void sleepAndTick(
+      long beginNanos, long phaseMicros, long tickMicros, Link.Receiver receiver)
+      throws IOException {
+    long sinceTick = Math.floorMod(microsSince(beginNanos) - phaseMicros, tickMicros);
+    LockSupport.parkNanos((tickMicros - sinceTick) * 1000);
+    long nowMicros = microsSince(beginNanos);
+    if (nowMicros >= 0) {
+      seat.network().receive(nowMicros, receiver);
+      for (Behaviour behaviour : behaviours) {
+        behaviour.tick(nowMicros);
+      }
+      seat.network().flush(nowMicros);
+      seat.tally().publish();
+    }
   }
 
   /** May be called from any thread. */
