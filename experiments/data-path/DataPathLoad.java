@@ -7,6 +7,7 @@ import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Credential;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,11 +24,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
- * Times the data path alone, on Linux: real probes, one shipper process and three store processes,
+ * Times the data path alone, on Linux: real probes, one shipper process and some store processes,
  * with no ledger or checker. With several hosts, the one process runs a shipper for each.
  *
- * <p>Arguments: HISTORIES HOSTS MESSAGES_PER_SECOND SECONDS [backlog]. It measures for SECONDS
- * after as long again of warming up. With "backlog", the shipper starts only after the load.
+ * <p>Arguments: HISTORIES HOSTS STORES MESSAGES_PER_SECOND SECONDS [backlog | storm]. It measures
+ * for SECONDS after as long again of warming up. With "backlog", the shipper starts only after the
+ * load. With "storm", links are TLS, and the stores start once all shippers are dialling them.
  */
 public final class DataPathLoad {
   private static final String RUN = "load";
@@ -36,46 +38,61 @@ public final class DataPathLoad {
     switch (args[0]) {
       case "store" -> store(Path.of(args[1]), Address.parseList(args[2]), Integer.parseInt(args[3]));
       case "ship" -> ship(Path.of(args[1]), Address.parseList(args[2]), Integer.parseInt(args[3]));
-      default -> drive(Arrays.stream(args).limit(4).mapToInt(Integer::parseInt).toArray(), args.length > 4);
+      default -> drive(Arrays.stream(args).limit(5).mapToInt(Integer::parseInt).toArray(), args.length > 5 ? args[5] : "");
     }
   }
 
-  private static void drive(int[] sizes, boolean backlog) throws Exception {
+  private static void drive(int[] sizes, String mode) throws Exception {
+    int hosts = sizes[1];
+    int rate = sizes[3];
+    int seconds = sizes[4];
+    boolean backlog = mode.equals("backlog");
     Path root = Files.createTempDirectory("data-path");
     List<Process> children = new ArrayList<>();
     try {
-      String stores = freeAddress() + "," + freeAddress() + "," + freeAddress();
-      for (int i = 0; i < 3; i++) {
-        children.add(spawn("-Xmx1g -XX:ActiveProcessorCount=4", "store", root, stores, i));
+      List<String> addresses = new ArrayList<>();
+      while (addresses.size() < sizes[2]) {
+        addresses.add(freeAddress());
       }
-      Probe[] probes =
-          IntStream.range(0, sizes[0])
-              .parallel()
-              .mapToObj(i -> Probe.builder("p" + i).run(RUN).stamps(StampKind.DIRECT)
-                  .spool(root.resolve("spool-" + i % sizes[1])).open())
-              .toArray(Probe[]::new);
+      String stores = String.join(",", addresses);
+      if (mode.equals("storm")) {
+        Credential.create(root.resolve("credential"));
+      }
+      Probe[] probes = new Probe[sizes[0]];
+      IntStream.range(0, hosts).parallel().forEach(host -> {
+        for (int i = host; i < probes.length; i += hosts) {
+          probes[i] = Probe.builder("p" + i).run(RUN).stamps(StampKind.DIRECT)
+              .spool(root.resolve("spool-" + host)).open();
+        }
+      });
       if (backlog) {
-        exchange(probes, sizes[2], sizes[3], false);
+        exchange(probes, rate, seconds, false);
       }
-      children.add(spawn(System.getProperty("shipper"), "ship", root, stores, sizes[1]));
+      children.add(spawn(System.getProperty("shipper"), "ship", root, stores, hosts));
+      while (!Files.exists(root.resolve("dialling"))) {
+        Thread.sleep(10);
+      }
+      for (int i = 0; i < sizes[2]; i++) {
+        children.add(spawn("-Xmx1g -XX:+UseSerialGC -XX:ActiveProcessorCount=4", "store", root, stores, i));
+      }
       if (backlog) {
         Thread.sleep(15_000);
       } else {
-        exchange(probes, sizes[2], sizes[3], true);
+        exchange(probes, rate, seconds, true);
       }
       long[] before = children.stream().mapToLong(DataPathLoad::cpuMillis).toArray();
       if (!backlog) {
         tell(children, 'r');
-        exchange(probes, sizes[2], sizes[3], true);
+        exchange(probes, rate, seconds, true);
       }
       for (int i = 0; i < children.size(); i++) {
         Process child = children.get(i);
         String peak = Files.readAllLines(Path.of("/proc/" + child.pid() + "/status")).stream()
             .filter(line -> line.startsWith("VmHWM")).findAny().orElseThrow();
-        System.out.printf("%s: %.3f cores, %s%n", i < 3 ? "store" : "shipper",
-            (cpuMillis(child) - before[i]) / 1e3 / sizes[3], peak.replaceAll("\\s+", " "));
+        System.out.printf("%s: %.3f cores, %s%n", i > 0 ? "store" : "shipper",
+            (cpuMillis(child) - before[i]) / 1e3 / seconds, peak.replaceAll("\\s+", " "));
       }
-      System.out.printf("messages: %,d%n", (long) sizes[2] * sizes[3] * (backlog ? 1 : 2));
+      System.out.printf("messages: %,d%n", (long) rate * seconds * (backlog ? 1 : 2));
       tell(children, 'p');
       Thread.sleep(500);
     } finally {
@@ -112,11 +129,12 @@ public final class DataPathLoad {
   /** The age of a batch is that of its oldest byte, which the shipper's sighting gives. */
   private static void store(Path root, List<Address> stores, int index) throws Exception {
     long[] ages = new long[10_000];
-    long[] growth = new long[3];
+    long[] growth = new long[4];
     Map<Long, long[]> lengths = new HashMap<>();
+    long startMillis = System.currentTimeMillis();
     StoreServer store =
         StoreServer.start(
-            new StoreConfig("n" + index, root.resolve("store-" + index), stores.get(index), null),
+            new StoreConfig("n" + index, root.resolve("store-" + index), stores.get(index), credential(root)),
             (run, history, length, aliveMicros) -> {
               long[] last = lengths.computeIfAbsent(history, id -> new long[1]);
               if (length > last[0]) {
@@ -124,26 +142,35 @@ public final class DataPathLoad {
                 growth[0] += length - last[0];
                 growth[1] = growth[1] == 0 ? now : growth[1];
                 growth[2] = now;
+                growth[3] = last[0] == 0 ? now : growth[3];
                 last[0] = length;
                 ages[(int) Math.max(0, Math.min(ages.length - 1, now - aliveMicros / 1_000))]++;
               }
             },
             request -> CompletableFuture.completedFuture(null));
-    var members = IntStream.range(0, 3).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
+    var members = IntStream.range(0, stores.size()).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
     store.viewChanged(new ClusterView("load", 1, members.toList(), List.of(run)));
     for (int order = System.in.read(); order == 'r'; order = System.in.read()) {
       Arrays.fill(ages, 0);
     }
-    System.out.println(String.format("confirmed %,d bytes in %d ms, disk %,d; age p50 %d ms, p99 %d ms", growth[0],
+    System.out.println(String.format("%d histories by %d ms; confirmed %,d bytes in %d ms, disk %,d; age p50 %d ms, p99 %d ms",
+        lengths.size(), growth[3] - startMillis, growth[0],
         growth[2] - growth[1], store.status().diskBytes(), quantile(ages, 0.5), quantile(ages, 0.99)));
   }
 
   private static void ship(Path root, List<Address> stores, int hosts) throws Exception {
+    Credential credential = credential(root);
     for (int i = 0; i < hosts; i++) {
-      Shipper.start(new ShipperConfig("h" + i, root.resolve("spool-" + i), stores, null, null));
+      Shipper.start(new ShipperConfig("h" + i, root.resolve("spool-" + i), stores, credential, null));
     }
+    Files.createFile(root.resolve("dialling"));
     System.in.readAllBytes();
+  }
+
+  private static Credential credential(Path root) {
+    Path file = root.resolve("credential");
+    return Files.exists(file) ? Credential.load(file) : null;
   }
 
   private static int quantile(long[] counts, double share) {

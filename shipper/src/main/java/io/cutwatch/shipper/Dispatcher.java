@@ -33,7 +33,7 @@ public final class Dispatcher {
   private static final long TICK_MILLIS = 10;
 
   /** The copy that no reader waits for is sent at one tick in so many. */
-  private static final int TICKS_PER_LAZY_SEND = 5;
+  private static final int TICKS_PER_LAZY_SEND = 8;
 
   private static final long IDLE_TICK_MILLIS = 50;
   private static final long UPKEEP_MILLIS = 100;
@@ -97,7 +97,7 @@ public final class Dispatcher {
     long wallMicros = clock.wallMicros();
     for (RunShipping run : runs.values()) {
       for (Shipment shipment : run.shipments()) {
-        shipment.look(wallMicros);
+        attempt(() -> shipment.look(wallMicros));
       }
     }
     if (now >= processCheckAtMillis) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
-  private static final int MAX_KEPT_BYTES = 1024;
+  private static final int MAX_KEPT_BYTES = 2048;
 
   final String run;
   final long id;
@@ -53,11 +53,12 @@ final class Shipment {
     }
   }
 
-  /** Notes any growth, with no system call. */
-  void look(long wallMicros) {
+  /** Notes any growth, and takes it at once if it is small, while the spool is in the cache. */
+  void look(long wallMicros) throws IOException {
     if (state == State.EARLIER_BOOT) {
       return;
     }
+    long before = length;
     long latest = spool.length();
     if (latest > length) {
       // The process wrote since the last look, so it was alive then.
@@ -66,6 +67,9 @@ final class Shipment {
       state = State.CHANGING;
     }
     lookedAtMicros = wallMicros;
+    if (length > before && length - before <= MAX_KEPT_BYTES && before >= released) {
+      read(before, (int) (length - before));
+    }
   }
 
   /** As {@link #checkProcess}, unless growth has shown that the process lives. */

@@ -23,6 +23,12 @@ public interface Disk {
 
   void sync(String file) throws IOException;
 
+  /** As {@link #write} and then {@link #sync}. */
+  default void writeAndSync(String file, long position, byte[] bytes) throws IOException {
+    write(file, position, bytes);
+    sync(file);
+  }
+
   void syncDirectory(String directory) throws IOException;
 
   /** Replaces a file with another of the same directory, atomically. */

@@ -73,9 +73,15 @@ final class LocalDisk implements Disk, Closeable {
   @Override
   public void write(String file, long position, byte[] bytes) throws IOException {
     try (FileChannel channel = openForWriting(file)) {
-      for (int done = 0; done < bytes.length; ) {
-        done += channel.write(rest(bytes, done), position + done);
-      }
+      writeAll(channel, position, bytes);
+    }
+  }
+
+  @Override
+  public void writeAndSync(String file, long position, byte[] bytes) throws IOException {
+    try (FileChannel channel = openForWriting(file)) {
+      writeAll(channel, position, bytes);
+      channel.force(false);
     }
   }
 
@@ -122,6 +128,13 @@ final class LocalDisk implements Disk, Closeable {
       }
       Files.createDirectory(path.getParent(), OwnerOnly.DIRECTORY);
       return FileChannel.open(path, Set.of(CREATE, WRITE), OwnerOnly.FILE);
+    }
+  }
+
+  private static void writeAll(FileChannel channel, long position, byte[] bytes)
+      throws IOException {
+    for (int done = 0; done < bytes.length; ) {
+      done += channel.write(rest(bytes, done), position + done);
     }
   }
 

@@ -65,7 +65,9 @@ final class ShipperSession implements Link.Handler {
         copy.shippedAtMillis = now;
       }
       copy.sightings.add(piece.end(), piece.aliveMicros());
-      store.catalog.publish(copy);
+      if (copy.confirmed > piece.offset() || piece.bytes().length == 0) {
+        store.catalog.publish(copy);
+      }
     }
     if (store.shippers.size() == 1) {
       store.log.stopGathering();

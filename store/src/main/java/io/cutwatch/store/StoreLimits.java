@@ -10,11 +10,11 @@ package io.cutwatch.store;
  * @param maxUnsyncedBytes over this, it takes no more until the disk has caught up
  */
 public record StoreLimits(int blockBytes, int minLogBytes, int maxLogBytes, int maxUnsyncedBytes) {
-  public static final StoreLimits DEFAULT = new StoreLimits(4092, 16 << 20, 48 << 20, 8 << 20);
+  public static final StoreLimits DEFAULT = new StoreLimits(4092, 16 << 20, 64 << 20, 8 << 20);
 
   /** Emptying the log costs a sync for each history in it, so more histories earn a longer log. */
   long logBytesFor(int histories) {
-    return Math.max(minLogBytes, Math.min(maxLogBytes, 16L * blockBytes * histories));
+    return Math.max(minLogBytes, Math.min(maxLogBytes, 32L * blockBytes * histories));
   }
 
   /** Room for one log that is being emptied, and one that is filling. */

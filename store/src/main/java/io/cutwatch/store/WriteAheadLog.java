@@ -166,8 +166,7 @@ final class WriteAheadLog {
       disk.delete(file);
       reuseSpare(file);
     }
-    disk.write(file, position, record);
-    disk.sync(file);
+    disk.writeAndSync(file, position, record);
     if (position == 0) {
       disk.syncDirectory("");
     }

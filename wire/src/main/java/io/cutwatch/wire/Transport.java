@@ -45,7 +45,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private static final int CONNECT_MILLIS = 2_000;
 
   /** About as many as one thread completes in a second, so that none is given up half done. */
-  private static final int MAX_HANDSHAKES = 64;
+  static final int MAX_HANDSHAKES = 64;
 
   private static final WriteBufferWaterMark QUEUED_BYTES =
       new WriteBufferWaterMark(128 << 10, 256 << 10);

@@ -8,9 +8,12 @@ import io.cutwatch.model.BadInputException;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -47,6 +50,32 @@ class TransportTest {
           anonymous.getSocketFactory().createSocket(address.host(), address.port())) {
         assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(IOException.class);
       }
+    }
+  }
+
+  @Test
+  void callersBeyondTheLimitOfHandshakesAreTurnedAwayUntilThereIsRoom() throws Exception {
+    Credential credential = Credential.create(directory.resolve("credential"));
+    try (Transport server = new Transport("server", credential)) {
+      Address address = server.listen(ANY_PORT, TransportTest::echo);
+      List<Socket> slowCallers = new ArrayList<>();
+      for (int i = 0; i < Transport.MAX_HANDSHAKES; i++) {
+        slowCallers.add(new Socket(address.host(), address.port()));
+      }
+      try (Socket oneMore = new Socket(address.host(), address.port())) {
+        assertThat(oneMore.getInputStream().read()).isEqualTo(-1);
+      }
+      slowCallers.get(0).setSoTimeout(1);
+      assertThatThrownBy(() -> slowCallers.get(0).getInputStream().read())
+          .isInstanceOf(SocketTimeoutException.class);
+
+      for (Socket caller : slowCallers) {
+        caller.shutdownOutput();
+        caller.getInputStream().readAllBytes();
+        caller.close();
+      }
+
+      assertThat(isAnswered(address, credential)).isTrue();
     }
   }
 
