@@ -72,7 +72,7 @@ final class Cluster {
     if (command("cluster", "leave", node.name()) != 0) {
       throw new AssertionError(node.name() + " could not leave");
     }
-    awaitCopies(node.name() + " has left", each -> true);
+    awaitCopies();
   }
 
   Server leader() throws Exception {
@@ -101,6 +101,11 @@ final class Cluster {
   /** Waits until every member serves and names no problem, and every history has all its copies. */
   void awaitHealth() throws Exception {
     awaitCopies("all nodes are healthy", node -> node.path("problems").isEmpty());
+  }
+
+  /** As {@link #awaitHealth}, whatever problems the members name. */
+  void awaitCopies() throws Exception {
+    awaitCopies("no copy is missing", node -> true);
   }
 
   private void awaitCopies(String what, Predicate<JsonNode> also) throws Exception {

@@ -122,8 +122,9 @@ final class NodeFaults {
     cluster.start(absent, "--restart");
     stage.pass(15);
     cluster.start(witness, "--restart");
-    cluster.awaitHealth();
+    cluster.awaitCopies();
     recovered(from);
+    cluster.awaitHealth();
   }
 
   void corruptHistories() throws Exception {
@@ -181,8 +182,9 @@ final class NodeFaults {
     for (Path filler : fillers) {
       Files.delete(filler);
     }
-    cluster.awaitHealth();
+    cluster.awaitCopies();
     recovered(from);
+    cluster.awaitHealth();
     stage.pass(2);
   }
 

@@ -140,7 +140,7 @@ final class Stage {
     List<String> refusals = recorder.stop();
     findings.require(refusals.isEmpty(), STAYS_UP, refusals);
     if (expected.floodKeys == 0) {
-      int status = cluster.command("verify", RUN, "--watch", "split-brain");
+      int status = cluster.command("verify", RUN);
       boolean proved = status == 0 || (status == 3 && !expected.gaps.isEmpty());
       findings.require(proved, PROOF_HOLDS, "verify exited with", status);
     }

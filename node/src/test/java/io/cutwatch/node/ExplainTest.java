@@ -63,11 +63,11 @@ class ExplainTest {
           NODES.stream()
               .map(n -> new Workspace(cluster.directory(n).resolve("checkers"), "r"))
               .toList();
-      TestCluster.eventually(
-          "both racers have left a checkpoint",
-          () -> workspaces.stream().filter(Workspace::hasCheckpoint).count() >= Placement.RACERS);
       for (boolean withCheckpoints : new boolean[] {true, false}) {
         NODES.parallelStream().forEach(cluster::stop);
+        assertThat(workspaces)
+            .filteredOn(Workspace::hasCheckpoint)
+            .hasSizeGreaterThanOrEqualTo(Placement.RACERS);
         for (Workspace workspace : withCheckpoints ? List.<Workspace>of() : workspaces) {
           workspace.erase();
         }

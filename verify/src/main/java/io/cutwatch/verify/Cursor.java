@@ -111,7 +111,7 @@ final class Cursor {
 
   /** The sender's place in {@link Tape#peers}. */
   int peer() {
-    return tape.peerPlaces.get(declared(peers));
+    return tape.peerPlaces.getInt(declared(peers));
   }
 
   String flag() {

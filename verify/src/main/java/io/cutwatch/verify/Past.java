@@ -11,13 +11,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import org.agrona.collections.Long2LongHashMap;
 
 /** The causal past of some points, as a Lamport time for each history. */
 final class Past {
   private record Point(long history, long time) {}
 
   private final LongFunction<Moments> histories;
-  private final Map<Long, Long> reached = new HashMap<>();
+  private final Long2LongHashMap reached = new Long2LongHashMap(0);
   private final Map<Long, Long> damagedAt = new HashMap<>();
   private final Queue<Point> unread =
       new PriorityQueue<>(Comparator.comparingLong(Point::time).reversed());
@@ -68,7 +69,7 @@ final class Past {
     Moment moment = history.at(point.time);
     for (int peer = 0; peer < moment.heard.length; peer++) {
       if (moment.heard[peer] > 0) {
-        raise(history.tape.peers.get(peer), moment.heard[peer]);
+        raise(history.tape.peers.getLong(peer), moment.heard[peer]);
       }
     }
     hiddenUpTo = Math.max(hiddenUpTo, moment.missingUpTo - 1);
@@ -86,7 +87,7 @@ final class Past {
 
   /** The latest time of the history that is known to be in this past. */
   long reached(long history) {
-    return reached.getOrDefault(history, 0L);
+    return reached.get(history);
   }
 
   /** With direct stamps, missing records may bring any history up to this time into this past. */

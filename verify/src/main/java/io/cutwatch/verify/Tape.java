@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /** One stored history's bytes, and the names that its numbers stand for. Its cursors share it. */
 final class Tape {
@@ -26,10 +28,10 @@ final class Tape {
   final boolean finished;
 
   /** Each peer once, though a history may give one several numbers. */
-  final List<Long> peers = new ArrayList<>();
+  final LongArrayList peers = new LongArrayList();
 
   /** By peer number, the place in {@link #peers}. */
-  final List<Integer> peerPlaces = new ArrayList<>();
+  final IntArrayList peerPlaces = new IntArrayList();
 
   final List<String> flags = new ArrayList<>();
 
@@ -49,7 +51,7 @@ final class Tape {
 
   void addPeer(long id) {
     if (placesById.putIfAbsent(id, peers.size()) == null) {
-      peers.add(id);
+      peers.addLong(id);
     }
     peerPlaces.add(placesById.get(id));
   }
