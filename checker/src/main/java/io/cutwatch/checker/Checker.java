@@ -6,6 +6,8 @@ import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
 import io.cutwatch.checker.index.LocalIndex;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.lane.LaneIndex;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
 import io.cutwatch.checker.match.NeedsSurvey;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker {
   private final Scratch scratch;
-  private final LocalIndex run;
+  private final RunIndex run;
   private final Handoffs handoffs;
   private final Findings findings;
   private final Map<String, WatchChecker> watches = new LinkedHashMap<>();
@@ -45,23 +47,39 @@ public final class Checker {
   private long gapsVersion = -1;
 
   public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    this(Base.START, source, file, memoryBytes, findings);
+    this(indexAt(Base.START, source, file, memoryBytes), findings);
   }
 
-  private Checker(
-      Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
+  private Checker(LocalIndex run, Findings findings) {
+    this(run, new Handoffs(run), findings);
+  }
+
+  private Checker(RunIndex run, Handoffs handoffs, Findings findings) {
+    this.run = run;
+    this.handoffs = handoffs;
     this.findings = findings;
-    scratch = new Scratch(file, memoryBytes - memoryBytes / 3);
-    run = new LocalIndex(base, source, scratch, memoryBytes / 3);
-    handoffs = new Handoffs(run);
+    scratch = run.scratch();
+  }
+
+  private static LocalIndex indexAt(Base base, HistorySource source, PageFile file, long bytes) {
+    return new LocalIndex(base, source, new Scratch(file, bytes - bytes / 3), bytes / 3);
+  }
+
+  /**
+   * A checker that reads no history, but asks the run's {@link Indexer indexers}. Any call that
+   * needs an answer waits for it. Step it whenever a letter has come.
+   */
+  public static Checker lane(Post post, PageFile file, long memoryBytes, Findings findings) {
+    LaneIndex run = new LaneIndex(post, new Scratch(file, memoryBytes / 2), memoryBytes / 4);
+    return new Checker(run, run.handoffs(), findings);
   }
 
   /** Makes a checker that reads no history before the base. */
   public static Checker at(
       Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    Checker checker = new Checker(base, source, file, memoryBytes, findings);
-    checker.run.takePreludes();
-    return checker;
+    LocalIndex run = indexAt(base, source, file, memoryBytes);
+    run.takePreludes();
+    return new Checker(run, findings);
   }
 
   /**
@@ -82,24 +100,35 @@ public final class Checker {
       PageFile file,
       long memoryBytes,
       Findings findings) {
-    Checker checker = new Checker(base, source, file, memoryBytes, findings);
-    Loader in = new Loader(checkpoint);
-    checker.scratch.load(in);
-    checker.run.load(in);
-    for (int left = in.nextInt(); left > 0; left--) {
-      checker.assign(Assignment.load(in)).load(in);
-    }
-    checker.run.takePreludes();
+    LocalIndex run = indexAt(base, source, file, memoryBytes);
+    Checker checker = new Checker(run, findings).load(checkpoint);
+    run.takePreludes();
     return checker;
   }
 
+  /** As {@link #restore}, for a {@link #lane}. */
+  public static Checker restoreLane(
+      byte[] checkpoint, Post post, PageFile file, long memoryBytes, Findings findings) {
+    return lane(post, file, memoryBytes, findings).load(checkpoint);
+  }
+
+  private Checker load(byte[] checkpoint) {
+    Loader in = new Loader(checkpoint);
+    scratch.load(in);
+    run.load(in);
+    for (int left = in.nextInt(); left > 0; left--) {
+      assign(Assignment.load(in)).load(in);
+    }
+    return this;
+  }
+
   /**
-   * So many bytes of a history are confirmed.
+   * So many bytes of a history are confirmed. Not for a lane.
    *
    * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
    */
   public void historyGrew(long history, long confirmedLength, long aliveMicros) {
-    run.grew(history, confirmedLength, aliveMicros);
+    ((LocalIndex) run).grew(history, confirmedLength, aliveMicros);
   }
 
   public void factsChanged(RunFacts facts) {
@@ -152,7 +181,12 @@ public final class Checker {
     if (run.facts().finished() && !run.hasBacklog()) {
       watches.forEach(this::concludeIfSettled);
     }
-    return busy || more;
+    return run.endStep() || busy || more;
+  }
+
+  /** Whether it has been through what the cluster had a moment ago. */
+  public boolean isLevel() {
+    return !busy && run.isLevel();
   }
 
   private void concludeIfSettled(String name, WatchChecker watch) {
@@ -165,8 +199,7 @@ public final class Checker {
   }
 
   public WatchProgress progress(String watch) {
-    long unread = run.all().stream().mapToLong(timeline -> timeline.supply().unreadBytes()).sum();
-    return Objects.requireNonNull(watches.get(watch), watch).progress(unread, gaps());
+    return Objects.requireNonNull(watches.get(watch), watch).progress(run.lagBytes(), gaps());
   }
 
   /**

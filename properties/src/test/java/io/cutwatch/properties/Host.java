@@ -27,7 +27,8 @@ import java.util.function.Function;
 
 /**
  * An awkward but lawful host for one checker. Bytes, facts and watches come in any order and at any
- * boundary, memory is small, room for findings comes and goes, and the checker crashes.
+ * boundary, memory is small, room for findings comes and goes, and the checker crashes. Some
+ * checkers are lanes, among awkward {@link Indexers}.
  */
 final class Host implements Findings {
   /** Turns a checker that never goes idle into a failure. */
@@ -35,12 +36,19 @@ final class Host implements Findings {
 
   private static final long[] MEMORY_BYTES = {1 << 16, 1 << 20, 64 << 20};
 
+  /** {@code -Dspread=1} makes every checker a lane. */
+  private static final int SPREAD_ONE_IN = Integer.getInteger("spread", 3);
+
   /** Which slice of every watch's instances this checker takes. */
   record Share(int index, int of) {}
 
   private final Random random;
   private final Recording recording;
   private final Share share;
+
+  /** Null unless the checker is a lane. */
+  private final Indexers indexers;
+
   private final Consumer<Detection> detections;
   private final Map<Long, Integer> confirmed = new LinkedHashMap<>();
   private final List<WatchSpec> watches = new ArrayList<>();
@@ -62,7 +70,19 @@ final class Host implements Findings {
     this.recording = recording;
     this.share = share;
     this.detections = detections;
-    checker = new Checker(this::read, scratch, memoryBytes(), this);
+    indexers = random.nextInt(SPREAD_ONE_IN) == 0 ? new Indexers(random, recording) : null;
+    checker = start(null);
+  }
+
+  private Checker start(byte[] checkpoint) {
+    if (indexers != null) {
+      return checkpoint == null
+          ? Checker.lane(indexers, scratch, memoryBytes(), this)
+          : Checker.restoreLane(checkpoint, indexers, scratch, memoryBytes(), this);
+    }
+    return checkpoint == null
+        ? new Checker(this::read, scratch, memoryBytes(), this)
+        : Checker.restore(checkpoint, this::read, scratch, memoryBytes(), this);
   }
 
   void onConclusion(Consumer<Conclusion> listener) {
@@ -106,9 +126,12 @@ final class Host implements Findings {
   /** Steps until the checker has stayed idle for a while. */
   void settle() {
     int idle = 0;
-    for (int steps = 0; idle < 30; steps++) {
+    for (int steps = 0; idle < (indexers == null ? 30 : Indexers.STEPS_TO_MEND); steps++) {
       assertThat(steps).as("steps without going idle").isLessThan(MAX_STEPS);
-      idle = step() ? 0 : idle + 1;
+      if (indexers != null) {
+        indexers.calm(steps >= 10);
+      }
+      idle = step() || !checker.isLevel() ? 0 : idle + 1;
       if (steps < 10 && random.nextInt(40) == 0) {
         upset();
       }
@@ -174,7 +197,11 @@ final class Host implements Findings {
   }
 
   private void announce(long history, int length) {
-    checker.historyGrew(history, length, recording.history(history).aliveMicros(length));
+    if (indexers != null) {
+      indexers.grew(history, length);
+    } else {
+      checker.historyGrew(history, length, recording.history(history).aliveMicros(length));
+    }
   }
 
   private void addWatch(WatchSpec spec) {
@@ -183,7 +210,7 @@ final class Host implements Findings {
   }
 
   private boolean step() {
-    nowNanos += 10_000_000;
+    nowNanos = indexers == null ? nowNanos + 10_000_000 : indexers.tick();
     if (!watches.isEmpty() && random.nextInt(20) == 0) {
       assertThat(checker.progress(watches.get(0).name()).lagBytes()).isNotNegative();
     }
@@ -219,11 +246,10 @@ final class Host implements Findings {
     reportedSinceStart.clear();
     if (storedCheckpoint == null) {
       scratch = new CrashingPageFile();
-      checker = new Checker(this::read, scratch, memoryBytes(), this);
     } else {
       scratch.crash(random);
-      checker = Checker.restore(storedCheckpoint, this::read, scratch, memoryBytes(), this);
     }
+    checker = start(storedCheckpoint);
     confirmed.forEach(this::announce);
     checker.factsChanged(facts);
     watches.forEach(spec -> checker.addWatch(spec, share.index(), share.of()));

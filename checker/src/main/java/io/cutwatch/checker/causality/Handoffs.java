@@ -1,27 +1,21 @@
 package io.cutwatch.checker.causality;
 
-import io.cutwatch.checker.index.Block;
-import io.cutwatch.checker.index.Blocks;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import java.util.List;
 
 /**
- * Two quick ways to show that one point follows another, for the commonest question: whether a
- * key's new holder follows the old one's end. A full search would fan out over thousands of
- * records.
+ * Quick ways to show that one point follows another, for the commonest question: whether a key's
+ * new holder follows the old one's end. A full search would fan out over thousands of records.
  *
  * <p>If that end is old, an earlier answer about the same two processes covers it. If it is recent,
- * then the flag mostly rose because of the last message received, which was sent because of its
- * sender's last, and so on.
+ * one of the {@link Chains} mostly does.
  */
 public final class Handoffs {
-  /** How many records to look through at each hop. The second is often a busy go-between. */
-  private static final int[] WINDOWS = {8, 2048, 64, 64};
-
   private static final int ANSWER_BITS = 14;
 
-  private final RunIndex run;
+  private final Chains chains;
   private final Cones cones;
 
   /** The last point that needed a search. Going on with that is cheaper than guessing again. */
@@ -31,8 +25,12 @@ public final class Handoffs {
   private final long[] answers = new long[2 << ANSWER_BITS];
 
   public Handoffs(RunIndex run) {
-    this.run = run;
-    cones = new Cones(() -> new IndexedCone(run));
+    this(new IndexedChains(run), new Cones(() -> new IndexedCone(run)));
+  }
+
+  public Handoffs(Chains chains, Cones cones) {
+    this.chains = chains;
+    this.cones = cones;
   }
 
   /** Where it searches when the quick ways fail. A run's watches share these too. */
@@ -45,17 +43,12 @@ public final class Handoffs {
     if (from == target || least >= time) {
       return from == target && least <= time;
     }
-    int pair = from.number() * 0x9e3779b9 + target.number() * 0x85ebca6b;
-    int slot = 2 * (pair >>> (Integer.SIZE - ANSWER_BITS));
-    if (Heard.timeline(answers[slot]) == from.number()
-        && Heard.time(answers[slot]) <= time
-        && Heard.timeline(answers[slot + 1]) == target.number()
-        && Heard.time(answers[slot + 1]) >= least) {
+    if (least == 0 || earlierAnswer(from, time, target, least) > 0) {
       return true;
     }
     long point = Heard.of(from.number(), time);
     boolean guess = from.isDirect() && point != searched;
-    long found = guess ? alongChain(from, time, target.number(), least) : 0;
+    long found = guess ? chains.follow(from, time, target, least) : 0;
     if (found == 0) {
       searched = point;
       Cone past = cones.of(from, time);
@@ -64,38 +57,45 @@ public final class Handoffs {
       }
       found = past.reached(target);
     }
-    answers[slot] = point;
-    answers[slot + 1] = Heard.of(target.number(), found);
+    learn(from, time, target, found);
     return true;
   }
 
-  /** A time of the target, at least {@code least}, that is in the past of the point; or else 0. */
-  private long alongChain(Timeline from, long time, int target, long least) {
-    Timeline timeline = from;
-    long at = time;
-    for (int window : WINDOWS) {
-      if (at <= least || at > timeline.known()) {
-        return 0;
-      }
-      Blocks blocks = timeline.blocks();
-      Block block = blocks.at(at);
-      int end = block.heardThrough(at);
-      long last = 0;
-      for (int left = window; ; end = block.heardCount()) {
-        last = last == 0 && end > 0 ? block.heard(end - 1) : last;
-        long found = block.lastHeardFrom(target, least, Math.max(0, end - left), end);
-        if (found > 0) {
-          return found;
-        }
-        left -= Math.max(end, window / 8);
-        if (left <= 0 || block.number() == 0 || block.startTime() < least) {
-          break;
-        }
-        block = blocks.get(block.number() - 1);
-      }
-      timeline = run.numbered(Heard.timeline(last));
-      at = Heard.time(last);
+  /** Whether it pays to {@link #foresee} questions, many at a time. */
+  public boolean needsNotice() {
+    return chains.needsNotice();
+  }
+
+  /** For each, a time of the target that shows the answer to be yes; or 0 if none was at hand. */
+  public long[] foresee(List<Handoff> coming) {
+    long[] found = new long[coming.size()];
+    for (int i = 0; i < found.length; i++) {
+      Handoff each = coming.get(i);
+      found[i] = earlierAnswer(each.from(), each.time(), each.target(), each.least());
     }
-    return 0;
+    chains.followAll(coming, found);
+    return found;
+  }
+
+  /** The point has this time of the target in its past. */
+  public void learn(Timeline from, long time, Timeline target, long found) {
+    int slot = slot(from, target);
+    answers[slot] = Heard.of(from.number(), time);
+    answers[slot + 1] = Heard.of(target.number(), found);
+  }
+
+  private long earlierAnswer(Timeline from, long time, Timeline target, long least) {
+    int slot = slot(from, target);
+    boolean covers =
+        Heard.timeline(answers[slot]) == from.number()
+            && Heard.time(answers[slot]) <= time
+            && Heard.timeline(answers[slot + 1]) == target.number()
+            && Heard.time(answers[slot + 1]) >= least;
+    return covers ? Heard.time(answers[slot + 1]) : 0;
+  }
+
+  private static int slot(Timeline from, Timeline target) {
+    int pair = from.number() * 0x9e3779b9 + target.number() * 0x85ebca6b;
+    return 2 * (pair >>> (Integer.SIZE - ANSWER_BITS));
   }
 }

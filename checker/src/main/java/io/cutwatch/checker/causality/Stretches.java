@@ -3,35 +3,35 @@ package io.cutwatch.checker.causality;
 import java.util.Arrays;
 
 /** A heap of stretches of history that are yet to be scanned, the newest on top. */
-final class Stretches {
+public final class Stretches {
   private long[] newest = new long[16];
   private long[] after = new long[16];
   private int[] timelines = new int[16];
   private int size;
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  void clear() {
+  public void clear() {
     size = 0;
   }
 
   /** The top stretch's latest time, or 0 if there is none. */
-  long topNewest() {
+  public long topNewest() {
     return size == 0 ? 0 : newest[0];
   }
 
   /** The time that the top stretch follows. */
-  long topAfter() {
+  public long topAfter() {
     return after[0];
   }
 
-  int topTimeline() {
+  public int topTimeline() {
     return timelines[0];
   }
 
-  void add(int timeline, long afterTime, long newestTime) {
+  public void add(int timeline, long afterTime, long newestTime) {
     if (size == newest.length) {
       newest = Arrays.copyOf(newest, 2 * size);
       after = Arrays.copyOf(after, 2 * size);
@@ -46,7 +46,7 @@ final class Stretches {
     timelines[at] = timeline;
   }
 
-  void removeTop() {
+  public void removeTop() {
     int last = --size;
     int at = 0;
     for (int child = 1; child < last; child = 2 * at + 1) {

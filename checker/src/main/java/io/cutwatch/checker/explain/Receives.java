@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 /** Finds the records of what a process heard, without ever going behind a summary. */
 final class Receives {
   private static final int NEARBY_RECORDS = 256;
+  private static final int SCAN_EFFORT = 300;
 
   /** A message or, with vector stamps, an entry of a clock. */
   record Hop(Timeline from, long sentAt, Timeline to, long receivedAt) {}
@@ -25,21 +26,9 @@ final class Receives {
 
   /** Gives at least the latest {@link Heard} word of each sender between two times. */
   void forEach(Timeline receiver, long after, long through, LongConsumer action) {
-    Blocks blocks = receiver.blocks();
-    Block block = blocks.at(through);
-    for (int end = block.heardThrough(through); ; end = block.heardCount()) {
-      run.effort().spend(2L * end + 50);
-      for (int i = end - 1; i >= 0 && block.heardAt(i) > after; i--) {
-        action.accept(block.heard(i));
-      }
-      if (block.startTime() < after) {
-        return;
-      }
-      if (blocks.readSummary(block, action)) {
-        return;
-      }
-      block = blocks.get(block.number() - 1);
-    }
+    run.effort().spend(SCAN_EFFORT);
+    LongConsumer counted = action.andThen(heard -> run.effort().spend(2));
+    receiver.blocks().scanBack(after, through, after, Integer.MAX_VALUE, counted);
   }
 
   /** The first record that has this time of the sender or a later one. One must exist by then. */

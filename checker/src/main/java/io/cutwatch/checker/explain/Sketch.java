@@ -1,5 +1,6 @@
 package io.cutwatch.checker.explain;
 
+import io.cutwatch.oracle.Interval;
 import io.cutwatch.checker.explain.Receives.Hop;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;

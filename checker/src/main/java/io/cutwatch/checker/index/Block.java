@@ -77,14 +77,20 @@ public final class Block {
   }
 
   void addEvent(int type, int flag, HistoryDecoder record, long wallBefore) {
+    long detail = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
+    addEvent(type, flag, record.time(), record.wall(), detail, record.text());
+  }
+
+  /** The text counts only as the key of a keyed flag whose detail says so. */
+  void addEvent(int type, int flag, long time, long wall, long detail, String text) {
     makeRoom(EVENT_WORDS);
     int at = wordOf(eventCount);
-    words[at] = record.time();
-    words[at + WALL] = record.wall();
+    words[at] = time;
+    words[at + WALL] = wall;
     words[at + KIND] = (long) flag << TYPE_BITS | type;
-    words[at + DETAIL] = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
-    if (FlagNames.isKeyed(flag) && record.keyNumber() == HistoryDecoder.TEXT_KEY) {
-      keys = with(keys, record.text());
+    words[at + DETAIL] = detail;
+    if (FlagNames.isKeyed(flag) && detail == HistoryDecoder.TEXT_KEY) {
+      keys = with(keys, text);
     }
     if (nextNote != null) {
       notes = with(notes, nextNote);
@@ -140,6 +146,16 @@ public final class Block {
     return evicted;
   }
 
+  /** How many events earlier blocks hold. */
+  public long startPosition() {
+    return start.position();
+  }
+
+  /** Later blocks hold no record up to this time. */
+  public long endTime() {
+    return endTime;
+  }
+
   public long number() {
     return number;
   }
@@ -189,7 +205,7 @@ public final class Block {
     return 0;
   }
 
-  int eventCount() {
+  public int eventCount() {
     return eventCount;
   }
 

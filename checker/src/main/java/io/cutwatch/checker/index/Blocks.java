@@ -20,4 +20,31 @@ public interface Blocks {
    * the block has a summary.
    */
   boolean readSummary(Block block, LongConsumer action);
+
+  /**
+   * Goes back over what was heard between two times, and gives at least the latest {@link Heard}
+   * word of each sender. It stops early at the floor, or after about so many records.
+   *
+   * @return the time up to which it did not look, or {@code after}
+   */
+  default long scanBack(long after, long through, long floor, int most, LongConsumer action) {
+    Block block = at(through);
+    long left = most;
+    long previous = 0;
+    for (int end = block.heardThrough(through); ; end = block.heardCount()) {
+      for (int i = end - 1; i >= 0; i--) {
+        long at = block.heardAt(i);
+        // The entries of one vector clock share a time, and it cannot stop among them.
+        if (at <= after || ((left-- <= 0 || at <= floor) && at != previous)) {
+          return Math.max(after, at);
+        }
+        previous = at;
+        action.accept(block.heard(i));
+      }
+      if (block.startTime() < after || readSummary(block, action)) {
+        return after;
+      }
+      block = get(block.number() - 1);
+    }
+  }
 }

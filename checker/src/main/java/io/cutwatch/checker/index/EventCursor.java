@@ -23,6 +23,11 @@ public abstract class EventCursor {
   /** Every event up to this time has been passed. */
   public abstract long through();
 
+  /** Events after this time exist but are not at hand, so it is best not to pass it elsewhere. */
+  public long lackingAfter() {
+    return Long.MAX_VALUE;
+  }
+
   public long time() {
     return loaded().time(event);
   }

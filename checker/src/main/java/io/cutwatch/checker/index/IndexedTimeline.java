@@ -93,7 +93,7 @@ public final class IndexedTimeline extends Timeline {
       case FLAG -> blocks.addFlag(run.flagNames().declare(record.text()));
       case RAISE, RAISE_KEY -> {
         if (changeCount(flag, true) == 0) {
-          run.firstRaises().add(new RunIndex.FirstRaise(this, flag, record.time()));
+          run.firstRaised(new RunIndex.FirstRaise(this, flag, record.time()));
           revision++;
         }
         count(flag, true, 1);

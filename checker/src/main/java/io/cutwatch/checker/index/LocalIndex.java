@@ -68,6 +68,16 @@ public final class LocalIndex extends RunIndex {
   }
 
   @Override
+  public boolean isLevel() {
+    return !intake.hasBacklog();
+  }
+
+  @Override
+  public EventCursor follow(Timeline timeline, long after, Interest interest) {
+    return new BlockCursor(timeline, after == 0 ? 0 : timeline.positionAt(after));
+  }
+
+  @Override
   protected Timeline newTimeline(long history, int number) {
     return new IndexedTimeline(this, history, number);
   }
@@ -75,6 +85,11 @@ public final class LocalIndex extends RunIndex {
   @Override
   public IndexedTimeline timeline(long history) {
     return (IndexedTimeline) super.timeline(history);
+  }
+
+  @Override
+  public IndexedTimeline numbered(int number) {
+    return (IndexedTimeline) super.numbered(number);
   }
 
   Summaries summaries() {

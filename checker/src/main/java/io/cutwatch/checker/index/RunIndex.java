@@ -55,6 +55,25 @@ public abstract class RunIndex {
   /** Which of the events that have been read are best taken now. */
   public abstract Ripeness ripeness();
 
+  /** Whether the watches have been shown what the cluster had a moment ago. */
+  public abstract boolean isLevel();
+
+  /** A cursor that starts after this time, and meets at least the events of interest. */
+  public abstract EventCursor follow(Timeline timeline, long after, Interest interest);
+
+  /** A watch is waiting for this history to go on, even if no flag changes. */
+  public void await(Timeline timeline) {}
+
+  /** The watches have had their turns. Returns whether more has come meanwhile. */
+  public boolean endStep() {
+    return false;
+  }
+
+  /** About how much confirmed history has yet to be read. */
+  public long lagBytes() {
+    return timelines.stream().mapToLong(timeline -> timeline.supply().unreadBytes()).sum();
+  }
+
   public Timeline timeline(long history) {
     Timeline timeline = byHistory.get(history);
     if (timeline == null) {
@@ -94,6 +113,11 @@ public abstract class RunIndex {
   /** In the order in which they were read. */
   public List<FirstRaise> firstRaises() {
     return firstRaises;
+  }
+
+  void firstRaised(FirstRaise first) {
+    firstRaises.add(first);
+    first.timeline.firstRaises.add(first);
   }
 
   void noteHole(long time) {
@@ -192,7 +216,7 @@ public abstract class RunIndex {
     frontier.load(in);
     firstHole = in.nextLong();
     for (int left = in.nextInt(); left > 0; left--) {
-      firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
+      firstRaised(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
   }
 

@@ -2,7 +2,6 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -13,9 +12,7 @@ import java.util.function.LongConsumer;
 final class Summaries {
   private final Scratch scratch;
   private final Effort effort;
-  private long[] latest = {};
-  private int[] senders = {};
-  private int senderCount;
+  private final LatestHeard latest = new LatestHeard();
 
   Summaries(Scratch scratch, Effort effort) {
     this.scratch = scratch;
@@ -32,27 +29,16 @@ final class Summaries {
 
   /** Adds to the summary that is being made. */
   void include(long heard) {
-    int sender = Heard.timeline(heard);
-    if (sender >= latest.length) {
-      latest = Arrays.copyOf(latest, 2 * sender + 1);
-      senders = Arrays.copyOf(senders, latest.length);
-    }
-    if (Heard.time(heard) > latest[sender]) {
-      if (latest[sender] == 0) {
-        senders[senderCount++] = sender;
-      }
-      latest[sender] = Heard.time(heard);
-    }
+    latest.accept(heard);
   }
 
   /** Returns its address, and starts the next. */
   long write() {
-    long summary = scratch.allocate(Arena.INDEX, 1L + senderCount);
-    scratch.set(summary, senderCount);
-    for (; senderCount > 0; senderCount--) {
-      int sender = senders[senderCount - 1];
-      scratch.set(summary + senderCount, Heard.of(sender, latest[sender]));
-      latest[sender] = 0;
+    int count = latest.size();
+    long summary = scratch.allocate(Arena.INDEX, 1L + count);
+    scratch.set(summary, count);
+    for (int i = count; i > 0; i--) {
+      scratch.set(summary + i, latest.remove());
     }
     return summary;
   }

@@ -1,9 +1,12 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public abstract class Timeline {
 
   /** For each flag, how often it was raised, then how often lowered. */
   long[] changes = {};
+
+  final List<FirstRaise> firstRaises = new ArrayList<>(0);
 
   protected Timeline(RunIndex run, long history, int number) {
     this.run = run;

@@ -2,11 +2,11 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.history.HistoryDecoder;
 
 /**
  * An event that changes a flag, or all of a process's flags.
@@ -16,15 +16,7 @@ import io.cutwatch.history.HistoryDecoder;
 record Change(Timeline process, long time, long wall, int flag, Key key, boolean raises) {
   static Change at(Timeline process, EventCursor event) {
     return new Change(
-        process, event.time(), event.wall(), event.flag(), keyAt(event), event.raises());
-  }
-
-  private static Key keyAt(EventCursor event) {
-    if (!FlagNames.isKeyed(event.flag())) {
-      return Key.NONE;
-    }
-    long number = event.keyNumber();
-    return number == HistoryDecoder.TEXT_KEY ? Key.of(event.key()) : Key.of(number);
+        process, event.time(), event.wall(), event.flag(), Key.at(event), event.raises());
   }
 
   boolean clearsFlags() {

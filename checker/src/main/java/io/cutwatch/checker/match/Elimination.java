@@ -160,7 +160,7 @@ final class Elimination {
       if (part.isOpen()
           && (isInPrelude(part)
               || (limits.any() && limits.excludesAlive(part.aliveWall(), latestStartWall)))) {
-        awaited = part.timeline();
+        await(part.timeline());
         proved = false;
       }
       if (parts.size() > 1 && mayEnd(part)) {
@@ -194,9 +194,16 @@ final class Elimination {
       part.drop();
       changed = true;
     } else if (endPrecedesAStart != Answer.NO) {
-      awaited = endPrecedesAStart == Answer.LATE ? starts.awaited() : part.timeline();
+      await(endPrecedesAStart == Answer.LATE ? starts.awaited() : part.timeline());
     }
     return endPrecedesAStart == Answer.NO;
+  }
+
+  private void await(@Nullable Timeline timeline) {
+    awaited = timeline;
+    if (timeline != null) {
+      watch.run().await(timeline);
+    }
   }
 
   private static boolean mayEnd(Intervals part) {

@@ -42,7 +42,8 @@ public final class Gaps {
         found.listedNames.put(loss.history(), loss.process());
       }
     }
-    for (Timeline timeline : run.all()) {
+    // Looking up a wall time can make a lane hear of more timelines.
+    for (Timeline timeline : List.copyOf(run.all())) {
       present.add(found.nameOf(timeline));
       found.addHoles(timeline, Long.MAX_VALUE);
       found.addDamage(timeline);

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -20,6 +21,7 @@ final class KeyIndex {
   private final Succession succession;
   private final Turns turns;
   private final Prefetch prefetch;
+  private final Foresight foresight;
   private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
@@ -35,7 +37,8 @@ final class KeyIndex {
     prefetch = new Prefetch(run.scratch());
     tracks = new Tracks(run, groups, plan.choosesKeys());
     lastMiss = new LastMiss(run, groups);
-    newcomer = new Newcomer(watch, tracks, lastMiss);
+    foresight = new Foresight(watch);
+    newcomer = new Newcomer(watch, tracks, lastMiss, foresight);
     succession = new Succession(run.scratch(), groups, tracks, newcomer);
     turns = new Turns(run, tracks, succession, newcomer);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
@@ -58,6 +61,14 @@ final class KeyIndex {
     prefetch.follow(Turns.NOTES);
     prefetch.load(0);
     prefetch.load(Turns.CHUNK_WORDS - 1);
+    foresight.prepare(changes, contested, this::forEachLatestEnd);
+  }
+
+  private void forEachLatestEnd(int flag, Key key, LongConsumer action) {
+    long group = groups.find(flag, key);
+    if (group != NULL && !turns.giveLatestEnd(group, action)) {
+      succession.forEachLatestEnd(group, action);
+    }
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */

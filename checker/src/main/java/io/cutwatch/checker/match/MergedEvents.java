@@ -1,8 +1,8 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
@@ -31,15 +31,16 @@ final class MergedEvents {
     long nextTime;
     boolean queued;
 
-    Feed(int number, FirstRaise first) {
+    Feed(int number, Timeline timeline, EventCursor cursor) {
       this.number = number;
-      timeline = first.timeline();
-      cursor = new BlockCursor(timeline, timeline.positionAt(first.time()) - 1);
+      this.timeline = timeline;
+      this.cursor = cursor;
     }
   }
 
   private final RunIndex run;
   private final BitSet flags;
+  private final Interest interest;
   private final boolean byWall;
   private final List<Feed> feeds = new ArrayList<>();
   private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
@@ -48,7 +49,11 @@ final class MergedEvents {
   private long polledVersion = -1;
   private int firstRaisesSeen;
 
-  MergedEvents(RunIndex run, BitSet flags, boolean byWall) {
+  /** Some feed has events after this time that are not at hand. */
+  private long lackingAfter = Long.MAX_VALUE;
+
+  MergedEvents(RunIndex run, BitSet flags, Interest interest, boolean byWall) {
+    this.interest = interest;
     this.byWall = byWall;
     this.run = run;
     this.flags = flags;
@@ -56,19 +61,21 @@ final class MergedEvents {
 
   /** Notices what has been read since the last call. */
   void poll(Ripeness ripeness) {
+    if (polledVersion != run.version()) {
+      polledVersion = run.version();
+      addFeeds(run.firstRaises().size());
+      lackingAfter = Long.MAX_VALUE;
+      for (Feed feed : feeds) {
+        if (!feed.queued && feed.cursor.hasNext()) {
+          feed.queued = true;
+          unripe.add(feed.number, 0);
+        }
+        lackingAfter = Math.min(lackingAfter, feed.cursor.lackingAfter());
+      }
+    }
     if (!unripe.isEmpty()) {
       for (int waiting : unripe.removeAll()) {
         queue(feeds.get(waiting), ripeness);
-      }
-    }
-    if (polledVersion == run.version()) {
-      return;
-    }
-    polledVersion = run.version();
-    addFeeds(run.firstRaises().size());
-    for (Feed feed : feeds) {
-      if (!feed.queued) {
-        queue(feed, ripeness);
       }
     }
   }
@@ -77,7 +84,11 @@ final class MergedEvents {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
       if (flags.get(first.flag()) && !byTimeline.containsKey(first.timeline().number())) {
-        Feed feed = new Feed(feeds.size(), first);
+        Feed feed =
+            new Feed(
+                feeds.size(),
+                first.timeline(),
+                run.follow(first.timeline(), first.time() - 1, interest));
         feeds.add(feed);
         byTimeline.put(feed.timeline.number(), feed);
       }
@@ -117,7 +128,7 @@ final class MergedEvents {
           (byWall && run.facts().finished())
               ? ripeness.isAllRipe()
               : ripeness.isRipe(feed.timeline, feed.nextTime);
-      (isRipe ? ripe : unripe).add(feed.number, byWall ? cursor.wall() : feed.nextTime);
+      (isRipe && feed.nextTime <= lackingAfter ? ripe : unripe).add(feed.number, byWall ? cursor.wall() : feed.nextTime);
     }
   }
 

@@ -12,11 +12,13 @@ final class Newcomer {
   private final LastMiss lastMiss;
 
   private final Handoffs handoffs;
+  private final Foresight foresight;
   private @Nullable Timeline process;
   private long start;
   private long wall;
 
-  Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss) {
+  Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss, Foresight foresight) {
+    this.foresight = foresight;
     this.lastMiss = lastMiss;
     this.tracks = tracks;
     limits = watch.limits();
@@ -27,12 +29,14 @@ final class Newcomer {
   void arrive(Timeline timeline, long time) {
     process = timeline;
     start = time;
+    foresight.arrive(timeline, time);
 
     wall = limits.wallAt(timeline, time);
   }
 
   boolean follows(Timeline timeline, long time) {
-    return handoffs.follows(Objects.requireNonNull(process), start, timeline, time);
+    return foresight.shows(timeline, time)
+        || handoffs.follows(Objects.requireNonNull(process), start, timeline, time);
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */

@@ -2,6 +2,8 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 
+import io.cutwatch.checker.index.Interest;
+import io.cutwatch.checker.index.Key;
 import java.util.BitSet;
 import java.util.Objects;
 
@@ -16,6 +18,8 @@ final class Share {
   /** The flags whose key is always that variable. */
   private final BitSet sharedOut = new BitSet();
 
+  private final Interest interest;
+
   Share(WatchContext watch, Pattern pattern) {
     this.watch = watch;
     variable =
@@ -28,19 +32,25 @@ final class Share {
     pattern.atoms().stream()
         .filter(atom -> variable == NO_VARIABLE || atom.keyVariable() != variable)
         .forEach(atom -> sharedOut.clear(atom.flag()));
+    interest =
+        watch.interestIn(
+            pattern.atoms().stream()
+                .map(atom -> new Interest.Flag(atom.flag(), null, sharedOut.get(atom.flag())))
+                .distinct()
+                .toList());
+  }
+
+  Interest interest() {
+    return interest;
   }
 
   boolean needs(Change change) {
-    return !sharedOut.get(change.flag()) || owns(change.key());
+    return !sharedOut.get(change.flag()) || interest.owns(change.key());
   }
 
   boolean owns(Instance instance, Binding binding) {
     return variable == NO_VARIABLE
         ? watch.owns(instance.idHigh())
-        : owns(Key.of(Objects.requireNonNull(binding.text(variable))));
-  }
-
-  private boolean owns(Key key) {
-    return watch.ownsAll() || watch.owns(key.hash(0));
+        : interest.owns(Key.of(Objects.requireNonNull(binding.text(variable))));
   }
 }

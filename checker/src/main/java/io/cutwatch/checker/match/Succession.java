@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.function.IntPredicate;
@@ -31,6 +32,7 @@ final class Succession {
 
   private static final int BY_CAUSE = 1;
   private static final int BY_WALL = 2;
+  private static final int FEW = 3;
 
   /** Ends the active list. A track's link is NULL when it is not on the list. */
   private static final long END = -1;
@@ -90,6 +92,15 @@ final class Succession {
         || (only == scratch.get(word(group, BARRIER_TRACK))
             && scratch.get(only + Tracks.SUCCESSION) == END
             && senseInWhichItIsOver(only) == BY_CAUSE);
+  }
+
+  /** Gives the {@link Heard points} at which a few of the active tracks last changed. */
+  void forEachLatestEnd(long group, LongConsumer action) {
+    long active = groups.holders(group) == 0 ? NULL : scratch.get(word(group, FIRST_ACTIVE));
+    for (int left = FEW; left > 0 && active != NULL && active != END; left--) {
+      action.accept(Heard.of(tracks.timeline(active).number(), tracks.lastTime(active)));
+      active = scratch.get(active + Tracks.SUCCESSION);
+    }
   }
 
   /** Every other holder of the track's key went down before this start of it. */

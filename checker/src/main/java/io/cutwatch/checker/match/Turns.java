@@ -11,6 +11,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -92,6 +93,16 @@ final class Turns {
       scratch.set(group + LATEST_END, time);
     }
     return true;
+  }
+
+  /** Gives the {@link Heard point} at which the latest turn ended. False if there is no turn. */
+  boolean giveLatestEnd(long group, LongConsumer action) {
+    boolean any = scratch.get(group + COUNT) > 0;
+    if (any) {
+      int holder = Heard.timeline(scratch.get(group + LATEST));
+      action.accept(Heard.of(holder, scratch.get(group + LATEST_END)));
+    }
+    return any;
   }
 
   private boolean followsLatest(long group) {

@@ -45,8 +45,11 @@ final class VariableMatcher implements Matcher {
     for (Atom atom : pattern.triggers()) {
       triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
     }
-    var events = new MergedEvents(run, flags, watch.limits().withinMicros() != null);
-    changes = new ChangeQueue(run, events, share);
+    boolean byWall = watch.limits().withinMicros() != null;
+    var events = new MergedEvents(run, flags, share.interest(), byWall);
+    changes =
+        new ChangeQueue(
+            run, events, share, watch.handoffs().needsNotice() ? new Holdback(byWall) : null);
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
 

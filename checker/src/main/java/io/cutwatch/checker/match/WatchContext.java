@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
@@ -66,8 +67,8 @@ final class WatchContext {
     return !run.base().isEmpty() && findings.isCommitted(assignment.spec().name(), instance.id());
   }
 
-  boolean ownsAll() {
-    return assignment.shares() == 1;
+  Interest interestIn(List<Interest.Flag> flags) {
+    return new Interest(flags, assignment.share(), assignment.shares());
   }
 
   /** Whether this checker has the instances with this hash. */

@@ -18,8 +18,17 @@ public final class Loader {
     }
   }
 
+  public boolean hasMore() {
+    return bytes.remaining() > Integer.BYTES;
+  }
+
   public long nextLong() {
-    return bytes.getLong();
+    long zigzag = 0;
+    for (int shift = 0, next = -1; next < 0; shift += 7) {
+      next = bytes.get();
+      zigzag |= (next & 0x7fL) << shift;
+    }
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   public int nextInt() {
@@ -37,13 +46,13 @@ public final class Loader {
 
   public int[] nextInts() {
     int[] values = new int[nextInt()];
-    Arrays.setAll(values, i -> bytes.getInt());
+    Arrays.setAll(values, i -> nextInt());
     return values;
   }
 
   public long[] nextLongs() {
     long[] values = new long[nextInt()];
-    Arrays.setAll(values, i -> bytes.getLong());
+    Arrays.setAll(values, i -> nextLong());
     return values;
   }
 }

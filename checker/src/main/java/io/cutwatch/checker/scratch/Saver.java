@@ -4,15 +4,22 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Writes the heap's part of a checkpoint, for a {@link Loader} to read in the same order. */
+/** Writes a letter, or the heap's part of a checkpoint, for a {@link Loader} to read in order. */
 public final class Saver {
   /** A checkpoint is a cache: one of another version is dropped, and the run checked again. */
-  static final int VERSION = 5;
+  static final int VERSION = 6;
+
+  private static final int MAX_NUMBER_BYTES = 10;
 
   private ByteBuffer bytes = ByteBuffer.allocate(1 << 12).putInt(VERSION);
 
   public Saver put(long value) {
-    room(Long.BYTES).putLong(value);
+    ByteBuffer into = room(MAX_NUMBER_BYTES);
+    long rest = (value << 1) ^ (value >> (Long.SIZE - 1));
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      into.put((byte) (rest | 0x80));
+    }
+    into.put((byte) rest);
     return this;
   }
 
@@ -27,7 +34,7 @@ public final class Saver {
   public Saver put(int[] values, int count) {
     put(count);
     for (int i = 0; i < count; i++) {
-      room(Integer.BYTES).putInt(values[i]);
+      put(values[i]);
     }
     return this;
   }
@@ -40,10 +47,22 @@ public final class Saver {
     return this;
   }
 
+  public int size() {
+    return bytes.position();
+  }
+
+  /** Takes back all that was written since it had this size. */
+  public void truncate(int size) {
+    bytes.position(size);
+  }
+
+  /** Returns what was written, and starts again. */
   public byte[] finish() {
     int checksum = checksum(bytes.array(), bytes.position());
     room(Integer.BYTES).putInt(checksum);
-    return Arrays.copyOf(bytes.array(), bytes.position());
+    byte[] whole = Arrays.copyOf(bytes.array(), bytes.position());
+    truncate(Integer.BYTES);
+    return whole;
   }
 
   /** Adds all that another has been given. */

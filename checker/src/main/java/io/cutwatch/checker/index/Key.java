@@ -1,4 +1,4 @@
-package io.cutwatch.checker.match;
+package io.cutwatch.checker.index;
 
 import io.cutwatch.history.HistoryDecoder;
 import org.jspecify.annotations.Nullable;
@@ -10,18 +10,26 @@ import org.jspecify.annotations.Nullable;
  * @param number {@link HistoryDecoder#TEXT_KEY} if it has none
  * @param spelling null if it has a number
  */
-record Key(long number, @Nullable String spelling) {
-  static final Key NONE = new Key(HistoryDecoder.TEXT_KEY, "");
+public record Key(long number, @Nullable String spelling) {
+  public static final Key NONE = new Key(HistoryDecoder.TEXT_KEY, "");
 
   private static final int MAX_DIGITS = 19;
 
-  static Key of(long number) {
+  public static Key of(long number) {
     return new Key(number, null);
   }
 
-  static Key of(String text) {
+  public static Key of(String text) {
     long number = numberOf(text);
     return number < 0 ? new Key(HistoryDecoder.TEXT_KEY, text) : of(number);
+  }
+
+  public static Key at(EventCursor event) {
+    if (!FlagNames.isKeyed(event.flag())) {
+      return NONE;
+    }
+    long number = event.keyNumber();
+    return number == HistoryDecoder.TEXT_KEY ? of(event.key()) : of(number);
   }
 
   /** Negative unless the text is how {@link Long#toString} writes a number from 0 up. */
@@ -42,11 +50,11 @@ record Key(long number, @Nullable String spelling) {
     return number;
   }
 
-  String text() {
+  public String text() {
     return spelling == null ? Long.toString(number) : spelling;
   }
 
-  long hash(long seed) {
+  public long hash(long seed) {
     return spelling == null ? Hashes.mix(Hashes.mix(seed) + number) : Hashes.of(seed, spelling);
   }
 }

@@ -1,17 +1,17 @@
-package io.cutwatch.checker.match;
+package io.cutwatch.checker.index;
 
 /** 64-bit hashes. Instance ids are made of them and are stored, so they must never change. */
-final class Hashes {
+public final class Hashes {
   private Hashes() {}
 
   /** The finalizer of SplitMix64. */
-  static long mix(long value) {
+  public static long mix(long value) {
     long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
     return mixed ^ (mixed >>> 31);
   }
 
-  static long of(long seed, String text) {
+  public static long of(long seed, String text) {
     long hash = mix(seed) + text.length();
     long word = 0;
     for (int i = 0; i < text.length(); i++) {

@@ -1,4 +1,6 @@
-package io.cutwatch.checker.match;
+package io.cutwatch.checker;
+
+import io.cutwatch.checker.index.Key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,178 @@
+package io.cutwatch.checker.lane;
+
+import io.cutwatch.checker.Post;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.Interest;
+import io.cutwatch.checker.index.Outline;
+import io.cutwatch.checker.index.Ripeness;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.letters.Item;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.RunFacts;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A run as a lane sees it: outlines of all histories, and whatever else it asks the indexers. */
+public final class LaneIndex extends RunIndex {
+  private static final long RECOUNT_NANOS = 2_000_000_000;
+
+  private final Switchboard switchboard;
+  private final Asker asker;
+  private final Subscriptions subscriptions;
+  private final AskedBlocks.Cache blocks;
+  private final Ripeness ripeness = new AsFetched();
+  private @Nullable RunFacts comingFacts;
+  private long recountNanos;
+
+  public LaneIndex(Post post, Scratch scratch, long cacheBytes) {
+    super(scratch);
+    switchboard = new Switchboard(this, post);
+    asker = new Asker(switchboard, effort());
+    subscriptions = new Subscriptions(switchboard, cacheBytes);
+    blocks = new AskedBlocks.Cache(cacheBytes);
+    recountNanos = post.nanos() - RECOUNT_NANOS;
+  }
+
+  public Handoffs handoffs() {
+    return new Handoffs(new AskedChains(this, asker), new Cones(() -> new AskedCone(this, asker)));
+  }
+
+  @Override
+  protected Timeline newTimeline(long history, int number) {
+    return new AskedTimeline(this, history, number, asker, blocks);
+  }
+
+  /** That a history is lost or whole means little until the lane knows what there is of it. */
+  @Override
+  public void setFacts(RunFacts facts) {
+    comingFacts = facts;
+    if (facts.finished()) {
+      switchboard.close();
+    }
+  }
+
+  private boolean isReadyFor(RunFacts facts) {
+    return (switchboard.isSurveyed() || (!facts.finished() && facts.losses().isEmpty()))
+        && facts.losses().stream()
+            .map(RunFacts.Loss::history)
+            .allMatch(history -> history == null || switchboard.isSurveyed(history));
+  }
+
+  @Override
+  public boolean read(boolean busy, long nowNanos) {
+    Queue<Switchboard.Mail> news = switchboard.news();
+    subscriptions.review(switchboard.nanos());
+    for (Switchboard.Mail mail = news.poll(); mail != null; mail = news.poll()) {
+      Loader in = mail.rest();
+      take(mail.first(), in, mail.line());
+      while (in.hasMore()) {
+        take(Item.read(in), in, mail.line());
+      }
+      changed();
+    }
+    if (comingFacts != null && isReadyFor(comingFacts)) {
+      super.setFacts(comingFacts);
+      comingFacts = null;
+    }
+    return false;
+  }
+
+  private void take(Item item, Loader in, Line line) {
+    switch (item) {
+      case EVENTS -> subscriptions.readEvents(in, line.translation, this);
+      case LAGGING -> subscriptions.readLagging(in);
+      case OUTLINE -> {
+        var timeline = (AskedTimeline) numbered(line.translation.timeline(in.nextInt()));
+        boolean vouched = in.nextBoolean();
+        if (Outline.read(timeline, in, line.translation) && vouched) {
+          timeline.vouchedBytes = timeline.supply().readBytes();
+        }
+      }
+      case HEARD -> {
+        long heard = line.translation.readHeard(in, 0);
+        frontier().heardElsewhere(Heard.timeline(heard), Heard.time(heard));
+      }
+      case SURVEYED -> line.surveyed = in.nextBoolean() == switchboard.isClosing();
+      default -> throw new IllegalStateException("an indexer cannot send " + item + " as news");
+    }
+  }
+
+  @Override
+  public boolean endStep() {
+    switchboard.flush();
+    return switchboard.hasNews();
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return comingFacts != null || all().stream().anyMatch(each -> isAhead((AskedTimeline) each));
+  }
+
+  private static boolean isAhead(AskedTimeline timeline) {
+    return timeline.supply().unreadBytes() > 0
+        || timeline.vouchedBytes < timeline.supply().readBytes()
+        || timeline.waiting.stream().anyMatch(cursor -> cursor.fetchedThrough < timeline.known());
+  }
+
+  @Override
+  public boolean isLevel() {
+    return switchboard.isSurveyed() && subscriptions.isLevel();
+  }
+
+  /** Whoever asks for this shows the flags' counts too, so they are brought up to date. */
+  @Override
+  public long lagBytes() {
+    if (switchboard.nanos() - recountNanos >= RECOUNT_NANOS) {
+      recountNanos = switchboard.nanos();
+      switchboard.tellAll(Item.RECOUNT);
+    }
+    return super.lagBytes()
+        + all().stream().mapToLong(each -> unfetched((AskedTimeline) each)).sum();
+  }
+
+  private static long unfetched(AskedTimeline timeline) {
+    return timeline.waiting.stream()
+        .filter(cursor -> cursor.behind)
+        .mapToLong(cursor -> timeline.eventsAfter(cursor.fetchedThrough))
+        .max()
+        .orElse(0);
+  }
+
+  @Override
+  public EventCursor follow(Timeline timeline, long after, Interest interest) {
+    return subscriptions.create((AskedTimeline) timeline, after, interest);
+  }
+
+  @Override
+  public void await(Timeline timeline) {
+    subscriptions.hurry((AskedTimeline) timeline);
+  }
+
+  @Override
+  public Ripeness ripeness() {
+    return ripeness;
+  }
+
+  /** A lane cannot see what events refer to. Its cursors say what they lack instead. */
+  private static final class AsFetched implements Ripeness {
+    @Override
+    public boolean isRipe(Timeline timeline, long time) {
+      return true;
+    }
+
+    @Override
+    public boolean isAllRipe() {
+      return true;
+    }
+
+    @Override
+    public boolean isOverdue() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Key;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Puts a lane's changes in order. They come from many nodes, so a key's new holder can be heard of
+ * a moment before the old one's release, and sorting that out takes many questions. Each change
+ * therefore waits a little. No answer depends on it.
+ */
+final class Holdback {
+  /** A batch shares its round trips. */
+  static final int BATCH = 4096;
+
+  private static final long LEAST_NANOS = 4_000_000;
+  private static final long MOST_NANOS = 8_000_000;
+
+  private record Held(Change change, long sinceNanos) {}
+
+  private final Comparator<Held> order;
+  private final Set<Key> keysDue = new HashSet<>();
+  private final BitSet processesDue = new BitSet();
+  private List<Held> held = new ArrayList<>();
+  private long oldestNanos;
+  private boolean restored;
+
+  Holdback(boolean byWall) {
+    order = Comparator.comparingLong(each -> byWall ? each.change.wall() : each.change.time());
+  }
+
+  List<Change> held() {
+    return held.stream().map(Held::change).toList();
+  }
+
+  /** Takes the changes, and gives them out again at the next exchange. */
+  void takeBack(List<Change> changes) {
+    add(changes, 0);
+    restored = true;
+  }
+
+  /** Replaces changes that have just come with those that are due. */
+  void exchange(List<Change> changes, long nowNanos, boolean hurry) {
+    add(changes, nowNanos);
+    boolean all = hurry || restored || held.size() >= BATCH;
+    restored = false;
+    if (!held.isEmpty() && (all || nowNanos - oldestNanos >= MOST_NANOS)) {
+      release(changes, nowNanos, all);
+    }
+  }
+
+  private void add(List<Change> changes, long nowNanos) {
+    oldestNanos = held.isEmpty() ? nowNanos : oldestNanos;
+    changes.forEach(change -> held.add(new Held(change, nowNanos)));
+    changes.clear();
+  }
+
+  /** A change that is due takes along the earlier ones of its process and of its key. */
+  private void release(List<Change> due, long nowNanos, boolean all) {
+    held.sort(order);
+    keysDue.clear();
+    processesDue.clear();
+    oldestNanos = nowNanos;
+    List<Held> kept = new ArrayList<>();
+    for (int i = held.size() - 1; i >= 0; i--) {
+      Held each = held.get(i);
+      int process = each.change.process().number();
+      if (all
+          || nowNanos - each.sinceNanos >= LEAST_NANOS
+          || processesDue.get(process)
+          || keysDue.contains(each.change.key())) {
+        processesDue.set(process);
+        keysDue.add(each.change.key());
+        due.add(each.change);
+      } else {
+        kept.add(each);
+        oldestNanos = each.sinceNanos - oldestNanos < 0 ? each.sinceNanos : oldestNanos;
+      }
+    }
+    Collections.reverse(due);
+    Collections.reverse(kept);
+    held = kept;
+  }
+}
