@@ -176,7 +176,7 @@ public final class Checker {
     boolean more = run.read(busy, nowNanos);
     busy = false;
     for (WatchChecker watch : watches.values()) {
-      busy |= watch.step(nowNanos, run.ripeness());
+      busy |= !run.isFinishing() && watch.step(nowNanos, run.ripeness());
     }
     if (run.facts().finished() && !run.hasBacklog()) {
       watches.forEach(this::concludeIfSettled);

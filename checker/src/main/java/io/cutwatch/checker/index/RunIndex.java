@@ -64,6 +64,11 @@ public abstract class RunIndex {
   /** A watch is waiting for this history to go on, even if no flag changes. */
   public void await(Timeline timeline) {}
 
+  /** Whether the run has finished, though {@link #facts} do not say so yet. Watches then wait. */
+  public boolean isFinishing() {
+    return false;
+  }
+
   /** The watches have had their turns. Returns whether more has come meanwhile. */
   public boolean endStep() {
     return false;

@@ -60,6 +60,8 @@ public final class Translation {
   }
 
   public long readHeard(Loader in, long base) {
-    return Heard.of(timeline(in.nextInt()), base + in.nextLong());
+    int theirs = in.nextInt();
+    long time = base + in.nextLong();
+    return time == 0 ? 0 : Heard.of(timeline(theirs), time);
   }
 }

@@ -56,6 +56,11 @@ public final class LaneIndex extends RunIndex {
     }
   }
 
+  @Override
+  public boolean isFinishing() {
+    return switchboard.isClosing() && !facts().finished();
+  }
+
   private boolean isReadyFor(RunFacts facts) {
     return (switchboard.isSurveyed() || (!facts.finished() && facts.losses().isEmpty()))
         && facts.losses().stream()
@@ -121,7 +126,7 @@ public final class LaneIndex extends RunIndex {
 
   @Override
   public boolean isLevel() {
-    return switchboard.isSurveyed() && subscriptions.isLevel();
+    return comingFacts == null && switchboard.isSurveyed() && subscriptions.isLevel();
   }
 
   /** Whoever asks for this shows the flags' counts too, so they are brought up to date. */

@@ -128,7 +128,8 @@ final class MergedEvents {
           (byWall && run.facts().finished())
               ? ripeness.isAllRipe()
               : ripeness.isRipe(feed.timeline, feed.nextTime);
-      (isRipe && feed.nextTime <= lackingAfter ? ripe : unripe).add(feed.number, byWall ? cursor.wall() : feed.nextTime);
+      (isRipe && feed.nextTime <= lackingAfter ? ripe : unripe)
+          .add(feed.number, byWall ? cursor.wall() : feed.nextTime);
     }
   }
 

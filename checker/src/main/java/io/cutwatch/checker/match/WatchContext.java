@@ -4,6 +4,7 @@ import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Supply;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -99,7 +100,9 @@ final class WatchContext {
   }
 
   private static boolean mayHaveUnseenEnd(Intervals head) {
-    return head.isOpen() && (!head.isSearchedWhole() || head.timeline().supply().unreadBytes() > 0);
+    Supply supply = head.timeline().supply();
+    return head.isOpen()
+        && (!head.isSearchedWhole() || supply.unreadBytes() > 0 || supply.isAwaited());
   }
 
   void report(Instance instance, Map<String, String> bindings, List<? extends Intervals> heads) {
