@@ -1,9 +1,8 @@
 package io.cutwatch.checker;
 
-import io.cutwatch.checker.index.Key;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.index.Key;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.explain;
 
-import io.cutwatch.oracle.Interval;
 import io.cutwatch.checker.explain.Receives.Hop;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
