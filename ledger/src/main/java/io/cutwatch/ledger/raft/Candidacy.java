@@ -238,7 +238,7 @@ final class Candidacy {
     return Optional.empty();
   }
 
-  private boolean commits(Address leader) throws InterruptedException {
+  private boolean commits(Address leader) {
     return ask(leader, Barriers.newBarrier());
   }
 
@@ -294,7 +294,7 @@ final class Candidacy {
     }
   }
 
-  private boolean ask(Address leader, Request request) throws InterruptedException {
+  private boolean ask(Address leader, Request request) {
     try {
       return rpc.await(leader, request, Boolean.class, PATIENCE);
     } catch (IOException e) {

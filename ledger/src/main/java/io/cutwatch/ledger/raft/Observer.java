@@ -4,6 +4,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +105,7 @@ final class Observer implements Runnable {
     return contacts;
   }
 
-  private void follow(Address voter, Duration firstPatience) throws InterruptedException {
+  private void follow(Address voter, Duration firstPatience) {
     Duration patience = firstPatience;
     try {
       while (!stop.isRaised() && !mustRest.getAsBoolean() && !replica.isDamaged()) {
@@ -129,7 +129,7 @@ final class Observer implements Runnable {
         patience = SHORTEST_PATIENCE;
       }
     } catch (IOException | RuntimeException e) {
-      if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+      if (e instanceof SocketTimeoutException) {
         silentNanos.put(voter, System.nanoTime());
       }
       LOG.debug("Cannot follow {}", voter, e);
@@ -137,8 +137,7 @@ final class Observer implements Runnable {
     source = null;
   }
 
-  private void copy(Address voter, Snapshots.Listing snapshot)
-      throws IOException, InterruptedException {
+  private void copy(Address voter, Snapshots.Listing snapshot) throws IOException {
     Directories.deleteTree(download);
     Files.createDirectories(download);
     try {

@@ -8,6 +8,8 @@ import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.PacedListeners;
 import io.cutwatch.ledger.raft.LedgerStatus.Role;
+import io.cutwatch.ledger.transport.Acceptor;
+import io.cutwatch.ledger.transport.Frame;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.DirectoryLock;
@@ -19,12 +21,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger of a cluster, on Apache Ratis. Three nodes vote, or five once there are that many
@@ -33,7 +35,7 @@ import java.util.function.UnaryOperator;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 public final class RaftLedger implements Ledger {
-  private static final Duration APPEND_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration DISMISS_PATIENCE = Duration.ofSeconds(5);
   private static final Duration DISMISS_PAUSE = Duration.ofMillis(100);
 
   /** The spare may be dead, and must not keep another node from leaving. */
@@ -46,6 +48,7 @@ public final class RaftLedger implements Ledger {
   private final StopSignal stop = new StopSignal();
   private final Rpc rpc;
   private final Submitter submitter;
+  private final Forwarder forwarder;
   private final Courier courier;
   private final Barriers barriers;
   private final Replica replica;
@@ -54,12 +57,14 @@ public final class RaftLedger implements Ledger {
   private final Acquaintances acquaintances;
   private final Supervisor supervisor;
   private final List<Thread> threads = new ArrayList<>();
+  private volatile @Nullable Acceptor acceptor;
 
   private RaftLedger(RaftLedgerConfig config, DirectoryLock lock, UnaryOperator<Address> dial) {
     this.self = config.self();
     this.lock = lock;
     rpc = new Rpc(config.credential(), dial);
     submitter = new Submitter(this::send);
+    forwarder = new Forwarder(rpc);
     courier = new Courier(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
@@ -67,8 +72,7 @@ public final class RaftLedger implements Ledger {
     conclusions = new ConclusionBatches(replica.state(), this::submit);
     acquaintances = new Acquaintances(config, rpc);
     supervisor =
-        new Supervisor(
-            config, replica, acquaintances, rpc, this::answer, courier, submitter::resendAll, stop);
+        new Supervisor(config, replica, acquaintances, rpc, courier, submitter::resendAll, stop);
   }
 
   /** Returns once the ledger listens. It finds its cluster in the background. */
@@ -82,11 +86,11 @@ public final class RaftLedger implements Ledger {
     config.peers().forEach(peer -> Credential.requireBeyondLoopback(peer, config.credential()));
     var ledger = new RaftLedger(config, lock(config.directory()), dial);
     try {
-      ledger.supervisor.listen();
+      ledger.acceptor = new Acceptor(config.self().ledger(), config.credential(), ledger::answer);
     } catch (IOException e) {
       ledger.close();
       throw new BadInputException(
-          "cannot listen on " + config.self().ledger() + ": " + Objects.toString(e.getCause(), ""));
+          "cannot listen on " + config.self().ledger() + ": " + e.getMessage());
     }
     ledger.threads.add(Daemons.named("ledger-supervise").newThread(ledger.supervisor));
     ledger.threads.add(Daemons.named("ledger-observe").newThread(ledger.supervisor.observer()));
@@ -174,7 +178,7 @@ public final class RaftLedger implements Ledger {
             supervisor.leader().orElse(self),
             new Request.Dismiss(node),
             Boolean.class,
-            APPEND_PATIENCE)
+            DISMISS_PATIENCE)
         .whenComplete(
             (dismissed, failure) -> {
               if (failure != null) {
@@ -242,7 +246,7 @@ public final class RaftLedger implements Ledger {
       return office().voter().append(entry);
     }
     var append = new Request.Append(request, entry, supervisor.raftLeader().isEmpty());
-    return rpc.call(hop, append, Boolean.class, APPEND_PATIENCE);
+    return forwarder.send(hop, append);
   }
 
   private void bearWitness() {
@@ -256,6 +260,12 @@ public final class RaftLedger implements Ledger {
     }
   }
 
+  private byte[] answer(Frame frame) throws IOException, InterruptedException {
+    return frame.kind() == Frame.Kind.REQUEST
+        ? Rpc.serve(frame, this::answer)
+        : office().voter().answer(frame);
+  }
+
   private CompletableFuture<?> answer(Request request) throws IOException, InterruptedException {
     if (request instanceof Request.Greet greet) {
       return CompletableFuture.completedFuture(answerGreeting(greet));
@@ -263,12 +273,14 @@ public final class RaftLedger implements Ledger {
     Supervisor.Office office = office();
     Voter voter = office.voter();
     if (request instanceof Request.Append append) {
-      return append.relay() && supervisor.raftLeader().isPresent()
-          ? submitter
-              .submit(append.request(), append.entry())
-              .orTimeout(APPEND_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-              .thenApply(refusal -> true)
-          : voter.append(append.entry());
+      return append(append, voter);
+    } else if (request instanceof Request.AppendAll all) {
+      List<CompletableFuture<Boolean>> commits = new ArrayList<>();
+      for (Request.Append append : all.appends()) {
+        commits.add(append(append, voter));
+      }
+      return CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new))
+          .thenApply(done -> true);
     } else if (request instanceof Request.Collect collect) {
       if (!collect.group().equals(voter.identity().group())) {
         throw new IOException("this is another cluster");
@@ -282,6 +294,15 @@ public final class RaftLedger implements Ledger {
       return office.leadership().apply(apply);
     }
     return office.leadership().dismiss(((Request.Dismiss) request).address());
+  }
+
+  private CompletableFuture<Boolean> append(Request.Append append, Voter voter) throws IOException {
+    return append.relay() && !voter.leads() && supervisor.raftLeader().isPresent()
+        ? submitter
+            .submit(append.request(), append.entry())
+            .orTimeout(Forwarder.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+            .thenApply(refusal -> true)
+        : voter.append(append.entry());
   }
 
   private PeerState answerGreeting(Request.Greet greeting) throws IOException {
@@ -306,6 +327,7 @@ public final class RaftLedger implements Ledger {
     submitter.close();
     listeners.close();
     rpc.close();
+    Optional.ofNullable(acceptor).ifPresent(Acceptor::close);
     try {
       for (Thread thread : threads) {
         thread.join();

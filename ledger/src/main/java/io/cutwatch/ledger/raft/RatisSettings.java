@@ -1,12 +1,9 @@
 package io.cutwatch.ledger.raft;
 
-import io.cutwatch.wire.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.util.SizeInBytes;
@@ -18,15 +15,12 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties of(Address self, Path storage) {
+  static RaftProperties of(Path storage) {
     var properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
-    GrpcConfigKeys.Server.setHost(properties, self.host());
-    GrpcConfigKeys.Server.setPort(properties, self.ledger().port());
-    GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf(Rpc.MAX_MESSAGE_BYTES));
     failOverQuickly(properties);
     commitQuickly(properties);
-    appendOneBatchAtATime(properties);
+    doNotChainAppends(properties);
     boundMemoryAndDisk(properties);
     // A loss of power may tear the last entry. VoterDisk has told that from damage by now.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
@@ -41,25 +35,20 @@ final class RatisSettings {
     // A server would shut down after a pause of a minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));
-    // A follower that returns would wait up to 5 s for the leader's next try.
-    Log.Appender.setRetryPolicy(properties, "1ms,3, 100ms,1000000000");
   }
 
   private static void commitQuickly(RaftProperties properties) {
     // Each commit would be followed by an entry that records it, with a sync of its own.
     Log.setLogMetadataEnabled(properties, false);
-    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
-    RaftConfigKeys.Rpc.setType(properties, new PromptGrpc());
   }
 
   /**
    * A follower that chains its appends acknowledges, without writing it, a batch that starts where
    * one still being written does, even if it is longer or of another term. And one failure fails
-   * the rest of the chain for good. Without the chain, a second batch in flight could overtake.
+   * the rest of the chain for good.
    */
-  private static void appendOneBatchAtATime(RaftProperties properties) {
+  private static void doNotChainAppends(RaftProperties properties) {
     Log.setAppendEntriesComposeEnabled(properties, false);
-    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 1);
   }
 
   private static void boundMemoryAndDisk(RaftProperties properties) {

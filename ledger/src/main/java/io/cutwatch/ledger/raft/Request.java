@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Request.Greet.class),
   @JsonSubTypes.Type(Request.Append.class),
+  @JsonSubTypes.Type(Request.AppendAll.class),
   @JsonSubTypes.Type(Request.Collect.class),
   @JsonSubTypes.Type(Request.Fetch.class),
   @JsonSubTypes.Type(Request.ReadSnapshot.class),
@@ -28,6 +29,9 @@ sealed interface Request {
    * @param relay a voter that does not lead should pass it on
    */
   record Append(UUID request, byte[] entry, boolean relay) implements Request {}
+
+  /** Answered with true once all of the entries are committed. */
+  record AppendAll(List<Append> appends) implements Request {}
 
   /**
    * The leader asks a follower for the entries that it has sent in vain. The follower waits a while

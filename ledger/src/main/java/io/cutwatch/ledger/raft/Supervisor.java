@@ -1,24 +1,19 @@
 package io.cutwatch.ledger.raft;
 
-import io.cutwatch.ledger.raft.PeerState.Standing;
 import io.cutwatch.ledger.raft.Voter.Ticket;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node's Raft server whenever its {@link Candidacy} allows, and starts over when the server
- * stops. The ledger's port is served throughout: by Ratis while it runs, and otherwise from here.
+ * stops.
  */
 final class Supervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
@@ -33,15 +28,12 @@ final class Supervisor implements Runnable {
   private final Replica replica;
   private final Acquaintances acquaintances;
   private final Rpc rpc;
-  private final Rpc.Handler handler;
   private final Courier courier;
   private final Runnable routeChanged;
   private final StopSignal stop;
   private final Observer observer;
   private final Candidacy candidacy;
   private volatile @Nullable Office office;
-  private volatile @Nullable Server listener;
-  private Set<String> votingBefore = Set.of();
 
   /** A running voter. */
   record Office(Voter voter, Leadership leadership) {}
@@ -51,7 +43,6 @@ final class Supervisor implements Runnable {
       Replica replica,
       Acquaintances acquaintances,
       Rpc rpc,
-      Rpc.Handler handler,
       Courier courier,
       Runnable routeChanged,
       StopSignal stop) {
@@ -60,7 +51,6 @@ final class Supervisor implements Runnable {
     this.replica = replica;
     this.acquaintances = acquaintances;
     this.rpc = rpc;
-    this.handler = handler;
     this.courier = courier;
     this.routeChanged = routeChanged;
     this.stop = stop;
@@ -100,24 +90,6 @@ final class Supervisor implements Runnable {
     return raftLeader().or(() -> observer.source().map(Observer.Source::leader));
   }
 
-  void listen() throws IOException {
-    if (listener == null) {
-      listener = rpc.listen(self, handler);
-    }
-  }
-
-  private void stopListening() throws InterruptedIOException {
-    Server server = listener;
-    listener = null;
-    try {
-      if (server != null) {
-        server.shutdownNow().awaitTermination();
-      }
-    } catch (InterruptedException e) {
-      throw new InterruptedIOException();
-    }
-  }
-
   @Override
   public void run() {
     int failures = 0;
@@ -127,7 +99,6 @@ final class Supervisor implements Runnable {
       while (!stop.isRaised()) {
         long startedNanos = System.nanoTime();
         try {
-          listen();
           Ticket ticket = candidacy.await(unexplained >= FAILURES_TO_GIVE_UP_DISK);
           startedNanos = System.nanoTime();
           serve(ticket);
@@ -146,11 +117,6 @@ final class Supervisor implements Runnable {
     } catch (InterruptedException e) {
       LOG.debug("The supervisor stops");
     }
-    try {
-      stopListening();
-    } catch (InterruptedIOException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   /** Returns if the node has no seat after all. */
@@ -160,7 +126,6 @@ final class Supervisor implements Runnable {
           @Override
           public void storageReady() throws IOException {
             disk.claim(ticket.identity());
-            stopListening();
           }
 
           @Override
@@ -168,7 +133,7 @@ final class Supervisor implements Runnable {
             routeChanged.run();
           }
         };
-    try (var voter = new Voter(ticket, disk, replica, rpc, handler, events)) {
+    try (var voter = new Voter(ticket, disk, replica, rpc.dialer(), events)) {
       voter.start();
       var leadership = new Leadership(voter, replica.state());
       office = new Office(voter, leadership);
@@ -208,13 +173,7 @@ final class Supervisor implements Runnable {
       Voter voter = held.voter();
       acquaintances.learn(voter.identity().group(), voter.voters());
       acquaintances.witness(voter.identity().seat().id(), voter.durable());
-      Set<String> voting =
-          acquaintances.greet(voter.voters().addresses()).stream()
-              .filter(peer -> peer.standing() == Standing.VOTING)
-              .map(PeerState::id)
-              .collect(Collectors.toSet());
-      voting.stream().filter(id -> !votingBefore.contains(id)).forEach(voter::reconnect);
-      votingBefore = voting;
+      acquaintances.greet(voter.voters().addresses());
       acquaintances.save();
     }
   }

@@ -1,6 +1,11 @@
 package io.cutwatch.ledger.raft;
 
 import io.cutwatch.ledger.raft.PeerState.Standing;
+import io.cutwatch.ledger.transport.Dialer;
+import io.cutwatch.ledger.transport.Frame;
+import io.cutwatch.ledger.transport.RaftAnswers;
+import io.cutwatch.ledger.transport.RaftCalls;
+import io.cutwatch.ledger.transport.RatisTransport;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,8 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
@@ -25,7 +29,6 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -52,6 +55,7 @@ final class Voter implements AutoCloseable {
   private final RatisStateMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final RaftAnswers answers;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile Map.@Nullable Entry<RaftConfiguration, Voters> parsed;
@@ -71,8 +75,7 @@ final class Voter implements AutoCloseable {
       Ticket ticket,
       VoterDisk disk,
       Replica replica,
-      Rpc rpc,
-      Rpc.Handler handler,
+      Dialer dialer,
       RatisStateMachine.Events events)
       throws IOException {
     identity = ticket.identity();
@@ -80,28 +83,30 @@ final class Voter implements AutoCloseable {
     group = RaftGroupId.valueOf(identity.group());
     snapshots = disk.snapshots(identity.group());
     machine = new RatisStateMachine(replica, snapshots, events);
-    var parameters = new Parameters();
-    if (rpc.tls() != null) {
-      GrpcConfigKeys.TLS.setConf(parameters, rpc.tls());
-    }
-    var check = new RecipientCheck(identity.seat().id(), ticket.lowestTerm());
-    GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, types) -> Rpc.addService(builder, handler).intercept(check));
-    ExitUtils.disableSystemExit(); // Ratis would end the JVM if it could not listen.
+    Address self = identity.seat().address();
+    RaftProperties properties = RatisSettings.of(disk.storage());
+    Parameters parameters = RatisTransport.choose(properties, new RaftCalls(self.ledger(), dialer));
+    ExitUtils.disableSystemExit(); // Ratis would end the JVM at some failures.
     server =
         RaftServer.newBuilder()
             .setServerId(identity.seat().toPeer().getId())
             .setGroup(RaftGroup.valueOf(group, peers(identity.founders())))
             .setOption(ticket.fresh() ? StartupOption.FORMAT : StartupOption.RECOVER)
-            .setProperties(RatisSettings.of(identity.seat().address(), disk.storage()))
+            .setProperties(properties)
             .setParameters(parameters)
             .setStateMachine(machine)
             .build();
     division = server.getDivision(group);
+    answers = new RaftAnswers(server, ticket.lowestTerm());
   }
 
   void start() throws IOException {
     server.start();
+  }
+
+  /** Answers another voter's message of Raft. */
+  byte[] answer(Frame message) throws IOException {
+    return answers.answer(message);
   }
 
   Identity identity() {
@@ -133,16 +138,6 @@ final class Voter implements AutoCloseable {
     Voters voters = voters();
     return voters.current().contains(identity.seat())
         && (voters.previous().isEmpty() || voters.previous().contains(identity.seat()));
-  }
-
-  /**
-   * Call when a voter is back. gRPC's back-off would keep requests for its vote from it for up to
-   * two minutes; Ratis cuts that short only while it leads.
-   */
-  void reconnect(String id) {
-    if (!division.getInfo().isLeader()) {
-      ((GrpcServicesImpl) server.getServerRpc()).getProxies().resetProxy(RaftPeerId.valueOf(id));
-    }
   }
 
   boolean leads() {

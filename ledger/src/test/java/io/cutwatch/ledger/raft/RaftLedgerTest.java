@@ -35,6 +35,19 @@ class RaftLedgerTest extends ClusterFixture {
   }
 
   @Test
+  void aThousandHostsRegisterAtOnceThroughFollowersAndObservers() {
+    cluster.found(3);
+    cluster.start(3, false);
+    cluster.done(
+        CompletableFuture.allOf(
+            IntStream.range(0, 1000)
+                .mapToObj(i -> cluster.node(i % 4).submit(new Command.RegisterHost("h" + i)))
+                .toArray(CompletableFuture[]::new)));
+    cluster.done(cluster.node(3).barrier());
+    assertThat(cluster.node(3).view().hosts()).hasSize(1000);
+  }
+
+  @Test
   void aSingleNodeKeepsItsLedger() {
     cluster.found(1);
     cluster.record(0, 10);

@@ -1,0 +1,149 @@
+package io.cutwatch.ledger.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.ledger.transport.Dialer;
+import io.cutwatch.ledger.transport.Frame;
+import io.cutwatch.os.Daemons;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One voter, whose peers the test plays. */
+class VoterTest extends ClusterFixture {
+  private static final long TERM = 1_000;
+  private static final ByteString SLOW_TO_SYNC = ByteString.copyFrom(new byte[1 << 20]);
+
+  private final UUID group = UUID.randomUUID();
+  private final Dialer dialer = new Dialer(null);
+  private final Submitter submitter = new Submitter((request, entry) -> new CompletableFuture<>());
+  private Replica replica;
+  private Voter voter;
+
+  @AfterEach
+  void stop() throws IOException {
+    voter.close();
+    dialer.close();
+    submitter.close();
+    replica.close();
+  }
+
+  /** As when a leader gives up on a slow call, and sends its batch again with more. */
+  @Test
+  void aBatchThatOverlapsOneBeingWrittenIsAcknowledgedOnlyOnceItIsSynced() throws Exception {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat leader = Seat.fresh(cluster.address(1));
+    start(self, List.of(self, leader));
+    for (long first = 0; first < 24; first += 2) {
+      Frame shorter = batch(leader, self, first, 1);
+      var racing = new FutureTask<>(() -> append(shorter));
+      Daemons.start("racing", racing);
+      // Every other round, the very same batch comes in between.
+      if (first % 4 == 0) {
+        assertThat(append(shorter)).isEqualTo(first);
+      }
+      assertThat(append(batch(leader, self, first, 2))).isEqualTo(first + 1);
+      assertThat(racing.get()).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void aMessageForAnEarlierMemberAtThisAddressIsRefused() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat leader = Seat.fresh(cluster.address(1));
+    start(self, List.of(self, leader));
+    assertThatThrownBy(() -> append(batch(leader, Seat.fresh(self.address()), 0, 1)))
+        .hasMessageContaining("another member");
+  }
+
+  /** Ratis fails the change under its own lock, for which an application may be waiting. */
+  @Test
+  void aChangeOfVotersCanFailWhileAnotherApplicationHoldsTheLeadershipsLock() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat absent = Seat.fresh(cluster.address(1));
+    start(self, List.of(self));
+    cluster.until(voter::leads);
+    try (var members = LocalLedger.inMemory()) {
+      cluster.done(
+          members.submit(new Command.PutMember(new Member(absent.address().toString(), Map.of()))));
+      var leadership = new Leadership(voter, members.view());
+      CompletableFuture<Boolean> change =
+          leadership.apply(new Request.Apply(group, absent.address(), absent.id()));
+      assertThat(change).isNotDone();
+      synchronized (leadership) {
+        Daemons.start("deposing", new FutureTask<>(() -> voter.answer(batch(absent, self, 0, 0))));
+        cluster.until(change::isDone);
+      }
+      assertThat(change).isCompletedExceptionally();
+    }
+  }
+
+  private void start(Seat self, List<Seat> founders) throws IOException {
+    var disk = new VoterDisk(root.resolve("voter"));
+    disk.erase();
+    replica = new Replica(root.resolve("scratch"), submitter);
+    var events =
+        new RatisStateMachine.Events() {
+          @Override
+          public void storageReady() {}
+
+          @Override
+          public void leaderChanged() {}
+        };
+    var ticket = new Voter.Ticket(new Identity(group, self, founders), true, 0);
+    voter = new Voter(ticket, disk, replica, dialer, events);
+    voter.start();
+  }
+
+  /** Returns the index that is acknowledged, having checked that it is on disk. */
+  private long append(Frame batch) throws IOException {
+    long acknowledged = AppendEntriesReplyProto.parseFrom(voter.answer(batch)).getMatchIndex();
+    assertThat(voter.flushed()).isGreaterThanOrEqualTo(acknowledged);
+    return acknowledged;
+  }
+
+  private Frame batch(Seat from, Seat to, long first, int count) {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setLeaderTerm(TERM)
+            .setLeaderCommit(-1)
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(ByteString.copyFromUtf8(from.id()))
+                    .setReplyId(ByteString.copyFromUtf8(to.id()))
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder()
+                            .setId(RaftGroupId.valueOf(group).toByteString())));
+    if (first > 0) {
+      request.setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(first - 1));
+    }
+    for (long index = first; index < first + count; index++) {
+      var data =
+          StateMachineLogEntryProto.newBuilder()
+              .setLogData(SLOW_TO_SYNC)
+              .setClientId(ClientId.emptyClientId().toByteString());
+      request.addEntries(
+          LogEntryProto.newBuilder().setTerm(TERM).setIndex(index).setStateMachineLogEntry(data));
+    }
+    return new Frame(Frame.Kind.APPEND, request.build().toByteArray());
+  }
+}
