@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.CommitBase.class),
   @JsonSubTypes.Type(Command.Trim.class),
   @JsonSubTypes.Type(Command.PutMember.class),
+  @JsonSubTypes.Type(Command.PutMembers.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
 })
 public sealed interface Command {
@@ -147,6 +148,9 @@ public sealed interface Command {
 
   /** Adds a node, or changes its addresses. */
   record PutMember(Member member) implements Command {}
+
+  /** Adds a cluster's founders, all at once. */
+  record PutMembers(List<Member> members) implements Command {}
 
   record RemoveMember(String name) implements Command {}
 }

@@ -125,8 +125,10 @@ public final class LedgerState implements LedgerView {
       }
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.PutMember put) {
-      Refusals.checkName("node", put.member().name());
-      catalog.members.put(put.member().name(), put.member());
+      change(new Command.PutMembers(List.of(put.member())), news);
+    } else if (command instanceof Command.PutMembers put) {
+      put.members().forEach(member -> Refusals.checkName("node", member.name()));
+      put.members().forEach(member -> catalog.members.put(member.name(), member));
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.RemoveMember remove) {
       catalog.members.remove(remove.name());

@@ -10,6 +10,7 @@ import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's place in the cluster: it gets in, and notices being taken out. */
 final class Membership {
@@ -17,6 +18,7 @@ final class Membership {
 
   private final NodeConfig config;
   private final Ledger ledger;
+  private final Map<String, Address> parsed = new ConcurrentHashMap<>();
 
   Membership(NodeConfig config, Ledger ledger) {
     this.config = config;
@@ -24,7 +26,9 @@ final class Membership {
   }
 
   List<Address> members() {
-    return ledger.view().members().stream().map(member -> Address.parse(member.name())).toList();
+    return ledger.view().members().stream()
+        .map(member -> parsed.computeIfAbsent(member.name(), Address::parse))
+        .toList();
   }
 
   /** Asks a majority before it says yes: a ledger that is refilling lacks members too. */
@@ -53,19 +57,20 @@ final class Membership {
     catchUp();
     boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
     if (config.start() == NodeConfig.Start.INITIALISE && unused) {
-      config.peers().forEach(this::add);
+      add(config.peers());
     } else if (config.start() == NodeConfig.Start.JOIN || unused) {
-      add(config.listen());
+      add(List.of(config.listen()));
     } else if (!isMember()) {
       throw new BadInputException(
           config.listen() + " is not a member of the cluster; start it with the order to join");
     }
   }
 
-  private void add(Address node) {
-    if (!members().contains(node)) {
-      var member = new Member(node.toString(), Map.of());
-      Threads.await(ledger.submit(new Command.PutMember(member)), PATIENCE);
+  private void add(List<Address> nodes) {
+    if (!members().containsAll(nodes)) {
+      List<Member> members =
+          nodes.stream().map(node -> new Member(node.toString(), Map.of())).toList();
+      Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);
     }
   }
 }

@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -30,6 +32,7 @@ final class Acquaintances {
   private static final Logger LOG = LoggerFactory.getLogger(Acquaintances.class);
   private static final Duration PATIENCE = Duration.ofMillis(700);
   private static final int MAX_REMEMBERED_IDS = 64;
+  private static final int MAX_OTHER_CONTACTS = 5;
 
   private final RaftLedgerConfig config;
   private final Rpc rpc;
@@ -92,12 +95,22 @@ final class Acquaintances {
     return new LinkedHashMap<>(seen);
   }
 
-  /** The voters and the peers that the user gave, without this node. */
+  /**
+   * Whom to ask, in this order: the voters, and then a few of the peers that the user gave, who may
+   * be the whole cluster. Each group is shuffled, and this node is left out.
+   */
   List<Address> contacts() {
-    return Stream.concat(voters().addresses().stream(), config.peers().stream())
-        .filter(address -> !address.equals(config.self()))
-        .distinct()
-        .toList();
+    List<Address> voting = shuffledOthers(voters().addresses());
+    Stream<Address> rest =
+        shuffledOthers(config.peers()).stream().filter(peer -> !voting.contains(peer));
+    return Stream.concat(voting.stream(), rest.limit(MAX_OTHER_CONTACTS)).toList();
+  }
+
+  private List<Address> shuffledOthers(Collection<Address> nodes) {
+    List<Address> others = new ArrayList<>(Set.copyOf(nodes));
+    others.remove(config.self());
+    Collections.shuffle(others);
+    return others;
   }
 
   /** Asks all of these nodes at once, and returns the answers of those that are not strangers. */

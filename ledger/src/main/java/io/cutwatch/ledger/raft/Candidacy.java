@@ -126,7 +126,8 @@ final class Candidacy {
       if (group == null && seats.size() == founders.size()) {
         seats.sort(Comparator.comparing(Seat::id));
         group = UUID.nameUUIDFromBytes(Codec.encode(seats));
-        acquaintances.learn(group, new Voters(seats, List.of()));
+        List<Seat> seated = seats.stream().limit(Leadership.wantedVoters(seats.size())).toList();
+        acquaintances.learn(group, new Voters(seated, List.of()));
       }
       if (group != null) {
         Voters voters = acquaintances.voters();

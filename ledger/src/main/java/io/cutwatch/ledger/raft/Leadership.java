@@ -48,7 +48,11 @@ final class Leadership {
   }
 
   static int wantedVoters(LedgerView view) {
-    return view.members().size() >= MANY_VOTERS ? MANY_VOTERS : FEW_VOTERS;
+    return wantedVoters(view.members().size());
+  }
+
+  static int wantedVoters(int members) {
+    return members >= MANY_VOTERS ? MANY_VOTERS : FEW_VOTERS;
   }
 
   synchronized CompletableFuture<Boolean> apply(Request.Apply request) throws IOException {

@@ -101,7 +101,6 @@ final class Observer implements Runnable {
     if (!silentNanos.keySet().containsAll(contacts)) {
       contacts.removeAll(silentNanos.keySet());
     }
-    Collections.shuffle(contacts);
     return contacts;
   }
 

@@ -48,6 +48,15 @@ class RaftLedgerTest extends ClusterFixture {
   }
 
   @Test
+  void ofManyFoundersOnlyFiveVote() {
+    cluster.found(7);
+    cluster.record(6, 10);
+    IntStream.range(0, 7).forEach(cluster::assertComplete);
+    IntStream.range(0, 7)
+        .forEach(node -> assertThat(cluster.node(node).status().voters()).hasSize(5));
+  }
+
+  @Test
   void aSingleNodeKeepsItsLedger() {
     cluster.found(1);
     cluster.record(0, 10);
