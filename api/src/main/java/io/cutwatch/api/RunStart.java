@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param hosts hosts that take part, besides those whose shippers the cluster knows
  * @param onlyTheseHosts the run waits for no other host, whatever shippers the cluster knows
  * @param retainMillis history older than this is trimmed once no watch needs it; null to trim none
+ * @param spread above 1, the run is checked in lanes from its start, so many of them keyed. The
+ *     cluster raises it by itself when it must
  */
 public record RunStart(
     @Nullable List<String> roster,
     List<String> hosts,
     List<WatchSpec> watches,
     boolean onlyTheseHosts,
-    @Nullable Long retainMillis) {
+    @Nullable Long retainMillis,
+    int spread) {
   public RunStart {
     hosts = Objects.requireNonNullElse(hosts, List.of());
     watches = Objects.requireNonNullElse(watches, List.of());
@@ -34,13 +37,17 @@ public record RunStart(
       List<String> hosts,
       List<WatchSpec> watches,
       boolean onlyTheseHosts) {
-    this(roster, hosts, watches, onlyTheseHosts, null);
+    this(roster, hosts, watches, onlyTheseHosts, null, 1);
+  }
+
+  public RunStart withSpread(int lanes) {
+    return new RunStart(roster, hosts, watches, onlyTheseHosts, retainMillis, lanes);
   }
 
   /** The same with this retention, or with none. */
   public RunStart retaining(@Nullable Duration retention) {
     Long millis = retention == null ? null : retention.toMillis();
-    return new RunStart(roster, hosts, watches, onlyTheseHosts, millis);
+    return new RunStart(roster, hosts, watches, onlyTheseHosts, millis, spread);
   }
 
   /** For a run whose histories all come from one host, such as a trace's. */

@@ -19,7 +19,17 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       long diskFreeBytes,
       long heapUsedBytes,
       long missingCopies,
+      List<Job> jobs,
       List<String> problems) {}
+
+  /**
+   * What one thread of a node does for a run.
+   *
+   * @param part {@code whole}, or for a spread run {@code index} or a lane, such as {@code
+   *     keys-2/8}
+   * @param behind it has not been through all of its input for some seconds
+   */
+  public record Job(String run, String part, boolean behind) {}
 
   /**
    * An application host.
@@ -31,11 +41,13 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
   /**
    * A run that is being checked.
    *
+   * @param spread 1 if each of its checkers has all of it; else its number of keyed lanes
    * @param offRoster processes that have a history, though the roster lacks them
    */
   public record Run(
       String name,
       boolean finished,
+      int spread,
       List<Watch> watches,
       List<Process> processes,
       List<String> offRoster) {}

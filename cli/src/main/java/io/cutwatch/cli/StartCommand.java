@@ -38,6 +38,13 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--watches", paramLabel = "FILE", description = "Its first watches.")
   @Nullable Path watchesFile;
 
+  @Option(
+      names = "--spread",
+      paramLabel = "N",
+      description =
+          "Check it in lanes from the start, N of them for keyed watches. A cluster does so by itself for a run that needs it.")
+  int spread = 1;
+
   @Mixin RosterOptions rosterOptions;
   @Mixin HostsOption hosts;
   @Mixin RetainOption retain;
@@ -54,7 +61,8 @@ final class StartCommand implements Callable<Integer> {
       debugger.startRun(
           run,
           new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList())
-              .retaining(retain.duration));
+              .retaining(retain.duration)
+              .withSpread(spread));
     }
     Terminal.tell("started; give each process CUTWATCH_RUN=" + run);
     return ExitStatus.OK;

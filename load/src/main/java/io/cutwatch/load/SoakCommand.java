@@ -59,6 +59,12 @@ public final class SoakCommand implements Callable<Integer> {
   private Faults faults = Faults.NONE;
 
   @Option(
+      names = "--spread",
+      paramLabel = "N",
+      description = "As for start: check the run in lanes from its start.")
+  private int spread = 1;
+
+  @Option(
       names = "--pause",
       paramLabel = "SECONDS",
       description = "Stop one watched process for this long, in the middle of the measured time.")
@@ -122,7 +128,7 @@ public final class SoakCommand implements Callable<Integer> {
     }
     Workload load = workload.toWorkload();
     Soak.Plan plan =
-        new Soak.Plan(load, stamps, perJvm, pairs, faults == Faults.NODES, pause(load));
+        new Soak.Plan(load, stamps, perJvm, spread, pairs, faults == Faults.NODES, pause(load));
     Figures figures;
     try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile, load.rate());
         Workspace workspace = scratch.open();

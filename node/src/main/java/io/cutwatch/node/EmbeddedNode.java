@@ -12,10 +12,11 @@ import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.MemoryBudget;
-import io.cutwatch.node.checking.RunChecker;
+import io.cutwatch.node.checking.Worker;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.histories.StoredHistories;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.requests.LedgerChanges;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -119,15 +121,18 @@ public final class EmbeddedNode extends LocalDebugger {
       Checkers checkers,
       Predicate<Run> ready) {
     var setting =
-        new RunChecker.Setting(
+        new Worker.Setting(
             ledger,
             histories,
             data.checkers(),
             new MemoryBudget(),
-            run -> Duration.ZERO,
-            (run, workspace) -> {},
-            false);
-    resources.add(new CheckerHost(checkers, setting, ready)).start();
+            job -> Duration.ZERO,
+            (job, workspace) -> {},
+            false,
+            null);
+    Function<Run, Set<Job>> jobs =
+        run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();
+    resources.add(new CheckerHost(checkers, setting, jobs)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var local =

@@ -7,6 +7,7 @@ import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.RunChecker;
 import io.cutwatch.node.checkpoints.Loan;
 import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
@@ -56,24 +57,24 @@ final class LocalPeer implements Peer {
   }
 
   @Override
-  public Index index(String run) {
-    return insights.index(run);
+  public Index index(Job job) {
+    return insights.index(job);
   }
 
   @Override
-  public Insight explain(Question question) {
-    return insights.answer(question);
+  public Insight explain(Job job, Question question) {
+    return insights.answer(job, question);
   }
 
   @Override
-  public Loan offer(String run) {
-    RunChecker checker = checkers.find(run);
+  public Loan offer(Job job) {
+    RunChecker checker = checkers.find(job);
     return checker == null ? Loan.NONE : checker.lender().offer();
   }
 
   @Override
-  public byte[] pages(String run, long edition, long offset) {
-    RunChecker checker = checkers.find(run);
+  public byte[] pages(Job job, long edition, long offset) {
+    RunChecker checker = checkers.find(job);
     return checker == null ? new byte[0] : checker.lender().pages(edition, offset);
   }
 

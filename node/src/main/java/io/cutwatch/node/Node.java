@@ -10,8 +10,9 @@ import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.MemoryBudget;
-import io.cutwatch.node.checking.RunChecker;
-import io.cutwatch.node.checking.Standby;
+import io.cutwatch.node.checking.Oversight;
+import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Worker;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.http.ApiRoutes;
 import io.cutwatch.node.http.DetectionStream;
@@ -20,8 +21,8 @@ import io.cutwatch.node.http.LivePage;
 import io.cutwatch.node.http.Metrics;
 import io.cutwatch.node.http.PeerRoutes;
 import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.post.PostOffice;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.waiting.Threads;
@@ -53,8 +54,9 @@ public final class Node implements AutoCloseable {
   private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
+  private final PostOffice post;
   private final CheckerHost host;
-  private final Standby standby;
+  private final Oversight oversight;
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private final AtomicBoolean serving = new AtomicBoolean();
   private boolean entered;
@@ -73,23 +75,26 @@ public final class Node implements AutoCloseable {
         new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
+    post = resources.add(new PostOffice(self, config.credential()));
+    store.divertCorrespondents(post::admit);
     var insights = new Insights(ledger, checkers, data.checkers());
     var local =
         new LocalPeer(data.root(), store, checkers, insights, () -> quorum(ledger.status()));
     Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
-    standby =
-        new Standby(self, ledger.view(), cluster::members, nodes -> peers.ask(nodes, Peer::health));
+    var plans = new Plans(self, ledger.view(), cluster::members);
+    oversight = new Oversight(ledger, plans, checkers, store, post, peers);
     var setting =
-        new RunChecker.Setting(
+        new Worker.Setting(
             ledger,
             store,
             data.checkers(),
             new MemoryBudget(),
-            standby::holdBack,
-            new Borrower(self, peers),
-            true);
-    host = resources.add(new CheckerHost(checkers, setting, standby));
+            plans::holdBack,
+            new Borrower(plans::likelyLenders, peers),
+            true,
+            post);
+    host = resources.add(new CheckerHost(checkers, setting, oversight::jobs));
 
     var changes = new LedgerChanges();
     ledger.addListener(changes);
@@ -167,6 +172,7 @@ public final class Node implements AutoCloseable {
       if (!entered) {
         membership.enter();
         store.followLedger();
+        tellPost();
         host.start();
         entered = true;
       }
@@ -175,7 +181,8 @@ public final class Node implements AutoCloseable {
         LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
       }
       if (!membership.wasRemoved()) {
-        standby.review(System.nanoTime());
+        tellPost();
+        oversight.review(System.nanoTime());
         host.clusterChanged();
       } else {
         LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.listen());
@@ -185,6 +192,14 @@ public final class Node implements AutoCloseable {
     } catch (UnavailableException e) {
       LOG.log(Level.DEBUG, "The ledger has not caught up", e);
     }
+  }
+
+  RaftLedger ledger() {
+    return ledger;
+  }
+
+  private void tellPost() {
+    post.clusterIs(Long.toHexString(ledger.view().clusterId()), stores(membership));
   }
 
   /**

@@ -35,6 +35,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Borrower;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.RemotePeer;
@@ -153,12 +154,12 @@ class ClusterTest {
         eventually(
             "a checker lends",
             () -> {
-              new Borrower(outsider, peers).accept("loan", workspace);
+              new Borrower(job -> cluster.addresses, peers).accept(Job.whole("loan"), workspace);
               return workspace.hasCheckpoint();
             });
         assertThat(detectionsOnRestoring(workspace, "loan")).isEmpty();
         for (Address node : cluster.addresses) {
-          assertThat(peers.at(node).pages("loan", 1, 0)).isEmpty();
+          assertThat(peers.at(node).pages(Job.whole("loan"), 1, 0)).isEmpty();
         }
       }
       app.clash(2);

@@ -6,6 +6,7 @@ import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.ledger.Command;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
@@ -66,6 +67,11 @@ public final class TestCluster implements AutoCloseable {
 
   void stop(int node) {
     Objects.requireNonNull(nodes.remove(node)).close();
+  }
+
+  /** As a racer does when the run outgrows its spread. */
+  void raiseSpread(String run, int spread) {
+    nodes.values().iterator().next().ledger().submit(new Command.RaiseSpread(run, spread)).join();
   }
 
   void startShipper() throws InterruptedException {

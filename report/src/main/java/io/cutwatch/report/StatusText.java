@@ -4,6 +4,8 @@ import io.cutwatch.api.Status;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster's status as plain text. Of hosts and processes it shows those furthest behind. */
 public final class StatusText {
@@ -18,6 +20,7 @@ public final class StatusText {
     for (Status.Run run : status.runs()) {
       text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
           .append(watches(run.watches()))
+          .append(run.spread() > 1 ? lanes(run, status.nodes()) : "")
           .append(processes(run.processes()))
           .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
     }
@@ -72,6 +75,24 @@ public final class StatusText {
           watch.waitingFor());
     }
     return table.text("  ");
+  }
+
+  private static String lanes(Status.Run run, List<Status.Node> nodes) {
+    Table table = new Table("node", "lanes (spread " + run.spread() + ")", "behind");
+    for (Status.Node node : nodes) {
+      List<Status.Job> jobs =
+          node.jobs().stream().filter(job -> job.run().equals(run.name())).toList();
+      String lanes = parts(jobs.stream().filter(job -> !job.part().equals("index")));
+      String behind = parts(jobs.stream().filter(Status.Job::behind));
+      if (!lanes.isEmpty() || !behind.isEmpty()) {
+        table.add(node.address(), lanes, behind);
+      }
+    }
+    return "\n" + table.text("  ");
+  }
+
+  private static String parts(Stream<Status.Job> jobs) {
+    return jobs.map(Status.Job::part).collect(Collectors.joining(" "));
   }
 
   private static String processes(List<Status.Process> processes) {

@@ -113,7 +113,7 @@ public final class Placement {
   }
 
   /** The SplitMix64 finalizer. Every shipper and store must compute the same. */
-  private static long score(Address store, long key) {
+  public static long score(Address store, long key) {
     long x = ((long) store.host().hashCode() << 32 | store.port()) + key * 0x9E3779B97F4A7C15L;
     x = (x ^ x >>> 30) * 0xBF58476D1CE4E5B9L;
     x = (x ^ x >>> 27) * 0x94D049BB133111EBL;

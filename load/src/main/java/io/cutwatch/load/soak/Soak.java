@@ -29,6 +29,7 @@ public final class Soak {
       Workload workload,
       StampKind stamps,
       int perJvm,
+      int spread,
       int pairs,
       boolean faults,
       @Nullable Pause pause) {}
@@ -91,7 +92,7 @@ public final class Soak {
   }
 
   private Trial trial(Workload workload) {
-    return new Trial(rig, workload, plan.stamps(), plan.perJvm());
+    return new Trial(rig, workload, plan.stamps(), plan.perJvm(), plan.spread());
   }
 
   /** Adds the faults, the time series and news of progress. */

@@ -99,11 +99,13 @@ public final class Trial {
   private final Workload workload;
   private final StampKind stamps;
   private final int perJvm;
+  private final int spread;
   private final Service service;
   private final Scorecard scorecard = new Scorecard();
   private @Nullable Window opening;
 
-  public Trial(Rig rig, Workload workload, StampKind stamps, int perJvm) {
+  public Trial(Rig rig, Workload workload, StampKind stamps, int perJvm, int spread) {
+    this.spread = spread;
     this.rig = rig;
     this.workload = workload;
     this.stamps = stamps;
@@ -126,7 +128,7 @@ public final class Trial {
     watches.forEach((name, condition) -> specs.add(new WatchSpec(name, condition, null)));
     List<String> roster = new Topology(workload.scale(), workload.shape()).roster();
     long diskBefore = diskBytes(debugger.status());
-    debugger.startRun(run, new RunStart(roster, rig.shippers(), specs, true));
+    debugger.startRun(run, new RunStart(roster, rig.shippers(), specs, true).withSpread(spread));
 
     try (Subscription live = debugger.follow(run, 0, detection -> receive(detection, observer))) {
       Window window = measure(service.start(workload, run, stamps, perJvm), observer);

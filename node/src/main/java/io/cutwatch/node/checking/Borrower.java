@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.node.checkpoints.Loan;
 import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.wire.Address;
@@ -10,36 +11,40 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Starts a checker from another node's checkpoint. A node that steps in, or returns with an empty
  * disk, would otherwise need a good part of the run's length to catch up.
  */
-public final class Borrower implements BiConsumer<String, Workspace> {
+public final class Borrower implements BiConsumer<Job, Workspace> {
   private static final System.Logger LOG = System.getLogger(Borrower.class.getName());
 
   /** From a checkpoint this young, catching up is no slower than borrowing. */
   private static final Duration YOUNG = Duration.ofSeconds(10);
 
-  private final Address self;
+  private final Function<Job, List<Address>> lenders;
   private final Peers peers;
 
-  public Borrower(Address self, Peers peers) {
-    this.self = self;
+  public Borrower(Function<Job, List<Address>> lenders, Peers peers) {
+    this.lenders = lenders;
     this.peers = peers;
   }
 
-  /** Leaves the workspace as it was if no node that keeps up with the run can lend. */
+  /** Leaves the workspace as it was if no node that keeps up with the job can lend. */
   @Override
-  public void accept(String run, Workspace workspace) {
+  public void accept(Job job, Workspace workspace) {
     if (workspace.isYoungerThan(YOUNG)) {
       return;
     }
-    List<Address> others = peers.addresses().stream().filter(node -> !node.equals(self)).toList();
-    for (var answer : peers.ask(others, peer -> peer.index(run)).entrySet()) {
+    for (var answer : peers.ask(lenders.apply(job), peer -> peer.index(job)).entrySet()) {
       try {
-        if (answer.getValue() == Peer.Index.OPEN && borrow(answer.getKey(), run, workspace)) {
-          LOG.log(Level.INFO, "Run {0} goes on from the checkpoint of {1}", run, answer.getKey());
+        if (answer.getValue() == Peer.Index.OPEN && borrow(answer.getKey(), job, workspace)) {
+          LOG.log(
+              Level.INFO,
+              "The work on {0} goes on from the checkpoint of {1}",
+              job.describe(),
+              answer.getKey());
           return;
         }
       } catch (IOException | RuntimeException e) {
@@ -48,13 +53,13 @@ public final class Borrower implements BiConsumer<String, Workspace> {
     }
   }
 
-  private boolean borrow(Address node, String run, Workspace workspace) throws IOException {
+  private boolean borrow(Address node, Job job, Workspace workspace) throws IOException {
     Peer lender = peers.at(node);
-    Loan loan = lender.offer(run);
+    Loan loan = lender.offer(job);
     Workspace.Checkpoint checkpoint = loan.checkpoint();
     if (checkpoint != null) {
       workspace.replace(
-          checkpoint, loan.pageBytes(), offset -> lender.pages(run, loan.edition(), offset));
+          checkpoint, loan.pageBytes(), offset -> lender.pages(job, loan.edition(), offset));
     }
     return checkpoint != null;
   }

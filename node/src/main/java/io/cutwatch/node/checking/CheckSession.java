@@ -1,7 +1,6 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
-import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
@@ -10,10 +9,8 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.node.checkpoints.Workspace;
-import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Job;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,12 +19,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One life of a run's checker, from its checkpoint or from nothing. For one thread alone. */
+/** One life of a checker, from its checkpoint or from nothing. For one thread alone. */
 final class CheckSession implements AutoCloseable {
-  private static final System.Logger LOG = System.getLogger(CheckSession.class.getName());
   private static final long LAST_COMMIT_NANOS = 1_000_000_000;
 
-  private final String run;
+  private final Job job;
+  private final Feed feed;
   private final Ledger ledger;
   private final Inbox inbox;
   private final Workspace workspace;
@@ -40,64 +37,31 @@ final class CheckSession implements AutoCloseable {
   /** A checkpoint that would skip findings if it were stored before they are committed. */
   private record Unstored(Workspace.Checkpoint checkpoint, BooleanSupplier findingsCommitted) {}
 
-  /**
-   * The store could not serve confirmed bytes. That is no fault of the checker or its checkpoint.
-   */
-  static final class HistoryUnreadable extends UncheckedIOException {
-    private static final long serialVersionUID = 1L;
-
-    HistoryUnreadable(UncheckedIOException cause) {
-      super(cause.getMessage(), cause.getCause());
-    }
-  }
-
-  CheckSession(
-      String run, RunChecker.Setting setting, Inbox inbox, Workspace workspace, long memoryBytes)
+  CheckSession(Job job, Worker.Setting setting, Inbox inbox, Feed feed, long memoryBytes)
       throws IOException {
-    this.run = run;
+    this.job = job;
     this.ledger = setting.ledger();
     this.inbox = inbox;
-    this.workspace = workspace;
+    this.feed = feed;
+    workspace = job.workspace(setting.directory());
     pages = workspace.pages();
-    outbox = new Outbox(ledger, run, setting.holdBack().apply(run), inbox::wake);
-    Histories histories = setting.histories();
-    HistorySource source =
-        (history, offset, into, length) -> {
-          try {
-            histories.read(run, history, offset, into, length);
-          } catch (UncheckedIOException e) {
-            throw new HistoryUnreadable(e);
-          }
-        };
-    checker = restoreOrStart(source, memoryBytes);
-    histories.list(run, inbox);
+    outbox = new Outbox(ledger, job.run(), setting.holdBack().apply(job), inbox::wake);
+    checker =
+        new Resumption(job, ledger.view().clusterId(), workspace, pages)
+            .restoreOrStart(
+                saved -> restore(saved, memoryBytes), () -> feed.start(pages, memoryBytes, outbox));
     inbox.repeatRun();
   }
 
-  private Checker restoreOrStart(HistorySource source, long memoryBytes) throws IOException {
-    try {
-      Workspace.Checkpoint saved = workspace.load();
-      if (saved != null && saved.cluster() == ledger.view().clusterId()) {
-        Checker restored = Checker.restore(saved.state(), source, pages, memoryBytes, outbox);
-        saved.watchIds().forEach(outbox::open);
-        return restored;
-      }
-    } catch (HistoryUnreadable e) {
-      // A store that has just restarted has yet to learn again how much is confirmed.
-      pages.close();
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      LOG.log(
-          Level.WARNING, "Run {0} is checked afresh, as its checkpoint is unusable: {1}", run, e);
-    }
-    pages.close();
-    workspace.erase();
-    return new Checker(source, pages, memoryBytes, outbox);
+  private Checker restore(Workspace.Checkpoint saved, long memoryBytes) {
+    Checker restored = feed.restore(saved.state(), pages, memoryBytes, outbox);
+    saved.watchIds().forEach(outbox::open);
+    return restored;
   }
 
   /** Does a slice of work. Returns false if there is none until the inbox is woken. */
   boolean work() throws IOException {
-    inbox.drainInto(checker);
+    feed.drainInto(checker);
     Run changed = inbox.takeRun();
     if (changed != null) {
       follow(changed);
@@ -133,8 +97,12 @@ final class CheckSession implements AutoCloseable {
   }
 
   private void add(Watch watch) {
-    outbox.open(watch.name(), watch.id());
-    checker.addWatch(watch.spec());
+    Split.placeIn(job, watch.spec())
+        .ifPresent(
+            place -> {
+              outbox.open(watch.name(), watch.id());
+              checker.addWatch(watch.spec(), place.share(), place.shares());
+            });
   }
 
   /** Does a slice of work on the questions, and returns whether there is more to do at once. */
@@ -149,13 +117,14 @@ final class CheckSession implements AutoCloseable {
   /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
   Inquiry explain(String watch) {
     if (!outbox.watchIds().containsKey(watch)) {
-      add(ledger.view().run(run).watch(watch));
+      add(ledger.view().run(job.run()).watch(watch));
     }
     return checker.explain(watch);
   }
 
-  boolean findingsCommitted() {
-    return outbox.isEmpty();
+  /** After a step that left nothing to do: it has no backlog, here or at the indexers. */
+  boolean isLevel() {
+    return outbox.isEmpty() && checker.isLevel();
   }
 
   /** Takes a checkpoint, which {@link #work} stores as soon as that is safe. */

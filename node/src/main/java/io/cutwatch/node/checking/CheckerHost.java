@@ -3,7 +3,7 @@ package io.cutwatch.node.checking;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -16,28 +16,30 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Starts and stops this node's checkers, to match the ledger and the placement. */
+/** Starts and stops this node's workers, to match the ledger and the placement. */
 public final class CheckerHost implements LedgerListener, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(CheckerHost.class.getName());
   private static final long RECONCILE_MILLIS = 500;
 
   private final Checkers checkers;
-  private final RunChecker.Setting setting;
-  private final Predicate<Run> placedHere;
+  private final Worker.Setting setting;
+  private final Function<Run, Set<Job>> placedHere;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Daemons.named("checker-host"));
   private final AtomicBoolean reconcileQueued = new AtomicBoolean();
 
   /** Stopped, but perhaps still writing a checkpoint. A workspace has one user at a time. */
-  private final Map<String, RunChecker> ending = new HashMap<>();
+  private final Map<Job, Worker> ending = new HashMap<>();
 
   private final Set<String> erased = new HashSet<>();
   private long newestVersion;
 
-  public CheckerHost(Checkers checkers, RunChecker.Setting setting, Predicate<Run> placedHere) {
+  public CheckerHost(
+      Checkers checkers, Worker.Setting setting, Function<Run, Set<Job>> placedHere) {
     this.checkers = checkers;
     this.setting = setting;
     this.placedHere = placedHere;
@@ -46,17 +48,18 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
   /**
    * Call it once the ledger has caught up: a checkpoint may be newer than a ledger that has not.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public // reconcile() logs its own failures
-  void start() {
+  @SuppressWarnings("FutureReturnValueIgnored") // reconcile() logs its own failures.
+  public void start() {
     setting.ledger().addListener(this);
     checkers.whenAsked(this::clusterChanged);
+    if (setting.post() != null) {
+      setting.post().desks().whenAsked(this::clusterChanged);
+    }
     thread.scheduleWithFixedDelay(this::reconcile, 0, RECONCILE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
   public void runChanged(String run) {
-
     clusterChanged();
   }
 
@@ -78,17 +81,21 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
         return;
       }
       newestVersion = version;
-      Set<String> wanted =
-          runs.stream().filter(this::isWanted).map(Run::name).collect(Collectors.toSet());
-      checkers.runs().stream().filter(run -> !wanted.contains(run)).forEach(this::stopChecking);
-      ending.values().removeIf(RunChecker::hasEnded);
-      wanted.removeAll(checkers.runs());
+      Set<Job> wanted = wanted(runs);
+      setting.memory().expectLanes((int) wanted.stream().filter(Job::isLane).count());
+      checkers.jobs().stream().filter(job -> !wanted.contains(job)).forEach(this::stop);
+      forgetEnded(view);
+      wanted.removeAll(checkers.jobs());
       wanted.removeAll(ending.keySet());
-      wanted.forEach(this::startChecking);
+      wanted.forEach(this::begin);
       runs.forEach(checkers::runIsNow);
+      Set<String> inUse =
+          Stream.concat(ending.keySet().stream(), checkers.jobs().stream())
+              .map(Job::run)
+              .collect(Collectors.toSet());
       for (String run : view.deletedRuns()) {
-        if (!ending.containsKey(run) && !checkers.runs().contains(run) && erased.add(run)) {
-          new Workspace(setting.directory(), run).erase();
+        if (!inUse.contains(run) && erased.add(run)) {
+          Job.eraseWorkspaces(setting.directory(), run);
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -96,24 +103,49 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
     }
   }
 
-  private boolean isWanted(Run run) {
-    // With no checkpoint to open again, explaining the run later would mean reading all of it.
-    boolean irreplaceable = !setting.checkpoints() && checkers.find(run.name()) != null;
-    return (Placement.needsChecking(run) && placedHere.test(run))
-        || checkers.isKeptOpen(run.name())
-        || irreplaceable;
+  private Set<Job> wanted(List<Run> runs) {
+    Set<Job> wanted = new HashSet<>(checkers.keptOpen());
+    if (!setting.checkpoints()) {
+      // With no checkpoint to open again, explaining the run later would mean reading all of it.
+      wanted.addAll(checkers.jobs());
+    }
+    if (setting.post() != null) {
+      setting.post().desks().askedRuns().forEach(run -> wanted.add(Job.indexing(run)));
+    }
+    for (Run run : runs.stream().filter(Placement::needsChecking).toList()) {
+      wanted.addAll(placedHere.apply(run));
+      if (run.spread() > 1) {
+        wanted.add(Job.indexing(run.name()));
+      }
+    }
+    Set<String> names = runs.stream().map(Run::name).collect(Collectors.toSet());
+    wanted.removeIf(job -> !names.contains(job.run()));
+    return wanted;
   }
 
-  private void startChecking(String run) {
-    setting.histories().mirror(run, true);
-    checkers.add(run, new RunChecker(run, setting));
+  private void begin(Job job) {
+    if (job.isWhole()) {
+      setting.histories().mirror(job.run(), true);
+    }
+    checkers.add(job.isIndexing() ? new RunIndexer(job, setting) : new RunChecker(job, setting));
   }
 
-  private void stopChecking(String run) {
-    RunChecker checker = checkers.remove(run);
-    checker.stop();
-    ending.put(run, checker);
-    setting.histories().mirror(run, false);
+  private void stop(Job job) {
+    Worker worker = checkers.remove(job);
+    worker.stop();
+    ending.put(job, worker);
+    if (job.isWhole()) {
+      setting.histories().mirror(job.run(), false);
+    }
+  }
+
+  private void forgetEnded(LedgerView view) {
+    for (Worker worker : ending.values().stream().filter(Worker::hasEnded).toList()) {
+      ending.remove(worker.job);
+      if (view.findRun(worker.job.run()).filter(worker::isOutdated).isPresent()) {
+        worker.eraseWorkspace();
+      }
+    }
   }
 
   @Override
@@ -124,9 +156,9 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
     }
     try {
       if (thread.awaitTermination(1, TimeUnit.MINUTES)) {
-        checkers.runs().forEach(this::stopChecking);
-        for (RunChecker checker : ending.values()) {
-          checker.awaitEnd();
+        checkers.jobs().forEach(this::stop);
+        for (Worker worker : ending.values()) {
+          worker.awaitEnd();
         }
       }
     } catch (InterruptedException e) {

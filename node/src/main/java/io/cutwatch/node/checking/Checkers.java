@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.store.GrowthListener;
 import java.time.Duration;
@@ -9,73 +10,99 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The checkers that are at work on this node, by run. It passes them the store's news. */
+/** The workers of this node, by job. It passes them the store's news. */
 public final class Checkers implements GrowthListener {
   private static final Duration PROGRESS_PATIENCE = Duration.ofMillis(500);
 
   /** One question mostly leads to another. */
   private static final long KEEP_OPEN_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private final Map<String, RunChecker> byRun = new ConcurrentHashMap<>();
-  private final Map<String, Long> askedNanos = new ConcurrentHashMap<>();
+  private final Map<Job, Worker> byJob = new ConcurrentHashMap<>();
+  private final Map<Job, Long> askedNanos = new ConcurrentHashMap<>();
+  private volatile Map<String, List<Worker>> readersByRun = Map.of();
   private volatile Runnable whenAsked = () -> {};
 
   @Override
   public void historyGrew(String run, long history, long length, long aliveMicros) {
-    RunChecker checker = byRun.get(run);
-    if (checker != null) {
-      checker.historyGrew(run, history, length, aliveMicros);
+    for (Worker reader : readersByRun.getOrDefault(run, List.of())) {
+      reader.historyGrew(run, history, length, aliveMicros);
     }
   }
 
   void runIsNow(Run run) {
-    RunChecker checker = byRun.get(run.name());
-    if (checker != null) {
-      checker.runIsNow(run);
-    }
+    workersOf(run.name()).forEach(worker -> worker.runIsNow(run));
   }
 
-  /** Has the run's checker kept, or started, for the sake of questions. */
-  void keepOpen(String run) {
-    askedNanos.put(run, System.nanoTime());
+  private Stream<Worker> workersOf(String run) {
+    return byJob.values().stream().filter(worker -> worker.job.run().equals(run));
+  }
+
+  /** Has the job's checker kept, or started, for the sake of questions. */
+  void keepOpen(Job job) {
+    askedNanos.put(job, System.nanoTime());
     whenAsked.run();
   }
 
-  boolean isKeptOpen(String run) {
+  Set<Job> keptOpen() {
     askedNanos.values().removeIf(asked -> System.nanoTime() - asked > KEEP_OPEN_NANOS);
-    return askedNanos.containsKey(run);
+    return Set.copyOf(askedNanos.keySet());
   }
 
   void whenAsked(Runnable action) {
     whenAsked = action;
   }
 
-  public @Nullable RunChecker find(String run) {
-    return byRun.get(run);
+  public @Nullable RunChecker find(Job job) {
+    return byJob.get(job) instanceof RunChecker checker ? checker : null;
   }
 
-  Set<String> runs() {
-    return Set.copyOf(byRun.keySet());
+  Set<Job> jobs() {
+    return Set.copyOf(byJob.keySet());
   }
 
-  void add(String run, RunChecker checker) {
-    byRun.put(run, checker);
+  void add(Worker worker) {
+    byJob.put(worker.job, worker);
+    listReaders();
   }
 
-  RunChecker remove(String run) {
-    return Objects.requireNonNull(byRun.remove(run));
+  Worker remove(Job job) {
+    Worker removed = Objects.requireNonNull(byJob.remove(job));
+    listReaders();
+    return removed;
   }
 
-  /** Empty if the run is not checked here. */
+  private void listReaders() {
+    readersByRun =
+        byJob.values().stream()
+            .filter(worker -> !worker.job.isLane())
+            .collect(Collectors.groupingBy(worker -> worker.job.run()));
+  }
+
+  /** Of every share of a watch that is checked here. */
   public List<WatchProgress> progress(String run) {
-    RunChecker checker = byRun.get(run);
-    return checker == null ? List.of() : checker.progress(PROGRESS_PATIENCE);
+    List<CompletableFuture<List<WatchProgress>>> asked =
+        workersOf(run)
+            .filter(RunChecker.class::isInstance)
+            .map(worker -> ((RunChecker) worker).progress(PROGRESS_PATIENCE))
+            .toList();
+    return asked.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+
+  /** That of the job's watch that is furthest behind; 0 if the job is not done here. */
+  public long lagBytes(Job job) {
+    RunChecker checker = find(job);
+    List<WatchProgress> watches =
+        checker == null ? List.of() : checker.progress(PROGRESS_PATIENCE).join();
+    return watches.stream().mapToLong(WatchProgress::lagBytes).max().orElse(0);
   }
 
   public List<NodeHealth.Checking> health() {
-    return byRun.values().stream().map(RunChecker::health).toList();
+    return byJob.values().stream().map(Worker::health).toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.checker.Checker;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.store.GrowthListener;
 import org.agrona.collections.Long2LongHashMap;
@@ -14,6 +13,11 @@ final class Inbox implements GrowthListener {
   private long lastInputNanos = System.nanoTime();
   private @Nullable Run run;
   private boolean runChanged;
+
+  /** Takes the news of a history. */
+  interface Reader {
+    void historyGrew(long history, long length, long aliveMicros);
+  }
 
   /** The latest state of each history that has grown. */
   private static final class Growth {
@@ -50,11 +54,16 @@ final class Inbox implements GrowthListener {
     }
   }
 
+  /** The thread is about to look at all that it could have been woken for. */
+  synchronized void awake() {
+    woken = false;
+  }
+
   /** Passes on the growth since the last call. */
-  void drainInto(Checker checker) {
+  void drainInto(Reader reader) {
     Growth taken;
     synchronized (this) {
-      woken = false;
+      awake();
       if (filling.lengths.isEmpty()) {
         return;
       }
@@ -65,8 +74,7 @@ final class Inbox implements GrowthListener {
     }
     try {
       taken.lengths.forEachLong(
-          (history, length) ->
-              checker.historyGrew(history, length, taken.aliveMicros.get(history)));
+          (history, length) -> reader.historyGrew(history, length, taken.aliveMicros.get(history)));
     } finally {
       taken.lengths.clear();
       taken.aliveMicros.clear();

@@ -8,7 +8,7 @@ import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
@@ -40,19 +40,19 @@ public final class Insights {
     this.workspaces = workspaces;
   }
 
-  public Peer.Index index(String run) {
+  public Peer.Index index(Job job) {
     NodeHealth.Checking checking =
-        checkers.health().stream().filter(c -> c.run().equals(run)).findFirst().orElse(null);
+        checkers.health().stream().filter(c -> c.job().equals(job)).findFirst().orElse(null);
     if (checking != null && checking.problem() == null) {
       return checking.behind() ? Peer.Index.BEHIND : Peer.Index.OPEN;
     }
-    return new Workspace(workspaces, run).hasCheckpoint() ? Peer.Index.SAVED : Peer.Index.NONE;
+    return job.workspace(workspaces).hasCheckpoint() ? Peer.Index.SAVED : Peer.Index.NONE;
   }
 
-  public Insight answer(Question question) {
+  public Insight answer(Job job, Question question) {
     Function<CheckSession, Inquiry> inquiry = inquiryFor(question);
     long deadlineNanos = System.nanoTime() + Question.PATIENCE.toNanos();
-    CompletableFuture<Insight> answer = open(question.run(), deadlineNanos).ask(inquiry);
+    CompletableFuture<Insight> answer = open(job, deadlineNanos).ask(inquiry);
     try {
       return answer.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
@@ -72,9 +72,9 @@ public final class Insights {
     }
   }
 
-  private RunChecker open(String run, long deadlineNanos) {
-    for (checkers.keepOpen(run); System.nanoTime() - deadlineNanos < 0; ) {
-      RunChecker checker = checkers.find(run);
+  private RunChecker open(Job job, long deadlineNanos) {
+    for (checkers.keepOpen(job); System.nanoTime() - deadlineNanos < 0; ) {
+      RunChecker checker = checkers.find(job);
       if (checker != null) {
         return checker;
       }

@@ -1,17 +1,31 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.node.peers.Job;
+
 /**
- * Shares half of the heap between the checkers of a node. A checker's share is fixed while it is
- * open, so each takes half of what is left, and the first, often the only one, gets the most.
+ * Shares half of the heap between the workers of a node. A share is fixed while its worker is open,
+ * so each takes half of what is left, and the first, often the only one, gets the most. Lanes start
+ * together, so they divide a third of the budget evenly.
  */
 public final class MemoryBudget {
   private static final long LEAST_BYTES = 16L << 20;
+  private static final long LEAST_LANE_BYTES = 4L << 20;
   private static final long MOST_BYTES = 1L << 30;
 
-  private long leftBytes = Runtime.getRuntime().maxMemory() / 2;
+  private final long allBytes = Runtime.getRuntime().maxMemory() / 2;
+  private long leftBytes = allBytes;
+  private int lanes = 1;
 
-  synchronized long take() {
-    long share = Math.min(MOST_BYTES, Math.max(LEAST_BYTES, leftBytes / 2));
+  synchronized void expectLanes(int count) {
+    lanes = Math.max(1, count);
+  }
+
+  synchronized long take(Job job) {
+    long share =
+        job.isLane()
+            ? Math.max(LEAST_LANE_BYTES, Math.min(leftBytes / 2, allBytes / 3 / lanes))
+            : Math.max(LEAST_BYTES, leftBytes / 2);
+    share = Math.min(MOST_BYTES, share);
     leftBytes -= share;
     return share;
   }

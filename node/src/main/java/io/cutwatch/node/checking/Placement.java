@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * Which nodes check a run. Each node decides for itself, with no agreement: checkers that race find
+ * Which nodes do a job. Each node decides for itself, with no agreement: checkers that race find
  * the same cuts, so a wrong decision costs only time.
  */
 public final class Placement {
@@ -41,14 +42,16 @@ public final class Placement {
     return conclusion == null || !conclusion.isFinal();
   }
 
-  /** The nodes that come before {@code self} for a run, in an order that all nodes derive alike. */
-  public static List<Address> ahead(Address self, String run, List<Address> members) {
+  /** The members by a hash of the job, which all nodes derive alike. */
+  static List<Address> ranked(Job job, List<Address> members) {
+    long key = hash(job.run() + " " + job.part());
     return members.stream()
-        .sorted(
-            Comparator.comparing(
-                node -> UUID.nameUUIDFromBytes((node + " " + run).getBytes(UTF_8))))
-        .takeWhile(node -> !node.equals(self))
+        .sorted(Comparator.comparingLong(node -> io.cutwatch.wire.Placement.score(node, key)))
         .toList();
+  }
+
+  private static long hash(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   /** Whether a node must check a run, given how the nodes ahead of it are doing. */

@@ -5,6 +5,7 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.UncheckedIOException;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -70,11 +71,13 @@ final class Questions {
         return more;
       }
       asked.answer.complete(answer);
+    } catch (CancellationException stopped) {
+      throw stopped;
     } catch (RuntimeException e) {
       asked.answer.completeExceptionally(e);
       // An inquiry changes no answer, so the checker goes on unless its own scratch file has
       // failed.
-      if (e instanceof UncheckedIOException && !(e instanceof CheckSession.HistoryUnreadable)) {
+      if (e instanceof UncheckedIOException && !(e instanceof HistoryUnreadable)) {
         throw e;
       }
     }

@@ -2,24 +2,25 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.node.checking.Placement.Standing;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Decides which runs this node checks. For a run on which it is not one of the first racers, it
- * asks the nodes ahead how they are doing, and steps in while they are down or behind.
+ * Decides which jobs this node does. For a job of which it is not one of the racers, it asks the
+ * nodes ahead how they are doing, and steps in while they are down or behind. A job that it is to
+ * give up, since the members or the spread have changed, goes on until its successors are level.
  */
-public final class Standby implements Predicate<Run> {
+final class Standby {
   /** Only so many are asked. If all of those are down, every other node steps in. */
   private static final int MAX_ASKED = 8;
 
@@ -32,80 +33,148 @@ public final class Standby implements Predicate<Run> {
   /** Stepping in again would mean catching up again. */
   private static final long STEP_OUT_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** Longer than a commit usually takes, and short beside the delay that a failure may add. */
-  private static final Duration HOLD_BACK = Duration.ofMillis(40);
+  /** A job that has been handed over does not come back, so it need not linger. */
+  private static final long HAND_OVER_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Times the square of the distance from the racers, so all who watch them add up to little. */
+  private static final long LOOK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private enum Role {
+    RACING,
+    HANDING_OVER,
+    STEPPED_IN,
+    WATCHING
+  }
+
+  /** {@code agreedNanos} is when the nodes' health was last found to agree with the role. */
+  private record Decision(Role role, long agreedNanos, boolean doubted) {}
 
   private final Address self;
   private final LedgerView ledger;
-  private final Supplier<List<Address>> members;
-  private final Function<Collection<Address>, Map<Address, NodeHealth>> ask;
-  private volatile Map<String, Decision> decisions = Map.of();
+  private final Plans plans;
+  private volatile Map<Job, Decision> decisions = Map.of();
 
-  /** {@code agreedNanos} is when the nodes' health last agreed with the decision. */
-  private record Decision(boolean check, long agreedNanos) {}
-
-  public Standby(
-      Address self,
-      LedgerView ledger,
-      Supplier<List<Address>> members,
-      Function<Collection<Address>, Map<Address, NodeHealth>> ask) {
-    this.self = self;
+  Standby(LedgerView ledger, Plans plans) {
+    this.self = plans.self();
     this.ledger = ledger;
-    this.members = members;
-    this.ask = ask;
+    this.plans = plans;
   }
 
-  @Override
-  public boolean test(Run run) {
-    Decision decision = decisions.get(run.name());
-    return ahead(run).size() < Placement.RACERS || (decision != null && decision.check());
+  /** The checking that this node should be doing for a run. */
+  Set<Job> jobs(Run run) {
+    Set<Job> jobs = new HashSet<>();
+    if (Placement.needsChecking(run)) {
+      Plan plan = plans.of(run);
+      Set<Job> unfinished = plan.split().unfinished(run);
+      unfinished.stream().filter(job -> plan.racers(job).contains(self)).forEach(jobs::add);
+      decisions.forEach(
+          (job, decision) -> {
+            boolean live = unfinished.contains(job) || isOutdated(job, run);
+            if (live && decision.role() != Role.WATCHING) {
+              jobs.add(job);
+            }
+          });
+    }
+    return jobs;
   }
 
-  /** The first racer commits at once. The others do so only if it has not done so soon. */
-  public Duration holdBack(String run) {
-    return Placement.ahead(self, run, members.get()).isEmpty() ? Duration.ZERO : HOLD_BACK;
+  private static boolean isOutdated(Job job, Run run) {
+    return job.run().equals(run.name()) && job.spread() < run.spread();
   }
 
   /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
-  public void review(long nowNanos) {
-    Map<String, List<Address>> aheadByRun = new HashMap<>();
-    for (Run run : ledger.runs()) {
-      List<Address> ahead = Placement.needsChecking(run) ? ahead(run) : List.of();
-      if (ahead.size() >= Placement.RACERS) {
-        aheadByRun.put(run.name(), ahead);
+  void review(Survey survey, long nowNanos) {
+    Map<Job, Decision> revised = new HashMap<>();
+    List<Runnable> judgements = new ArrayList<>();
+    for (Run run : ledger.runs().stream().filter(Placement::needsChecking).toList()) {
+      Plan plan = plans.of(run);
+      for (Job job : plan.split().unfinished(run)) {
+        Decision last = decisions.getOrDefault(job, new Decision(Role.WATCHING, nowNanos, false));
+        int rank = plan.rank(job, self);
+        if (rank < Placement.RACERS) {
+          revised.put(job, new Decision(Role.RACING, nowNanos, false));
+        } else if (isDue(last, rank - Placement.RACERS, nowNanos)) {
+          List<Address> ahead = plan.ranking(job).subList(0, Math.min(rank, MAX_ASKED));
+          survey.expect(plan.racers(job));
+          judgements.add(() -> revised.put(job, judge(job, last, ahead, survey, nowNanos)));
+        } else {
+          revised.put(job, last);
+        }
       }
+      decisions.forEach(
+          (job, last) -> {
+            if (isOutdated(job, run) && last.role() != Role.WATCHING) {
+              List<Job> heirs = heirs(job, run, plan.split());
+              heirs.forEach(heir -> survey.expect(plan.racers(heir)));
+              judgements.add(
+                  () -> revised.put(job, judgeOutdated(job, last, heirs, plan, survey, nowNanos)));
+            }
+          });
     }
-    Map<Address, NodeHealth> health =
-        ask.apply(aheadByRun.values().stream().flatMap(List::stream).collect(Collectors.toSet()));
-    Map<String, Decision> revised = new HashMap<>();
-    aheadByRun.forEach(
-        (run, ahead) -> {
-          List<Placement.Standing> standings =
-              ahead.stream().map(node -> standing(health.get(node), run)).toList();
-          boolean needed = Placement.mustCheck(standings);
-          Decision last = decisions.getOrDefault(run, new Decision(false, nowNanos));
-          long stepInNanos =
-              standings.contains(Placement.Standing.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
-          long delayNanos = needed ? stepInNanos : STEP_OUT_NANOS;
-          boolean adopt = needed == last.check() || nowNanos - last.agreedNanos() >= delayNanos;
-          revised.put(run, adopt ? new Decision(needed, nowNanos) : last);
-        });
+    judgements.forEach(Runnable::run);
     decisions = revised;
   }
 
-  private List<Address> ahead(Run run) {
-    return Placement.ahead(self, run.name(), members.get()).stream().limit(MAX_ASKED).toList();
+  private static boolean isDue(Decision last, long distance, long nowNanos) {
+    return last.role() != Role.WATCHING
+        || last.doubted()
+        || nowNanos - last.agreedNanos() >= distance * distance * LOOK_NANOS;
   }
 
-  private static Placement.Standing standing(@Nullable NodeHealth node, String run) {
-    if (node == null || !node.quorum().inTouch() || node.store().problem() != null) {
-      return Placement.Standing.DOWN;
+  private static Decision judge(
+      Job job, Decision last, List<Address> ahead, Survey survey, long nowNanos) {
+    List<Standing> standings = survey.standings(job, ahead.subList(0, Placement.RACERS));
+    if (Collections.frequency(standings, Standing.KEEPING_UP) < Placement.RACERS) {
+      standings = survey.standings(job, ahead);
     }
-    NodeHealth.Checking checking = node.checking(run);
-    if (checking != null && checking.problem() != null) {
-      return Placement.Standing.DOWN;
+    boolean needed = Placement.mustCheck(standings);
+    boolean covered = Collections.frequency(standings, Standing.KEEPING_UP) >= Placement.RACERS;
+    long stepInNanos = standings.contains(Standing.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+    return switch (last.role()) {
+      case WATCHING -> move(last, Role.WATCHING, needed, Role.STEPPED_IN, stepInNanos, nowNanos);
+      case STEPPED_IN ->
+          move(last, Role.STEPPED_IN, !needed, Role.WATCHING, STEP_OUT_NANOS, nowNanos);
+      case RACING, HANDING_OVER ->
+          move(last, Role.HANDING_OVER, covered, Role.WATCHING, HAND_OVER_NANOS, nowNanos);
+    };
+  }
+
+  /** The jobs of the present split that take over the watches of an earlier one. */
+  private static List<Job> heirs(Job outdated, Run run, Split split) {
+    return run.watches().stream()
+        .filter(Placement::needsChecking)
+        .filter(watch -> Split.placeIn(outdated, watch.spec()).isPresent())
+        .map(Watch::name)
+        .flatMap(watch -> split.jobsOf(watch).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** One that cannot keep up itself would only take the processor from its heirs. */
+  private Decision judgeOutdated(
+      Job job, Decision last, List<Job> heirs, Plan plan, Survey survey, long nowNanos) {
+    boolean covered =
+        heirs.stream()
+            .allMatch(
+                heir -> survey.standings(heir, plan.racers(heir)).contains(Standing.KEEPING_UP));
+    boolean useful = survey.standings(job, List.of(self)).contains(Standing.KEEPING_UP);
+    long delayNanos = covered ? HAND_OVER_NANOS : STEP_OUT_NANOS;
+    return move(last, Role.HANDING_OVER, covered || !useful, Role.WATCHING, delayNanos, nowNanos);
+  }
+
+  /** Moves to the next role once there has been cause for so long. */
+  private static Decision move(
+      Decision last, Role role, boolean cause, Role next, long delayNanos, long nowNanos) {
+    if (!cause) {
+      return new Decision(role, nowNanos, false);
     }
-    boolean keepsUp = checking != null && !checking.behind() && node.store().missingCopies() == 0;
-    return keepsUp ? Placement.Standing.KEEPING_UP : Placement.Standing.BEHIND;
+    // A node that looks seldom cannot tell for how long there has been cause.
+    long sinceNanos =
+        last.doubted()
+            ? last.agreedNanos()
+            : Math.max(last.agreedNanos() - nowNanos, -LOOK_NANOS / 2) + nowNanos;
+    return nowNanos - sinceNanos >= delayNanos
+        ? new Decision(next, nowNanos, false)
+        : new Decision(role, sinceNanos, true);
   }
 }

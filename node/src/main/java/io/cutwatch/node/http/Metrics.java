@@ -44,6 +44,11 @@ public final class Metrics implements Routes {
         gauges.add("node_disk_free_bytes", "Disk that is left", labels, node.diskFreeBytes());
         gauges.add("node_heap_used_bytes", "Heap in use", labels, node.heapUsedBytes());
         gauges.add("node_missing_copies", "Histories that it lacks", labels, node.missingCopies());
+        for (Status.Job job : node.jobs()) {
+          Labels of = labels.add("run", job.run()).add("part", job.part());
+          gauges.add(
+              "job_behind", "1 if a checker, lane or indexer is behind", of, job.behind() ? 1 : 0);
+        }
       }
     }
     for (Status.Host host : status.hosts()) {
@@ -57,6 +62,11 @@ public final class Metrics implements Routes {
   }
 
   private static void addRun(Status.Run run, Gauges gauges) {
+    gauges.add(
+        "run_spread",
+        "Its keyed lanes; 1 if it is not spread",
+        Labels.of("run", run.name()),
+        run.spread());
     gauges.add(
         "run_off_roster",
         "Processes that its roster lacks",

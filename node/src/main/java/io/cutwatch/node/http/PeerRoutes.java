@@ -4,8 +4,10 @@ import static io.cutwatch.node.http.Routes.answer;
 import static io.cutwatch.node.http.Routes.text;
 
 import io.cutwatch.ledger.Codec;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
 
 /** What nodes ask each other. {@code RemotePeer} is the other end. */
 public final class PeerRoutes implements Routes {
@@ -19,17 +21,18 @@ public final class PeerRoutes implements Routes {
   public void addTo(RoutesConfig routes) {
     routes.get("/peer/health", request -> answer(request, local.health()));
     routes.get("/peer/hosts", request -> answer(request, local.hosts()));
-    routes.get("/peer/index", request -> answer(request, local.index(text(request, "run"))));
+    routes.get("/peer/index", request -> answer(request, local.index(job(request))));
     routes.get(
-        "/peer/explain", request -> answer(request, local.explain(Routes.question(request))));
-    routes.get("/peer/loan", request -> answer(request, local.offer(text(request, "run"))));
+        "/peer/explain",
+        request -> answer(request, local.explain(job(request), Routes.question(request))));
+    routes.get("/peer/loan", request -> answer(request, local.offer(job(request))));
     routes.get(
         "/peer/pages",
         request ->
             answer(
                 request,
                 local.pages(
-                    text(request, "run"),
+                    job(request),
                     Routes.number(request, "edition", 0),
                     Routes.number(request, "offset", 0))));
     // In the ledger's form, which writes the gaps that all watches share only once.
@@ -39,5 +42,10 @@ public final class PeerRoutes implements Routes {
     routes.get(
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
     routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
+  }
+
+  private static Job job(Context request) {
+    int spread = Routes.count(request, "spread", 1);
+    return new Job(text(request, "run"), spread, spread > 1 ? text(request, "lane") : "");
   }
 }

@@ -24,14 +24,14 @@ public record NodeHealth(
   }
 
   /**
-   * One of its checkers.
+   * One of its workers.
    *
    * @param behind it has not been through all of its input for some seconds
    * @param failures how often it has failed since it last got through its input
    */
-  public record Checking(String run, boolean behind, @Nullable String problem, int failures) {}
+  public record Checking(Job job, boolean behind, @Nullable String problem, int failures) {}
 
-  public @Nullable Checking checking(String run) {
-    return checkers.stream().filter(checker -> checker.run().equals(run)).findFirst().orElse(null);
+  public @Nullable Checking checking(Job job) {
+    return checkers.stream().filter(checker -> checker.job().equals(job)).findFirst().orElse(null);
   }
 }

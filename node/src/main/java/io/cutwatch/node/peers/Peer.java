@@ -11,7 +11,7 @@ public interface Peer {
   /** A history as far as this node has it. */
   record Held(long history, String process, long length, long aliveMicros) {}
 
-  /** What it has of a run's index, from the most to the least ready for a question. */
+  /** What it has of a job's checker, from the most to the least ready for a question. */
   enum Index {
     OPEN,
     BEHIND,
@@ -25,16 +25,16 @@ public interface Peer {
   /** The shippers that are connected to it. */
   List<StoreStatus.Host> hosts();
 
-  Index index(String run);
+  Index index(Job job);
 
-  /** Opens the run's checker if it must: from its checkpoint or, with none, from nothing. */
-  Insight explain(Question question);
+  /** Opens the job's checker if it must: from its checkpoint or, with none, from nothing. */
+  Insight explain(Job job, Question question);
 
-  /** A fresh checkpoint of the run, if the node is checking it. */
-  Loan offer(String run);
+  /** A fresh checkpoint of the job, if the node is doing it. */
+  Loan offer(Job job);
 
   /** As {@code Lender.pages}. */
-  byte[] pages(String run, long edition, long offset);
+  byte[] pages(Job job, long edition, long offset);
 
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);

@@ -26,7 +26,8 @@ public record Question(String run, @Nullable String watch, long detection, List<
     processes = processes.stream().map(name -> Names.normalize(name, "a process name")).toList();
   }
 
-  String target(String path) {
-    return HttpNode.explainTarget(path, run, watch, detection, processes);
+  String target(String path, Job job) {
+    String ofJob = HttpNode.target("", "spread", job.spread(), "lane", job.lane());
+    return HttpNode.explainTarget(path, run, watch, detection, processes) + ofJob.replace('?', '&');
   }
 }

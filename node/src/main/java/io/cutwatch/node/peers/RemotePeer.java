@@ -33,26 +33,24 @@ public final class RemotePeer implements Peer {
   }
 
   @Override
-  public Index index(String run) {
-    return get(Index.class, HttpNode.target("/peer/index", "run", run));
+  public Index index(Job job) {
+    return get(Index.class, job.target("/peer/index"));
   }
 
   @Override
-  public Insight explain(Question question) {
-    return get(Insight.class, question.target("/peer/explain"), Question.PATIENCE.plus(SILENCE));
+  public Insight explain(Job job, Question question) {
+    String target = question.target("/peer/explain", job);
+    return get(Insight.class, target, Question.PATIENCE.plus(SILENCE));
   }
 
   @Override
-  public Loan offer(String run) {
-    return get(
-        Loan.class, HttpNode.target("/peer/loan", "run", run), Lender.PATIENCE.plus(SILENCE));
+  public Loan offer(Job job) {
+    return get(Loan.class, job.target("/peer/loan"), Lender.PATIENCE.plus(SILENCE));
   }
 
   @Override
-  public byte[] pages(String run, long edition, long offset) {
-    return get(
-        byte[].class,
-        HttpNode.target("/peer/pages", "run", run, "edition", edition, "offset", offset));
+  public byte[] pages(Job job, long edition, long offset) {
+    return get(byte[].class, job.target("/peer/pages", "edition", edition, "offset", offset));
   }
 
   @Override

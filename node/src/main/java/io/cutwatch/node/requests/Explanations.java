@@ -6,7 +6,8 @@ import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Insight;
-import io.cutwatch.node.checking.Placement;
+import io.cutwatch.node.checking.Plan;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
@@ -14,13 +15,18 @@ import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Gets an explanation from whichever node has the run's index closest to hand. */
+/** Gets an explanation from whichever node has the checker for it closest to hand. */
 final class Explanations {
+  /** With the patience of the last share asked, still less than a client waits. */
+  private static final Duration SHARES_PATIENCE = Duration.ofSeconds(2);
+
   private final Peers peers;
   private final Reports reports;
 
@@ -30,10 +36,11 @@ final class Explanations {
   }
 
   Explanation of(Run run, Question question) {
+    var plan = new Plan(run, peers.addresses());
     String watch = question.watch();
     if (watch != null) {
       String name = run.watch(watch).name();
-      Insight insight = ask(question);
+      Insight insight = askShares(plan, name, question);
       WatchReport report =
           reports.report(run.name(), 0).watches().stream()
               .filter(each -> each.name().equals(name))
@@ -45,26 +52,46 @@ final class Explanations {
       throw new BadInputException(
           "run " + Names.excerpt(run.name()) + " has no detection " + question.detection());
     }
-    Insight insight = ask(question);
+    Insight insight = ask(plan, anyJob(run, plan), question);
     var latest = new Reported(question.detection(), Objects.requireNonNull(insight.detection()));
     return new Explanation(latest, null, insight.parts(), insight.excerpt());
   }
 
-  private Insight ask(Question question) {
-    if (peers.local().index(question.run()) == Peer.Index.OPEN) {
-      return peers.local().explain(question);
+  /** Each share of a keyed watch knows only the near misses of its own keys. */
+  private Insight askShares(Plan plan, String watch, Question question) {
+    Iterator<Job> shares = plan.split().jobsOf(watch).iterator();
+    long startNanos = System.nanoTime();
+    Insight insight;
+    do {
+      insight = ask(plan, shares.next(), question);
+    } while (insight.excerpt() == null
+        && shares.hasNext()
+        && System.nanoTime() - startNanos < SHARES_PATIENCE.toNanos());
+    return insight;
+  }
+
+  /** Any checker can explain a detection, even one with no watches. Keyed lanes are the busiest. */
+  private static Job anyJob(Run run, Plan plan) {
+    return plan.split().jobs().stream()
+        .min(Comparator.comparing(plan.split()::isKeyed))
+        .orElse(new Job(run.name(), run.spread(), run.spread() > 1 ? "questions" : ""));
+  }
+
+  private Insight ask(Plan plan, Job job, Question question) {
+    if (peers.local().index(job) == Peer.Index.OPEN) {
+      return peers.local().explain(job, question);
     }
     List<Address> members = peers.addresses();
-    Map<Address, Peer.Index> indexes = peers.ask(members, peer -> peer.index(question.run()));
+    Map<Address, Peer.Index> indexes = peers.ask(members, peer -> peer.index(job));
     // Among equals, a racer: the others may have stepped in for only a part of the run.
     Address best =
         indexes.keySet().stream()
             .min(
                 Comparator.comparing((Address node) -> Objects.requireNonNull(indexes.get(node)))
-                    .thenComparing(node -> Placement.ahead(node, question.run(), members).size()))
+                    .thenComparing(node -> plan.rank(job, node)))
             .orElseThrow(() -> new UnavailableException("no node answers"));
     try {
-      return peers.at(best).explain(question);
+      return peers.at(best).explain(job, question);
     } catch (UncheckedIOException e) {
       throw new UnavailableException(best + ": " + e.getMessage());
     }

@@ -17,11 +17,13 @@ import io.cutwatch.api.Subscription;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
@@ -35,10 +37,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,10 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void startRun(String run, RunStart start) {
+    checkRange("the spread", start.spread(), 0, Run.MAX_SPREAD);
+    if (start.spread() > 1 && start.retainMillis() != null) {
+      throw new BadInputException("a spread run cannot be trimmed: give a spread or a retention");
+    }
     commit(
         new Command.StartRun(
             run,
@@ -89,6 +96,9 @@ public class LocalDebugger implements Debugger {
             nowMicros(),
             start.onlyTheseHosts(),
             start.retainMillis()));
+    if (start.spread() > 1) {
+      Threads.await(ledger.submit(new Command.RaiseSpread(run, start.spread())), WRITE_PATIENCE);
+    }
   }
 
   @Override
@@ -186,17 +196,22 @@ public class LocalDebugger implements Debugger {
 
   /** Throws if waiting for the run's verdicts is of no use. */
   protected void failIfHopeless(String run) {
-    NodeHealth.Checking here = peers.local().health().checking(run);
+    NodeHealth.Checking here = peers.local().health().checking(Job.whole(run));
     if (here != null && here.failures() < HOPELESS_FAILURES) {
       return;
     }
-    List<NodeHealth.Checking> checkers =
+    int spread = ledger.view().run(run).spread();
+    Map<Job, List<NodeHealth.Checking>> byJob =
         peers.ask(peers.addresses(), Peer::health).values().stream()
-            .map(node -> node.checking(run))
-            .filter(Objects::nonNull)
-            .toList();
-    if (!checkers.isEmpty() && checkers.stream().allMatch(c -> c.failures() >= HOPELESS_FAILURES)) {
-      throw new DebuggerException("run " + Names.excerpt(run) + ": " + checkers.get(0).problem());
+            .flatMap(node -> node.checkers().stream())
+            .filter(c -> c.job().run().equals(run))
+            .filter(c -> c.job().isIndexing() || c.job().spread() == spread)
+            .collect(Collectors.groupingBy(NodeHealth.Checking::job));
+    for (List<NodeHealth.Checking> rivals : byJob.values()) {
+      if (rivals.stream().allMatch(c -> c.failures() >= HOPELESS_FAILURES)) {
+        throw new DebuggerException(
+            rivals.get(0).job().describe() + ": " + rivals.get(0).problem());
+      }
     }
   }
 

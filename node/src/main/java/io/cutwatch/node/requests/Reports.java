@@ -15,6 +15,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class Reports {
   }
 
   private Map<String, WatchProgress> progress(String run) {
-    NodeHealth.Checking here = peers.local().health().checking(run);
+    NodeHealth.Checking here = peers.local().health().checking(Job.whole(run));
     boolean allHere = here != null && !here.behind() && ledger.run(run).spread() == 1;
     return peers.progress(run, allHere ? List.of(peers.self()) : peers.addresses());
   }

@@ -7,20 +7,26 @@ import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Placement;
+import io.cutwatch.node.checking.Split;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.store.StoreStatus;
-import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the cluster's status from its nodes. It needs no majority. */
 final class StatusSurvey {
+  private static final Comparator<Status.Job> JOB_ORDER =
+      Comparator.comparing(Status.Job::run).thenComparing(Status.Job::part);
+
   private final LedgerView ledger;
   private final Peers peers;
   private final Map<Address, NodeHealth> health;
@@ -45,7 +51,8 @@ final class StatusSurvey {
   private Status.Node node(Address address) {
     NodeHealth node = health.get(address);
     if (node == null) {
-      return new Status.Node(address.toString(), false, false, 0, 0, 0, 0, List.of("no answer"));
+      return new Status.Node(
+          address.toString(), false, false, 0, 0, 0, 0, List.of(), List.of("no answer"));
     }
     List<String> problems = new ArrayList<>();
     if (!node.quorum().inTouch()) {
@@ -59,7 +66,7 @@ final class StatusSurvey {
     }
     for (NodeHealth.Checking checker : node.checkers()) {
       if (checker.problem() != null) {
-        problems.add("run " + Names.excerpt(checker.run()) + ": " + checker.problem());
+        problems.add(checker.job().describe() + ": " + checker.problem());
       }
     }
     return new Status.Node(
@@ -70,7 +77,12 @@ final class StatusSurvey {
         node.diskFreeBytes(),
         node.heapUsedBytes(),
         node.store().missingCopies(),
+        node.checkers().stream().map(StatusSurvey::job).sorted(JOB_ORDER).toList(),
         problems);
+  }
+
+  private static Status.Job job(NodeHealth.Checking worker) {
+    return new Status.Job(worker.job().run(), worker.job().part(), worker.behind());
   }
 
   private List<Status.Host> hosts() {
@@ -85,19 +97,29 @@ final class StatusSurvey {
   }
 
   private Status.Run run(Run run) {
-    List<Address> checkers =
-        health.entrySet().stream()
-            .filter(node -> node.getValue().checking(run.name()) != null)
-            .map(Map.Entry::getKey)
-            .toList();
+    var split = new Split(run);
+    List<Address> checkers = nodesDoing(job -> job.run().equals(run.name()) && !job.isIndexing());
     Map<String, WatchProgress> progress = peers.progress(run.name(), checkers);
     List<Peer.Held> histories = peers.histories(run.name(), health.keySet());
     return new Status.Run(
         run.name(),
         run.facts().finished(),
-        run.watches().stream().map(w -> watch(w, checkers, progress.get(w.name()))).toList(),
+        run.spread(),
+        run.watches().stream()
+            .map(
+                w -> watch(w, nodesDoing(split.jobsOf(w.name())::contains), progress.get(w.name())))
+            .toList(),
         histories.stream().map(StatusSurvey::process).toList(),
         run.facts().offRoster(histories.stream().map(Peer.Held::process)));
+  }
+
+  private List<Address> nodesDoing(Predicate<Job> wanted) {
+    return health.entrySet().stream()
+        .filter(
+            node ->
+                node.getValue().checkers().stream().map(NodeHealth.Checking::job).anyMatch(wanted))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static Status.Watch watch(

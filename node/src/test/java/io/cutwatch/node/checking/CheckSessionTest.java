@@ -15,6 +15,7 @@ import io.cutwatch.node.TestCluster;
 import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
@@ -146,14 +147,16 @@ class CheckSessionTest {
     var inbox = new Inbox();
     inbox.runIsNow(ledger.view().run("r"));
     var setting =
-        new RunChecker.Setting(
+        new Worker.Setting(
             ledger,
             histories,
             root,
             new MemoryBudget(),
-            run -> Duration.ZERO,
-            (run, workspace) -> {},
-            true);
-    return new CheckSession("r", setting, inbox, workspace, 16 << 20);
+            job -> Duration.ZERO,
+            (job, workspace) -> {},
+            true,
+            null);
+    return new CheckSession(
+        Job.whole("r"), setting, inbox, new StoreFeed("r", histories, inbox), 16 << 20);
   }
 }

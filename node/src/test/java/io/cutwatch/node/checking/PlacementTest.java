@@ -4,39 +4,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The nodes' decisions, on a made-up clock and made-up health. */
 class PlacementTest {
-  private static final List<Address> NODES =
-      IntStream.range(0, 5).mapToObj(i -> new Address(Address.LOOPBACK, 7000 + 3 * i)).toList();
+  private static final Job WHOLE = Job.whole("r");
+  private static final WatchSpec KEYED = new WatchSpec("w", "f[$k]@$x AND f[$k]@$y", null);
 
   private final LocalLedger ledger = LocalLedger.inMemory();
-  private final Map<Address, NodeHealth> health = new HashMap<>();
+  private final List<Address> members = new ArrayList<>();
   private final Map<Address, Standby> standbys = new HashMap<>();
-  private final List<Address> ranked =
-      NODES.stream()
-          .sorted(Comparator.comparingInt(node -> Placement.ahead(node, "r", NODES).size()))
-          .toList();
+  private final Map<Address, Spreader> spreaders = new HashMap<>();
+  private final Set<Address> down = new HashSet<>();
+  private BiPredicate<Address, Job> behind = (node, job) -> false;
+  private List<Address> ranked;
+  private int histories;
+  private long lagBytes;
+  private long lagGrowth;
+  private int questions;
   private long nowNanos;
 
   @BeforeEach
   void startRun() {
-    var watch = new WatchSpec("w", "f@a", null);
-    ledger.submit(new Command.StartRun("r", null, List.of(), List.of(watch), 0)).join();
-    for (Address node : NODES) {
-      standbys.put(node, new Standby(node, ledger.view(), () -> NODES, asked -> health));
-      health.put(node, health(false));
-    }
+    ledger.submit(new Command.StartRun("r", null, List.of(), List.of(KEYED), 0)).join();
+    join(5);
+    ranked = plan().ranking(WHOLE);
   }
 
   @Test
@@ -46,45 +53,188 @@ class PlacementTest {
 
   @Test
   void theNextNodeCoversUntilARacerHasCaughtUpAgain() {
-    health.remove(ranked.get(0));
+    down.add(ranked.get(0));
     assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
-    health.put(ranked.get(0), health(true));
+    down.clear();
+    behind = (node, job) -> node.equals(ranked.get(0));
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
-    health.put(ranked.get(0), health(false));
+    behind = (node, job) -> false;
     assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
     assertThat(checkersAfter(60)).containsExactly(0, 1);
   }
 
   @Test
   void racersThatStartSlowlyAreGivenTime() {
-    NODES.forEach(node -> health.put(node, health(true)));
+    behind = (node, job) -> true;
     assertThat(checkersAfter(10)).containsExactly(0, 1);
   }
 
   @Test
-  void aRunTooHeavyForAnyNodeDoesNotSpreadToAll() {
-    NODES.forEach(node -> health.put(node, health(true)));
+  void aRunTooHeavyForAnyNodeIsNotTakenUpByAll() {
+    behind = (node, job) -> true;
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
   }
 
-  private List<Integer> checkersAfter(int seconds) {
+  @Test
+  void theLastNodeStepsInWhenAllOthersAreDown() {
+    down.addAll(ranked.subList(0, 4));
+    assertThat(checkersAfter(8)).contains(4);
+  }
+
+  @Test
+  void keyedLanesAreDealtEvenly() {
+    raise(30);
+    join(15);
+    for (Address node : members) {
+      assertThat(jobs(node)).hasSize(3);
+    }
+  }
+
+  @Test
+  void aLargeClusterAsksAboutEachLaneOnlyAFewTimesASecond() {
+    raise(10);
+    join(95);
+    pass(2);
+    questions = 0;
+    pass(10);
+    assertThat(questions).isBetween(100, 100 * 8);
+  }
+
+  @Test
+  void aLaneStaysWhereItWasUntilItsNewRacersAreLevel() {
+    raise(10);
+    pass(1);
+    Map<Address, Set<Job>> before = new HashMap<>();
+    members.forEach(node -> before.put(node, jobs(node)));
+    join(15);
+    behind = (node, job) -> !before.getOrDefault(node, Set.of()).contains(job);
+    pass(60);
+    before.forEach((node, lanes) -> assertThat(jobs(node)).containsAll(lanes));
+    behind = (node, job) -> false;
+    pass(20);
+    members.forEach(node -> assertThat(jobs(node)).hasSize(1));
+  }
+
+  @Test
+  void theOldSplitRacesOnUntilEveryNewLaneIsLevel() {
+    pass(1);
+    raise(3);
+    Job last = plan().split().jobs().get(2);
+    behind = (node, job) -> job.equals(last);
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+    behind = (node, job) -> false;
+    assertThat(checkersAfter(5)).isEmpty();
+  }
+
+  @Test
+  void anOldSplitThatCannotKeepUpMakesWay() {
+    pass(1);
+    raise(3);
+    behind = (node, job) -> true;
+    assertThat(checkersAfter(20)).isEmpty();
+  }
+
+  @Test
+  void aRunIsSpreadOnceAndNotWhileItsProcessesAreStillStarting() {
+    histories = 1_500;
+    pass(10);
+    for (; histories < 9_000; histories += 1_500) {
+      pass(1);
+      assertThat(run().spread()).isEqualTo(1);
+    }
+    pass(4);
+    assertThat(run().spread()).isEqualTo(8);
+  }
+
+  @Test
+  void aLongRosterSpreadsARunAtOnce() {
+    List<String> roster = IntStream.range(0, 3_000).mapToObj(i -> "p" + i).toList();
+    ledger.submit(new Command.StartRun("long", roster, List.of(), List.of(KEYED), 0)).join();
+    pass(1);
+    assertThat(ledger.view().run("long").spread()).isEqualTo(3);
+  }
+
+  @Test
+  void aRunIsSpreadOnlyIfBothRacersLoseGroundAndOnlyAsFarAsThereAreCores() {
+    behind = (node, job) -> true;
+    lagBytes = 1_000;
+    lagGrowth = -1;
+    pass(100);
+    behind = (node, job) -> node.equals(ranked.get(0));
+    lagGrowth = 1;
+    pass(100);
+    assertThat(run().spread()).isEqualTo(1);
+    behind = (node, job) -> true;
+    pass(25);
+    assertThat(run().spread()).isEqualTo(2);
+    pass(300);
+    assertThat(run().spread()).isEqualTo(8);
+  }
+
+  private void join(int count) {
+    for (int i = 0; i < count; i++) {
+      var node = new Address(Address.LOOPBACK, 7000 + 3 * members.size());
+      members.add(node);
+      var plans = new Plans(node, ledger.view(), () -> List.copyOf(members));
+      standbys.put(node, new Standby(ledger.view(), plans));
+      var gauges = new Spreader.Gauges(8, run -> histories, job -> lagBytes);
+      spreaders.put(node, new Spreader(ledger, plans, gauges));
+    }
+  }
+
+  private void raise(int spread) {
+    ledger.submit(new Command.RaiseSpread("r", spread)).join();
+  }
+
+  private Run run() {
+    return ledger.view().run("r");
+  }
+
+  private Plan plan() {
+    return new Plan(run(), members);
+  }
+
+  private Set<Job> jobs(Address node) {
+    return standbys.get(node).jobs(run());
+  }
+
+  private void pass(int seconds) {
     for (int i = 0; i < seconds; i++) {
       nowNanos += Duration.ofSeconds(1).toNanos();
-      standbys.values().forEach(standby -> standby.review(nowNanos));
+      lagBytes += lagGrowth;
+      Map<Address, NodeHealth> health = new HashMap<>();
+      members.stream().filter(n -> !down.contains(n)).forEach(n -> health.put(n, health(n)));
+      for (Address node : members) {
+        var survey =
+            new Survey(
+                asked -> {
+                  questions += asked.size();
+                  return health;
+                });
+        standbys.get(node).review(survey, nowNanos);
+        List<Job> late = jobs(node).stream().filter(job -> behind.test(node, job)).toList();
+        spreaders.get(node).review(late, survey, nowNanos);
+      }
     }
-    return standbys.entrySet().stream()
-        .filter(node -> node.getValue().test(ledger.view().run("r")))
-        .map(node -> ranked.indexOf(node.getKey()))
+  }
+
+  private List<Integer> checkersAfter(int seconds) {
+    pass(seconds);
+    return members.stream()
+        .filter(node -> jobs(node).contains(WHOLE))
+        .map(ranked::indexOf)
         .sorted()
         .toList();
   }
 
-  private static NodeHealth health(boolean behind) {
+  private NodeHealth health(Address node) {
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, ""),
         0,
         0,
         new NodeHealth.Store(0, 0, null),
-        List.of(new NodeHealth.Checking("r", behind, null, 0)));
+        jobs(node).stream()
+            .map(job -> new NodeHealth.Checking(job, behind.test(node, job), null, 0))
+            .toList());
   }
 }

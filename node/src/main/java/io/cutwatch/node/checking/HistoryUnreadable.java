@@ -1,0 +1,25 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.node.histories.Histories;
+import java.io.UncheckedIOException;
+
+/** The store could not serve confirmed bytes. That is no fault of the reader or its checkpoint. */
+final class HistoryUnreadable extends UncheckedIOException {
+  private static final long serialVersionUID = 1L;
+
+  private HistoryUnreadable(UncheckedIOException cause) {
+    super(cause.getMessage(), cause.getCause());
+  }
+
+  /** A source whose failures can be told from those of the scratch file. */
+  static HistorySource thrownBy(Histories histories, String run) {
+    return (history, offset, into, length) -> {
+      try {
+        histories.read(run, history, offset, into, length);
+      } catch (UncheckedIOException e) {
+        throw new HistoryUnreadable(e);
+      }
+    };
+  }
+}

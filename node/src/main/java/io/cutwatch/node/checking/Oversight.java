@@ -1,0 +1,70 @@
+package io.cutwatch.node.checking;
+
+import static io.cutwatch.wire.Placement.COPIES;
+
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.post.PostOffice;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A cluster node's round of looking at how checking goes: who must step in, and what to spread. */
+public final class Oversight {
+  private final Checkers checkers;
+  private final Histories histories;
+  private final PostOffice post;
+  private final Peers peers;
+  private final Standby standby;
+  private final Spreader spreader;
+
+  public Oversight(
+      Ledger ledger,
+      Plans plans,
+      Checkers checkers,
+      Histories histories,
+      PostOffice post,
+      Peers peers) {
+    this.checkers = checkers;
+    this.histories = histories;
+    this.post = post;
+    this.peers = peers;
+    standby = new Standby(ledger.view(), plans);
+    int cores = Runtime.getRuntime().availableProcessors();
+    spreader =
+        new Spreader(
+            ledger, plans, new Spreader.Gauges(cores, this::histories, checkers::lagBytes));
+  }
+
+  /** The checking that this node should be doing for a run. Any thread may ask. */
+  public Set<Job> jobs(Run run) {
+    return standby.jobs(run);
+  }
+
+  /** One thread at a time. */
+  public void review(long nowNanos) {
+    var survey = new Survey(nodes -> peers.ask(nodes, Peer::health));
+    standby.review(survey, nowNanos);
+    List<Job> behind =
+        checkers.health().stream()
+            .filter(NodeHealth.Checking::behind)
+            .map(NodeHealth.Checking::job)
+            .toList();
+    spreader.review(behind, survey, nowNanos);
+  }
+
+  /** The racer of a whole run has them all. Otherwise this node's part is scaled up. */
+  private int histories(Run run) {
+    boolean mirrored = run.spread() == 1;
+    var count = new AtomicInteger();
+    histories.list(
+        run.name(),
+        (name, history, length, alive) -> count.addAndGet(mirrored || post.holds(history) ? 1 : 0));
+    return mirrored ? count.get() : count.get() * Math.max(COPIES, post.nodes().size()) / COPIES;
+  }
+}

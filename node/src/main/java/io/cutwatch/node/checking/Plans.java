@@ -1,0 +1,83 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The plan of each run that is being checked, and this node's place in it. Thread-safe. */
+public final class Plans {
+  /** Longer than a commit usually takes, and short beside the delay that a failure may add. */
+  private static final Duration HOLD_BACK = Duration.ofMillis(40);
+
+  /** Of the nodes in a job's ranking, so many are likely to have worked on it. */
+  private static final int LIKELY = 6;
+
+  private final Address self;
+  private final LedgerView ledger;
+  private final Supplier<List<Address>> members;
+  private final Map<String, Planned> byRun = new HashMap<>();
+
+  private record Planned(Plan plan, @Nullable Plan before) {}
+
+  public Plans(Address self, LedgerView ledger, Supplier<List<Address>> members) {
+    this.self = self;
+    this.ledger = ledger;
+    this.members = members;
+  }
+
+  Address self() {
+    return self;
+  }
+
+  int nodes() {
+    return members.get().size();
+  }
+
+  Plan of(Run run) {
+    return planned(run).plan();
+  }
+
+  private synchronized Planned planned(Run run) {
+    List<Address> present = members.get();
+    Planned known = byRun.get(run.name());
+    if (known == null || !known.plan().isOf(run, present)) {
+      byRun
+          .keySet()
+          .removeIf(name -> ledger.findRun(name).filter(Placement::needsChecking).isEmpty());
+      known = new Planned(new Plan(run, present), known == null ? null : known.plan());
+      byRun.put(run.name(), known);
+    }
+    return known;
+  }
+
+  /** The first racer commits at once. The others do so only if it has not done so soon. */
+  public Duration holdBack(Job job) {
+    boolean first = ledger.findRun(job.run()).filter(r -> of(r).rank(job, self) == 0).isPresent();
+    return first ? Duration.ZERO : HOLD_BACK;
+  }
+
+  /** The few other nodes that may have a checkpoint of the job. Asking all would not scale. */
+  public List<Address> likelyLenders(Job job) {
+    Run run = ledger.findRun(job.run()).orElse(null);
+    if (run == null) {
+      return List.of();
+    }
+    Planned planned = planned(run);
+    List<Address> others = members.get().stream().filter(node -> !node.equals(self)).toList();
+    // A node that has just joined has seen no earlier plan, but can work it out.
+    Plan before = planned.before() == null ? new Plan(run, others) : planned.before();
+    return Stream.concat(
+            before.racers(job).stream(), planned.plan().ranking(job).stream().limit(LIKELY))
+        .filter(others::contains)
+        .distinct()
+        .toList();
+  }
+}

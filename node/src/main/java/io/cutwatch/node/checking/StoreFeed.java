@@ -1,0 +1,65 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.PageFile;
+import io.cutwatch.node.histories.Histories;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/** Feeds the checker of a whole run from this node's store, which mirrors the run. */
+final class StoreFeed implements Feed {
+  /** Input comes in many small pieces, and each round has a fixed cost. */
+  private static final long MIN_ROUND_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** The store tells of a sync history by history. The first news wakes us, and the rest follow. */
+  private static final long GATHER_NANOS = 300_000;
+
+  private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final HistorySource source;
+  private final Inbox inbox;
+  private long roundNanos = System.nanoTime();
+
+  StoreFeed(String run, Histories histories, Inbox inbox) {
+    this.inbox = inbox;
+    source = HistoryUnreadable.thrownBy(histories, run);
+    histories.list(run, inbox);
+  }
+
+  @Override
+  public Checker start(PageFile pages, long memoryBytes, Findings findings) {
+    return new Checker(source, pages, memoryBytes, findings);
+  }
+
+  @Override
+  public Checker restore(byte[] checkpoint, PageFile pages, long memoryBytes, Findings findings) {
+    return Checker.restore(checkpoint, source, pages, memoryBytes, findings);
+  }
+
+  @Override
+  public void drainInto(Checker checker) {
+    inbox.drainInto(checker::historyGrew);
+  }
+
+  @Override
+  public void await() throws InterruptedException {
+    LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
+    inbox.await(Worker.IDLE_STEP_MILLIS);
+    if (inbox.hasInput()) {
+      roundNanos = System.nanoTime();
+      LockSupport.parkNanos(GATHER_NANOS);
+    }
+  }
+
+  @Override
+  public boolean isLongQuiet() {
+    return inbox.quietNanos() > REST_NANOS;
+  }
+
+  @Override
+  public void close() {
+    // The store is the node's.
+  }
+}

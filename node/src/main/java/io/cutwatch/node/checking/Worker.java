@@ -1,0 +1,238 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.post.PostOffice;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.store.GrowthListener;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does one job on this node, on a thread of its own, and starts it again when it fails. A job that
+ * rests gives up its thread and memory until new input comes. Thread-safe.
+ */
+public abstract class Worker implements GrowthListener {
+  private static final System.Logger LOG = System.getLogger(Worker.class.getName());
+
+  static final long IDLE_STEP_MILLIS = 10;
+
+  private static final long CHECKPOINT_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long BEHIND_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long FIRST_RETRY_MILLIS = 200;
+  private static final int MAX_RETRY_DOUBLINGS = 7;
+
+  /** A minute's worth. Bytes that a checkpoint rests on may be gone for good. */
+  private static final int UNREADABLE_TRIES = 300;
+
+  /** A lane that is waiting for a letter has so long to end its step and leave a checkpoint. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * What a node's workers share.
+   *
+   * @param holdBack how long to leave a detection for another checker to commit
+   * @param borrow may put another node's checkpoint of a job into its workspace
+   * @param checkpoints false on a node that never restarts
+   * @param post null on a node that spreads no run
+   */
+  public record Setting(
+      Ledger ledger,
+      Histories histories,
+      Path directory,
+      MemoryBudget memory,
+      Function<Job, Duration> holdBack,
+      BiConsumer<Job, Workspace> borrow,
+      boolean checkpoints,
+      @Nullable PostOffice post) {}
+
+  final Job job;
+  final Setting setting;
+  final Workspace workspace;
+  final Inbox inbox = new Inbox();
+
+  private final CountDownLatch stop = new CountDownLatch(1);
+  private final AtomicInteger failures = new AtomicInteger();
+  private volatile long stoppedNanos;
+  private volatile @Nullable Thread thread;
+  private volatile long caughtUpNanos = System.nanoTime() - BEHIND_NANOS;
+  private volatile @Nullable String problem;
+  private int unreadableTries;
+
+  /** False after a failure, whose cause may lie in the state, and after a rest. */
+  private boolean mayBorrow = true;
+
+  Worker(Job job, Setting setting) {
+    this.job = job;
+    this.setting = setting;
+    workspace = job.workspace(setting.directory());
+  }
+
+  /** Works until it is stopped, or may rest. */
+  abstract void work(long memoryBytes, boolean mayBorrow) throws IOException, InterruptedException;
+
+  /** Whether the thread must start again if it has ended. */
+  boolean hasInput() {
+    return inbox.hasInput();
+  }
+
+  @Override
+  public void historyGrew(String run, long history, long length, long aliveMicros) {
+    inbox.historyGrew(run, history, length, aliveMicros);
+    ensureThread();
+  }
+
+  void runIsNow(Run latest) {
+    inbox.runIsNow(latest);
+    if (inbox.hasInput()) {
+      ensureThread();
+    }
+  }
+
+  NodeHealth.Checking health() {
+    boolean behind = isRunning() && System.nanoTime() - caughtUpNanos >= BEHIND_NANOS;
+    return new NodeHealth.Checking(job, behind, problem, failures.get());
+  }
+
+  /** Asks the thread to leave a checkpoint and end. */
+  synchronized void stop() {
+    stoppedNanos = System.nanoTime();
+    stop.countDown();
+    inbox.wake();
+  }
+
+  boolean isRunning() {
+    return thread != null;
+  }
+
+  boolean hasEnded() {
+    return stopped() && !isRunning();
+  }
+
+  void awaitEnd() throws InterruptedException {
+    Thread running = thread;
+    if (running != null) {
+      running.join();
+    }
+  }
+
+  boolean stopped() {
+    return stop.getCount() == 0;
+  }
+
+  boolean isCalledOff() {
+    return stopped() && System.nanoTime() - stoppedNanos >= GRACE_NANOS;
+  }
+
+  void ensureThread() {
+    if (thread == null) {
+      startThread();
+    }
+  }
+
+  private synchronized void startThread() {
+    if (thread == null && !stopped()) {
+      String name = job.isLane() ? "lane" : job.isWhole() ? "checker" : "indexer";
+      Thread started = Daemons.named(name).newThread(this::runThread);
+      thread = started;
+      started.start();
+    }
+  }
+
+  private void runThread() {
+    long memoryBytes = setting.memory().take(job);
+    try {
+      while (!stopped() && !runSession(memoryBytes)) {
+        long pauseMillis = FIRST_RETRY_MILLIS << Math.min(failures.get(), MAX_RETRY_DOUBLINGS);
+        if (stop.await(pauseMillis, TimeUnit.MILLISECONDS)) {
+          break;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      setting.memory().giveBack(memoryBytes);
+      thread = null;
+      // Input that came as the thread was ending found it still there.
+      if (hasInput()) {
+        startThread();
+      }
+    }
+  }
+
+  /** Returns false if the session failed. No failure ever becomes a verdict. */
+  private boolean runSession(long memoryBytes) throws InterruptedException {
+    boolean borrowing = mayBorrow;
+    mayBorrow = false;
+    try {
+      work(memoryBytes, borrowing);
+      return true;
+    } catch (HistoryUnreadable e) {
+      problem = "waiting for the store: " + e.getMessage();
+      if (++unreadableTries % UNREADABLE_TRIES == 0) {
+        LOG.log(
+            Level.WARNING,
+            "The work on {0} starts afresh, as far as the store has it: {1}",
+            job.describe(),
+            e.getMessage());
+        eraseWorkspace();
+        mayBorrow = true;
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      if (e instanceof CancellationException && stopped()) {
+        return true;
+      }
+      LOG.log(Level.ERROR, "The work on " + job.describe() + " failed, and starts afresh", e);
+      problem = "the checker failed: " + e;
+      failures.incrementAndGet();
+      eraseWorkspace();
+    }
+    return false;
+  }
+
+  /** Spread out, so that the checkers of a run seldom pause for their checkpoints together. */
+  static long nextCheckpoint() {
+    return System.nanoTime()
+        + ThreadLocalRandom.current().nextLong(CHECKPOINT_NANOS * 2 / 3, CHECKPOINT_NANOS * 4 / 3);
+  }
+
+  /** Whether a checkpoint that is left at the end could be of any use. */
+  boolean wantsLastCheckpoint() {
+    return setting.checkpoints()
+        && setting.ledger().view().findRun(job.run()).filter(run -> !isOutdated(run)).isPresent();
+  }
+
+  /** The run's spread has been raised since this job was part of it. */
+  boolean isOutdated(Run run) {
+    return !job.isIndexing() && job.spread() < run.spread();
+  }
+
+  void caughtUp() {
+    caughtUpNanos = System.nanoTime();
+    problem = null;
+    failures.set(0);
+    unreadableTries = 0;
+  }
+
+  void eraseWorkspace() {
+    try {
+      workspace.erase();
+    } catch (IOException e) {
+      LOG.log(Level.ERROR, "Cannot erase the checkpoint of " + job.describe(), e);
+    }
+  }
+}
