@@ -18,11 +18,9 @@ public final class Desk implements Indexer.Replies {
     void read(long asker, byte[] letter);
   }
 
-  private static final Runnable NOBODY = () -> {};
-
   private final Tray<Arrival> arrivals;
   private final Map<Long, Consumer<byte[]>> askers = new ConcurrentHashMap<>();
-  private volatile Runnable bell = NOBODY;
+  private volatile @Nullable Runnable bell;
 
   Desk(Tray<Arrival> arrivals) {
     this.arrivals = arrivals;
@@ -34,7 +32,7 @@ public final class Desk implements Indexer.Replies {
   }
 
   public void leave() {
-    bell = NOBODY;
+    bell = null;
   }
 
   void admit(long asker, Consumer<byte[]> replies) {
@@ -43,23 +41,30 @@ public final class Desk implements Indexer.Replies {
 
   void put(long asker, byte[] letter) {
     if (arrivals.offer(new Arrival(asker, letter), letter.length)) {
-      bell.run();
+      ring();
     }
   }
 
   void dismiss(long asker) {
     askers.remove(asker);
     arrivals.add(new Arrival(asker, null));
-    bell.run();
+    ring();
   }
 
-  public boolean hasAskers() {
+  private void ring() {
+    Runnable attendant = bell;
+    if (attendant != null) {
+      attendant.run();
+    }
+  }
+
+  boolean hasAskers() {
     return !askers.isEmpty();
   }
 
   /** Closes the desk for good, if nobody is on either side of it. */
   boolean closeIfDeserted() {
-    boolean deserted = askers.isEmpty() && bell == NOBODY;
+    boolean deserted = askers.isEmpty() && bell == null;
     if (deserted) {
       arrivals.close();
     }
