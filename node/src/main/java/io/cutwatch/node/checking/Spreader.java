@@ -93,9 +93,9 @@ final class Spreader {
       return spreadFor(roster.size());
     }
     int count = gauges.histories().applyAsInt(run);
-    Reading last = sizes.get(run.name());
-    boolean steady = last != null && count <= last.value() + last.value() / 10;
-    Reading reading = steady ? last : new Reading(count, nowNanos);
+    var present = new Reading(count, nowNanos);
+    Reading last = sizes.getOrDefault(run.name(), present);
+    Reading reading = count <= last.value() + last.value() / 10 ? last : present;
     newSizes.put(run.name(), reading);
     return nowNanos - reading.nanos() >= SETTLE_NANOS ? spreadFor(count) : 1;
   }
