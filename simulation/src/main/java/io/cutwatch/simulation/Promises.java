@@ -3,6 +3,7 @@ package io.cutwatch.simulation;
 import io.cutwatch.ledger.Verdict;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.properties.Judge;
 import io.cutwatch.store.Store;
@@ -152,6 +153,11 @@ final class Promises {
             && (store == null || !serves(store, spool, confirmed(spool)))) {
           return node.name + " lacks its copy of " + spool.process();
         }
+        if (!placement.belongsOn(node.id, spool.history.id())
+            && !node.checks
+            && hasFile(node, spool)) {
+          return node.name + " keeps a surplus copy of " + spool.process();
+        }
       }
       if (node.disk.list("").stream().filter(name -> name.startsWith("run-")).count() > 1) {
         return node.name + " still has the files of a deleted run";
@@ -161,6 +167,11 @@ final class Promises {
       }
     }
     return "";
+  }
+
+  private static boolean hasFile(SimulatedNode node, FakeSpool spool) {
+    String name = HistoryIds.format(spool.history.id());
+    return node.disk.list("").stream().anyMatch(run -> node.disk.list(run).contains(name));
   }
 
   private List<Match> missed(Watch watch) {

@@ -53,7 +53,8 @@ final class World {
     recording = Recording.of(scenario, stamps);
     int logBytes = 32 << random.nextInt(7);
     limits =
-        new StoreLimits(8 << random.nextInt(4), logBytes, 2 * logBytes, 16 << random.nextInt(8));
+        new StoreLimits(
+            8 << random.nextInt(4), logBytes, 2 * logBytes, 16 << random.nextInt(8), logBytes / 2);
     ticksPerCheckpoint = 2 << random.nextInt(6);
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,13 +42,43 @@ class OneBadNodeTest {
     assertThat(clusters).isPositive();
   }
 
+  @Test
+  void aDisplacedStoreStandsInForANewcomerThatHasNotCaughtUp() {
+    int clusters = 0;
+    for (long seed = 0; seed < 60; seed++) {
+      World world = start(seed);
+      world.time.runFor(1_200);
+      if (world.ledger.members().size() >= 3
+          && world.spools.values().stream().allMatch(spool -> spool.everReleased() > 0)) {
+        clusters++;
+        world.ledger.memberNodes().add(world.nodes.get(world.nodes.size() - 1));
+        world.ledger.membersChanged();
+        world.time.runFor(300);
+        world.nodes.get(0).losePower();
+
+        awaitRelease(world, seed);
+      }
+    }
+    assertThat(clusters).isPositive();
+  }
+
   private static long millisUntilAllIsReleased(long seed, BiConsumer<World, SimulatedNode> fault) {
+    World world = start(seed);
+    world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
+    awaitRelease(world, seed);
+    return world.time.millis();
+  }
+
+  private static World start(long seed) {
     World world = new World(seed, PlantedBug.NONE);
     world.faulty = false;
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
     new Application(world).schedule(2_000);
-    world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
+    return world;
+  }
+
+  private static void awaitRelease(World world, long seed) {
     boolean released =
         world.time.runUntil(
             () ->
@@ -55,6 +86,5 @@ class OneBadNodeTest {
                     .allMatch(spool -> spool.everReleased() == spool.history.bytes().length),
             60_000);
     assertThat(released).as("seed %d", seed).isTrue();
-    return world.time.millis();
   }
 }

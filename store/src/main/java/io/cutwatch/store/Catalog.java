@@ -3,7 +3,9 @@ package io.cutwatch.store;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ final class Catalog {
   private final Map<String, StoredRun> runs = new ConcurrentHashMap<>();
   private final List<Copy> copies = new ArrayList<>();
   private final Set<String> deletedRuns = new HashSet<>();
+  private final Map<String, List<String>> unclaimedFiles = new HashMap<>();
   private Placement placement = new Placement(List.of());
 
   /** Only keeps the compiler from removing the loads of {@link Copy#touch}. */
@@ -70,6 +73,22 @@ final class Catalog {
     return copy;
   }
 
+  /** Call at the start, for each run's directory. */
+  void listFiles(String directory) throws IOException {
+    unclaimedFiles.put(directory, disk.list(directory));
+  }
+
+  /** Gives each file of a run its copy. A crash can leave one that no manifest names. */
+  void claimFiles(String runName) {
+    List<String> names =
+        unclaimedFiles.isEmpty() ? null : unclaimedFiles.remove(StoredRun.directoryOf(runName));
+    for (String name : names == null ? List.<String>of() : names) {
+      if (name.matches("[0-9a-f]{12}")) {
+        copy(runName, HistoryIds.parse(name)).contents.file.present = true;
+      }
+    }
+  }
+
   void setMembers(List<ClusterView.Member> members) {
     placement = new Placement(members);
     for (Copy copy : copies) {
@@ -107,6 +126,11 @@ final class Catalog {
     if (!copy.run.deleted) {
       copy.publish(listener);
     }
+  }
+
+  /** Call before a copy is emptied. */
+  void dropping(Copy copy) {
+    listener.historyDropped(copy.run.name, copy.history);
   }
 
   /** Call after a change to {@link Copy#held}, which others wait to hear of. */

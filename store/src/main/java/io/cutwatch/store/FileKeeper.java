@@ -87,6 +87,35 @@ final class FileKeeper {
     patches.put(copy, new Patch(offset, ByteBuffer.wrap(bytes)));
   }
 
+  /** Empties copies that are needed no more. Those that it cannot just now are left for later. */
+  void dropIfIdle(List<Copy> copies) {
+    if (copies.isEmpty() || busy || health.isResting()) {
+      return;
+    }
+    List<Copy> filed =
+        copies.stream()
+            .filter(copy -> copy.contents.length() == copy.contents.filed().length())
+            .toList();
+    if (filed.size() < copies.size()) {
+      log.seal();
+    }
+    for (Copy copy : filed) {
+      catalog.dropping(copy);
+      // Like any copy that is cut back, it counts as damaged until its manifest says so too.
+      copy.damagedAt = copy.contents.file.start();
+      cutBack(copy);
+      catalog.updateHeld(copy);
+    }
+    run(
+        () -> {
+          for (Copy copy : filed) {
+            copy.contents.file.delete();
+          }
+          return filed.size();
+        },
+        count -> health.succeeded());
+  }
+
   /** Whether patches wait, so that fetching more would only fill memory. */
   boolean hasPatches() {
     return !patches.isEmpty();
@@ -222,10 +251,14 @@ final class FileKeeper {
   private void dropUnconfirmedEnd(Copy copy, long peersEnd) {
     if (peersEnd >= Math.max(copy.confirmed, copy.longestClaim())
         && copy.contents.length() == copy.contents.filed().length()) {
-      copy.contents.truncate(copy.damagedAt);
-      copy.synced = copy.damagedAt;
-      patchedRuns.add(copy.run);
+      cutBack(copy);
     }
+  }
+
+  private void cutBack(Copy copy) {
+    copy.contents.truncate(copy.damagedAt);
+    copy.synced = copy.damagedAt;
+    patchedRuns.add(copy.run);
   }
 
   /** A copy must not pass for sound before its manifest agrees with its file. */
@@ -256,7 +289,7 @@ final class FileKeeper {
     String history = HistoryIds.format(copy.history);
     if (copy.damagedAt == Copy.UNDAMAGED) {
       LOG.warn("The copy of history {} is damaged at byte {}", history, damagedAt);
-    } else if (damagedAt == Copy.UNDAMAGED) {
+    } else if (damagedAt == Copy.UNDAMAGED && copy.synced > copy.damagedAt) {
       LOG.info("The copy of history {} is whole again", history);
     }
     copy.damagedAt = damagedAt;

@@ -26,6 +26,9 @@ final class HistoryFile {
   private final int blockBytes;
   private volatile long start;
 
+  /** Whether it may be on the disk, though perhaps with nothing that a manifest vouches for. */
+  volatile boolean present;
+
   /** For the worker: the file is known to take no space before this offset. */
   private volatile long shedTo;
 
@@ -141,6 +144,11 @@ final class HistoryFile {
     return reachesEnd ? new Extent(extent.length(), lastChecksum) : extent;
   }
 
+  void delete() throws IOException {
+    disk.delete(path);
+    present = false;
+  }
+
   void sync() throws IOException {
     disk.sync(path);
   }
@@ -158,6 +166,7 @@ final class HistoryFile {
         raw.putInt(checksum);
       }
     }
+    present = true;
     disk.write(path, position(from) + skip, raw.array());
     return checksum;
   }

@@ -48,6 +48,7 @@ public final class Store {
   final List<ShipperSession> shippers = new ArrayList<>();
   final List<FollowerSession> followers = new ArrayList<>();
 
+  private final Surplus surplus;
   private @Nullable HostViews views;
   private boolean viewShown;
   private boolean flushScheduled;
@@ -74,6 +75,7 @@ public final class Store {
     files = new FileKeeper(disk, world.workers().apply("files"), clock, catalog, log, limits);
     reader = world.workers().apply("reads");
     repairer = new Repairer(this, world.dialer());
+    surplus = new Surplus(this, limits.surplusMillis());
     recover(disk);
   }
 
@@ -84,6 +86,7 @@ public final class Store {
       if (name.startsWith(StoredRun.DIRECTORY_PREFIX)) {
         Manifest.load(disk, name, catalog);
         Trimmer.load(disk, name, catalog);
+        catalog.listFiles(name);
       }
     }
     for (String name : names) {
@@ -160,6 +163,7 @@ public final class Store {
     thread.after(1, this::showView);
     boolean deleted = false;
     for (ClusterView.Run run : next.runs()) {
+      catalog.claimFiles(run.name());
       if (run.state() == ClusterView.RunState.DELETED && catalog.delete(run.name())) {
         files.deleteRun(run.name());
         repairer.mirror(run.name(), false);
@@ -174,6 +178,7 @@ public final class Store {
     if (last == null || !last.members().equals(next.members())) {
       catalog.setMembers(next.members());
       repairer.followAgain();
+      surplus.startOver();
       repairer.connect();
       followers.forEach(FollowerSession::reconsider);
     }
@@ -181,7 +186,10 @@ public final class Store {
 
   /** Whether to keep every history of a run here, and not only those that belong here. */
   public void mirror(String run, boolean wanted) {
-    viewShown &= !repairer.mirror(run, wanted);
+    if (repairer.mirror(run, wanted)) {
+      viewShown = false;
+      surplus.startOver();
+    }
   }
 
   /** Gives up, for good, each history's bytes before an offset. They must have been confirmed. */
@@ -195,6 +203,7 @@ public final class Store {
     repairer.connect();
     repairer.sweep();
     pacer.update();
+    surplus.surveyIfDue();
     followers.forEach(FollowerSession::markStale);
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
     if (now >= ackAtMillis) {

@@ -8,9 +8,12 @@ package io.cutwatch.store;
  * @param minLogBytes the log is emptied into the history files no sooner than at this size
  * @param maxLogBytes and no later than at this
  * @param maxUnsyncedBytes over this, it takes no more until the disk has caught up
+ * @param surplusMillis a copy that belongs elsewhere stays this long after its stores all have it
  */
-public record StoreLimits(int blockBytes, int minLogBytes, int maxLogBytes, int maxUnsyncedBytes) {
-  public static final StoreLimits DEFAULT = new StoreLimits(4092, 16 << 20, 64 << 20, 8 << 20);
+public record StoreLimits(
+    int blockBytes, int minLogBytes, int maxLogBytes, int maxUnsyncedBytes, int surplusMillis) {
+  public static final StoreLimits DEFAULT =
+      new StoreLimits(4092, 16 << 20, 64 << 20, 8 << 20, 120_000);
 
   /** Emptying the log costs a sync for each history in it, so more histories earn a longer log. */
   long logBytesFor(int histories) {

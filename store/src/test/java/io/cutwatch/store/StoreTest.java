@@ -80,7 +80,7 @@ class StoreTest {
         new Store(
             "a",
             new Store.Environment(clock(), disk, dialer, name -> worker(), loop()),
-            new StoreLimits(16, 1_000, 1_000, 100),
+            new StoreLimits(16, 1_000, 1_000, 100, 1_000),
             (run, history, length, alive) -> growth.add(length + " alive " + alive),
             request -> new CompletableFuture<>());
     store.viewChanged(new ClusterView("cluster", 1, List.of(member("a"), member("b")), List.of()));
