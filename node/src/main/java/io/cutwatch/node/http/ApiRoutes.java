@@ -16,6 +16,7 @@ import io.cutwatch.api.Settled;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.requests.Inputs;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.report.Outline;
@@ -120,7 +121,7 @@ public final class ApiRoutes implements Routes {
 
   private Settled settled(Context request) {
     long waitMs = number(request, "wait_ms", 0);
-    LocalDebugger.checkRange("wait_ms", waitMs, 0, MAX_WAIT_MS);
+    Inputs.checkRange("wait_ms", waitMs, 0, MAX_WAIT_MS);
     return new Settled(debugger.awaitVerdicts(run(request), Duration.ofMillis(waitMs)));
   }
 

@@ -5,7 +5,7 @@ import io.cutwatch.api.Json;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.node.peers.Question;
-import io.cutwatch.node.requests.LocalDebugger;
+import io.cutwatch.node.requests.Inputs;
 import io.cutwatch.watch.Names;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
@@ -43,7 +43,7 @@ interface Routes {
 
   static int count(Context request, String name, int ifAbsent) {
     long value = number(request, name, ifAbsent);
-    LocalDebugger.checkRange(name, value, 0, Integer.MAX_VALUE);
+    Inputs.checkRange(name, value, 0, Integer.MAX_VALUE);
     return (int) value;
   }
 
@@ -89,7 +89,7 @@ interface Routes {
     long history = HistoryIds.parse(text(request, "history"));
     long offset = number(request, "offset", 0);
     long length = number(request, "length");
-    LocalDebugger.checkStretch(offset, length);
+    Inputs.checkStretch(offset, length);
     byte[] bytes = reader.read(text(request, "run"), history, offset, (int) length);
     request.contentType(ContentType.OCTET_STREAM).result(bytes);
   }

@@ -2,7 +2,6 @@ package io.cutwatch.node.requests;
 
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Headline;
 import io.cutwatch.api.OrderedDelivery;
@@ -23,25 +22,19 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
-import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +45,6 @@ public class LocalDebugger implements Debugger {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
   private static final Duration WAIT_SLICE = Duration.ofMillis(500);
   private static final int STREAM_PAGE = 500;
-
-  /**
-   * One failure may be bad luck, such as a damaged checkpoint. The next one starts from nothing.
-   */
-  private static final int HOPELESS_FAILURES = 2;
 
   /** What requests are served from. */
   public record Parts(
@@ -83,16 +71,16 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void startRun(String run, RunStart start) {
-    checkRange("the spread", start.spread(), 0, Run.MAX_SPREAD);
+    Inputs.checkRange("the spread", start.spread(), 0, Run.MAX_SPREAD);
     if (start.spread() > 1 && start.retainMillis() != null) {
       throw new BadInputException("a spread run cannot be trimmed: give a spread or a retention");
     }
     commit(
         new Command.StartRun(
             run,
-            normalize(start.roster()),
+            Inputs.roster(start.roster()),
             start.hosts(),
-            normalizeWatches(start.watches()),
+            Inputs.watches(start.watches()),
             nowMicros(),
             start.onlyTheseHosts(),
             start.retainMillis()));
@@ -103,7 +91,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void finishRun(String run, RunFinish finish) {
-    commit(new Command.FinishRun(run, normalize(finish.roster()), finish.hosts(), nowMicros()));
+    commit(new Command.FinishRun(run, Inputs.roster(finish.roster()), finish.hosts(), nowMicros()));
   }
 
   @Override
@@ -127,7 +115,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void addWatches(String run, List<WatchSpec> watches) {
-    commit(new Command.AddWatches(run, normalizeWatches(watches)));
+    commit(new Command.AddWatches(run, Inputs.watches(watches)));
   }
 
   @Override
@@ -137,12 +125,12 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void removeWatch(String run, String watch) {
-    commit(new Command.RemoveWatches(run, List.of(watchName(watch))));
+    commit(new Command.RemoveWatches(run, List.of(Inputs.watchName(watch))));
   }
 
   @Override
   public void rearmWatch(String run, String watch, long sinceMicros) {
-    commit(new Command.RearmWatch(run, watchName(watch), sinceMicros));
+    commit(new Command.RearmWatch(run, Inputs.watchName(watch), sinceMicros));
   }
 
   @Override
@@ -164,7 +152,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public Report report(String run, int detectionsPerWatch) {
-    checkRange("the limit", detectionsPerWatch, 0, MAX_PAGE);
+    Inputs.checkRange("the limit", detectionsPerWatch, 0, MAX_PAGE);
     caughtUp();
     return reports.report(run, detectionsPerWatch);
   }
@@ -172,10 +160,10 @@ public class LocalDebugger implements Debugger {
   @Override
   public List<Reported> detections(
       String run, @Nullable String watch, long afterSequence, int limit) {
-    checkRange("the limit", limit, 1, MAX_PAGE);
-    checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
+    Inputs.checkRange("the limit", limit, 1, MAX_PAGE);
+    Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
     caughtUp();
-    return reports.page(run, watch == null ? null : watchName(watch), afterSequence, limit);
+    return reports.page(run, watch == null ? null : Inputs.watchName(watch), afterSequence, limit);
   }
 
   @Override
@@ -196,23 +184,7 @@ public class LocalDebugger implements Debugger {
 
   /** Throws if waiting for the run's verdicts is of no use. */
   protected void failIfHopeless(String run) {
-    NodeHealth.Checking here = peers.local().health().checking(Job.whole(run));
-    if (here != null && here.failures() < HOPELESS_FAILURES) {
-      return;
-    }
-    int spread = ledger.view().run(run).spread();
-    Map<Job, List<NodeHealth.Checking>> byJob =
-        peers.ask(peers.addresses(), Peer::health).values().stream()
-            .flatMap(node -> node.checkers().stream())
-            .filter(c -> c.job().run().equals(run))
-            .filter(c -> c.job().isIndexing() || c.job().spread() == spread)
-            .collect(Collectors.groupingBy(NodeHealth.Checking::job));
-    for (List<NodeHealth.Checking> rivals : byJob.values()) {
-      if (rivals.stream().allMatch(c -> c.failures() >= HOPELESS_FAILURES)) {
-        throw new DebuggerException(
-            rivals.get(0).job().describe() + ": " + rivals.get(0).problem());
-      }
-    }
+    FailedCheckers.throwIfNoneIsLeft(ledger.view().run(run), peers);
   }
 
   @Override
@@ -239,7 +211,7 @@ public class LocalDebugger implements Debugger {
    * part of the same sequence, so it need not catch up first.
    */
   public List<Reported> nextDetections(String run, long afterSequence, Duration timeout) {
-    checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
+    Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
     LedgerView view = ledger.view().findRun(run).isPresent() ? ledger.view() : caughtUp();
     return parts.changes().await(() -> view.run(run).detections() > afterSequence, timeout)
         ? reports.page(run, null, afterSequence, STREAM_PAGE)
@@ -262,10 +234,10 @@ public class LocalDebugger implements Debugger {
 
   /** The detections of a run or of one watch, after the first so many. */
   public List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
-    checkRange("the limit", limit, 1, MAX_PAGE);
-    checkRange("skip", skip, 0, Long.MAX_VALUE);
+    Inputs.checkRange("the limit", limit, 1, MAX_PAGE);
+    Inputs.checkRange("skip", skip, 0, Long.MAX_VALUE);
     caughtUp();
-    return reports.headlines(run, watch == null ? null : watchName(watch), skip, limit);
+    return reports.headlines(run, watch == null ? null : Inputs.watchName(watch), skip, limit);
   }
 
   @Override
@@ -284,7 +256,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public byte[] readHistory(String run, long history, long offset, int length) {
-    checkStretch(offset, length);
+    Inputs.checkStretch(offset, length);
     return peers.read(caughtUp().run(run).name(), history, offset, length);
   }
 
@@ -309,37 +281,6 @@ public class LocalDebugger implements Debugger {
 
   public void commit(Command command) {
     Threads.await(ledger.submit(requestIds.get(), command), WRITE_PATIENCE);
-  }
-
-  public static void checkStretch(long offset, long length) {
-    checkRange("the offset", offset, 0, Long.MAX_VALUE - MAX_READ_BYTES);
-    checkRange("the length", length, 0, MAX_READ_BYTES);
-  }
-
-  public static void checkRange(String what, long value, long least, long most) {
-    if (value < least || value > most) {
-      throw new BadInputException(what + " is from " + least + " to " + most + ", not " + value);
-    }
-  }
-
-  private static @Nullable List<String> normalize(@Nullable List<String> roster) {
-    return roster == null
-        ? null
-        : roster.stream().map(process -> Names.normalize(process, "a process name")).toList();
-  }
-
-  private static List<WatchSpec> normalizeWatches(List<WatchSpec> watches) {
-    if (watches.stream().anyMatch(watch -> watch.name() == null || watch.condition() == null)) {
-      throw new BadInputException("a watch needs a name and a condition");
-    }
-    return watches.stream()
-        .map(
-            watch -> new WatchSpec(watchName(watch.name()), watch.condition(), watch.sinceMicros()))
-        .toList();
-  }
-
-  private static String watchName(String name) {
-    return Names.normalize(name, "a watch's name");
   }
 
   private static long nowMicros() {
