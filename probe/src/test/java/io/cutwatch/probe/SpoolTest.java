@@ -18,8 +18,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +75,35 @@ class SpoolTest {
       assertThat(shipment.shipAll().position).isEqualTo(400_000);
       assertThat(Path.of(shipment.entry.file() + ".0")).doesNotExist();
     }
+  }
+
+  @Test
+  void aFrugalReaderSeesTheSameBytes() throws IOException {
+    try (Probe probe = Shipment.probe(root, "a", DIRECT).open();
+        Shipment shipment = new Shipment(root, "a");
+        SpoolReader frugal = shipment.entry.openFrugally()) {
+      toggle(probe, 20_000);
+      byte[] expected = new byte[(int) frugal.length()];
+      byte[] actual = new byte[expected.length];
+
+      shipment.reader.read(0, expected, 0, expected.length);
+      frugal.read(0, actual, 0, actual.length);
+
+      assertThat(actual).hasSizeGreaterThan(80_000).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void theProcessesOfAHostFillOneGroupAfterAnother() throws IOException {
+    for (int i = 0; i < 25; i++) {
+      Shipment.probe(root, "p" + i, DIRECT).open().close();
+    }
+
+    Map<Long, Long> sizes =
+        new Spool(root)
+            .runs().get(0).histories().stream()
+                .collect(Collectors.groupingBy(entry -> entry.id() >>> 36, Collectors.counting()));
+    assertThat(sizes.values()).containsExactlyInAnyOrder(12L, 12L, 1L);
   }
 
   @ParameterizedTest

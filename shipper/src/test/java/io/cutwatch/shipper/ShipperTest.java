@@ -16,6 +16,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.HostRequest;
+import io.cutwatch.wire.Placement;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -272,6 +273,31 @@ class ShipperTest {
       await("the mirror", () -> cluster.lengths(4).size() == histories.size());
       RecordedHistory last = histories.get(histories.size() - 1);
       awaitCopies(cluster, Map.of(last.id(), last.bytes()), 4);
+    }
+  }
+
+  @Test
+  void storesThatJoinTakeTheirShareEvenWhereAllThreeCopiesMove() throws Exception {
+    List<RecordedHistory> histories =
+        IntStream.rangeClosed(1, 300)
+            .mapToObj(i -> new RecordedHistory(i, "p" + i, new byte[] {(byte) i}))
+            .toList();
+    try (TestCluster cluster = new TestCluster(directory, 3, null)) {
+      cluster.setRun(RunState.FINISHED, "host");
+      try (Shipper shipper = Shipper.ofRecorded("host", cluster.addresses, null, RUN, histories)) {
+        assertThat(shipper.retire(PATIENCE)).isTrue();
+      }
+
+      cluster.growTo(8);
+
+      Placement placement = new Placement(cluster.members());
+      for (RecordedHistory history : histories) {
+        int[] nodes =
+            placement.storesOf(history.id()).stream()
+                .mapToInt(cluster.addresses::indexOf)
+                .toArray();
+        awaitCopies(cluster, Map.of(history.id(), history.bytes()), nodes);
+      }
     }
   }
 

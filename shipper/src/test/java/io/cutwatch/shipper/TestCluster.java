@@ -33,7 +33,11 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int nodes, @Nullable Credential credential) {
     this.directory = directory;
     this.credential = credential;
-    for (int node = 0; node < nodes; node++) {
+    growTo(nodes);
+  }
+
+  void growTo(int nodes) {
+    for (int node = stores.size(); node < nodes; node++) {
       stores.add(start(node, new Address(Address.LOOPBACK, 0)));
       addresses.add(store(node).address());
     }
@@ -87,12 +91,14 @@ final class TestCluster implements AutoCloseable {
         request -> CompletableFuture.completedFuture(requests.add(request)));
   }
 
+  List<ClusterView.Member> members() {
+    return IntStream.range(0, addresses.size())
+        .mapToObj(node -> new ClusterView.Member("n" + node, addresses.get(node)))
+        .toList();
+  }
+
   private void publish() {
-    List<ClusterView.Member> members =
-        IntStream.range(0, addresses.size())
-            .mapToObj(node -> new ClusterView.Member("n" + node, addresses.get(node)))
-            .toList();
-    ClusterView view = new ClusterView(directory.toString(), ++version, members, runs);
+    ClusterView view = new ClusterView(directory.toString(), ++version, members(), runs);
     stores.forEach(store -> store.viewChanged(view));
   }
 
