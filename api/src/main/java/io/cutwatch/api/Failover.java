@@ -2,12 +2,7 @@ package io.cutwatch.api;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +17,10 @@ final class Failover {
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration TRUST = Duration.ofMillis(200);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final Duration READY_HEAD_START = Duration.ofMillis(300);
+
+  /** A node that gathers the cluster's status may itself wait a second or two for silent ones. */
+  private static final Duration SURVEY_HEAD_START = Duration.ofSeconds(3);
 
   /** One try on one node. */
   interface Attempt<T> {
@@ -30,15 +29,13 @@ final class Failover {
 
   private record Choice(HttpNode node, long madeNanos) {}
 
-  private final List<HttpNode> nodes;
+  private final Race race;
   private final Duration patience;
-  private final ExecutorService threads;
   private volatile @Nullable Choice choice;
 
   Failover(List<HttpNode> nodes, Duration patience, ExecutorService threads) {
-    this.nodes = nodes;
+    race = new Race(nodes, threads);
     this.patience = patience;
-    this.threads = threads;
   }
 
   <T> T call(Attempt<T> attempt) {
@@ -57,10 +54,10 @@ final class Failover {
     }
   }
 
-  /** Asks all nodes at once, ready or not, and takes the first answer. */
+  /** Takes the first answer of any node, ready or not. */
   <T> T anyNode(Attempt<T> attempt) {
     try {
-      return race(attempt);
+      return race.run(attempt, SURVEY_HEAD_START);
     } catch (IOException e) {
       throw new DebuggerException("no node could answer: " + e.getMessage(), e);
     }
@@ -72,36 +69,13 @@ final class Failover {
       return last.node();
     }
     HttpNode ready =
-        race(
+        race.run(
             node -> {
               node.stream("/api/ready", READY_TIMEOUT).close();
               return node;
-            });
+            },
+            READY_HEAD_START);
     choice = new Choice(ready, System.nanoTime());
     return ready;
-  }
-
-  private <T> T race(Attempt<T> attempt) throws IOException {
-    Set<String> failures = new ConcurrentSkipListSet<>();
-    List<Callable<T>> tries = new ArrayList<>();
-    for (HttpNode node : nodes) {
-      tries.add(
-          () -> {
-            try {
-              return attempt.on(node);
-            } catch (IOException | RuntimeException e) {
-              failures.add(node + ": " + e.getMessage());
-              throw e;
-            }
-          });
-    }
-    try {
-      return threads.invokeAny(tries);
-    } catch (ExecutionException e) {
-      throw new IOException(String.join("; ", failures), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("interrupted", e);
-    }
   }
 }

@@ -1,0 +1,81 @@
+package io.cutwatch.api;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Puts a request to a few nodes at once and takes the first answer. It brings in more as they fail
+ * or are slow. Asking all would make a large cluster do each request's work once for every node.
+ */
+final class Race {
+  private static final int AT_ONCE = 3;
+
+  private final List<HttpNode> nodes;
+  private final Executor threads;
+
+  /** The first to be asked next time. */
+  private volatile int lastWinner;
+
+  private record Win<T>(HttpNode node, T answer) {}
+
+  Race(List<HttpNode> nodes, Executor threads) {
+    this.nodes = nodes;
+    this.threads = threads;
+  }
+
+  /** Throws once every node has failed. The number that are asked doubles after each head start. */
+  <T> T run(Failover.Attempt<T> attempt, Duration headStart) throws IOException {
+    List<HttpNode> order = new ArrayList<>(nodes);
+    Collections.rotate(order, -lastWinner);
+    Set<String> failures = new ConcurrentSkipListSet<>();
+    CompletionService<Win<T>> outcomes = new ExecutorCompletionService<>(threads);
+    List<Future<Win<T>>> tries = new ArrayList<>();
+    try {
+      for (int wanted = AT_ONCE, failed = 0; failed < order.size(); ) {
+        wanted = Math.min(wanted, order.size());
+        for (HttpNode node : order.subList(tries.size(), wanted)) {
+          tries.add(outcomes.submit(() -> tryOn(node, attempt, failures)));
+        }
+        Future<Win<T>> outcome = outcomes.poll(headStart.toNanos(), TimeUnit.NANOSECONDS);
+        try {
+          if (outcome != null) {
+            Win<T> win = outcome.get();
+            lastWinner = nodes.indexOf(win.node);
+            return win.answer;
+          }
+          wanted *= 2;
+        } catch (ExecutionException e) {
+          failed++;
+          wanted++;
+        }
+      }
+      throw new IOException(String.join("; ", failures));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
+    } finally {
+      tries.forEach(loser -> loser.cancel(true));
+    }
+  }
+
+  private static <T> Win<T> tryOn(HttpNode node, Failover.Attempt<T> attempt, Set<String> failures)
+      throws IOException {
+    try {
+      return new Win<>(node, attempt.on(node));
+    } catch (IOException | RuntimeException e) {
+      failures.add(node + ": " + e.getMessage());
+      throw e;
+    }
+  }
+}
