@@ -5,7 +5,6 @@ import io.cutwatch.trace.Script;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +81,7 @@ final class Causality {
     Clock before = timeline.isEmpty() ? Clock.ZERO : timeline.get(timeline.size() - 1).clock;
     if (before.get(host) < through) {
       Event standIn =
-          new Event(
-              host, before.ticked(host), witness.file, witness.line, Script.NO_TIME, Map.of());
+          new Event(host, before.ticked(host), witness.file, witness.line, Script.NO_TIME, null);
       timeline.add(standIn);
       gaps.add(
           witness.place()

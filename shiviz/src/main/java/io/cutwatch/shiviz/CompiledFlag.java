@@ -12,7 +12,13 @@ final class CompiledFlag {
   private final @Nullable Trigger lower;
 
   /** With {@code lowersTheRest}, every key that the event does not raise is false after it. */
-  record Effect(Set<FlagName> raised, Set<FlagName> lowered, boolean lowersTheRest) {}
+  record Effect(Set<FlagName> raised, Set<FlagName> lowered, boolean lowersTheRest) {
+    Effect {
+      // A log may have millions, and most have an empty set.
+      raised = raised.isEmpty() ? Set.of() : raised;
+      lowered = lowered.isEmpty() ? Set.of() : lowered;
+    }
+  }
 
   CompiledFlag(RegexEngine engine, FlagRule rule) {
     this.rule = rule;
@@ -31,7 +37,7 @@ final class CompiledFlag {
     return raise.isKeyed();
   }
 
-  Effect effectOf(Event event, String host) {
+  Effect effectOf(Regex.Match event, String host) {
     Set<FlagName> raised = raise.match(event, host);
     if (lower == null) {
       return new Effect(raised, Set.of(), true);

@@ -3,7 +3,6 @@ package io.cutwatch.shiviz;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.InputFiles;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One event of a log, or a stand-in for a stretch of one host's events that the log lacks. */
@@ -20,8 +19,8 @@ final class Event {
   final int line;
   final long micros;
 
-  /** What the named groups captured, of those that are needed. A stand-in has none. */
-  final Map<String, String> groups;
+  /** What it does to the watched flags. Null for a stand-in. */
+  final @Nullable Effects effects;
 
   /** The events of other hosts from which it has its news. */
   List<Event> senders = List.of();
@@ -31,22 +30,18 @@ final class Event {
   /** The number of its message, once it has been played. */
   int message;
 
-  Event(int host, Clock clock, String file, int line, long micros, Map<String, String> groups) {
+  Event(int host, Clock clock, String file, int line, long micros, @Nullable Effects effects) {
     this.host = host;
     this.clock = clock;
     this.number = clock.get(host);
     this.file = file;
     this.line = line;
     this.micros = micros;
-    this.groups = groups;
+    this.effects = effects;
   }
 
   boolean isMissing() {
-    return groups.isEmpty();
-  }
-
-  String group(String name) {
-    return groups.getOrDefault(name, "");
+    return effects == null;
   }
 
   String place() {

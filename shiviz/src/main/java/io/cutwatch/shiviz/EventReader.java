@@ -5,11 +5,8 @@ import io.cutwatch.trace.Script;
 import io.cutwatch.watch.InputFiles;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +15,23 @@ final class EventReader {
   private static final int EVENTS_PER_PROGRESS = 1 << 14;
 
   private final Hosts hosts;
-  private final Set<String> keptGroups = new LinkedHashSet<>(List.of("event"));
+  private final Function<String, HostFlags> flagsOf;
   private final Collection<FlagRule> rules;
   private final @Nullable TimeFormat times;
   private final IntConsumer progress;
   private final List<Event> events = new ArrayList<>();
 
   EventReader(
-      Hosts hosts, Collection<FlagRule> rules, @Nullable String timeFormat, IntConsumer progress) {
+      Hosts hosts,
+      Function<String, HostFlags> flagsOf,
+      Collection<FlagRule> rules,
+      @Nullable String timeFormat,
+      IntConsumer progress) {
     this.hosts = hosts;
+    this.flagsOf = flagsOf;
     this.rules = rules;
     this.times = timeFormat == null ? null : new TimeFormat(timeFormat);
     this.progress = progress;
-    rules.forEach(rule -> rule.patterns().forEach(pattern -> keptGroups.add(pattern.group())));
   }
 
   /** All that have been read, in the order of the files. */
@@ -42,12 +43,11 @@ final class EventReader {
     Regex regex = section.events();
     rules.forEach(rule -> rule.requireGroups(regex.groups()));
     String timeGroup = times == null ? "" : timeGroup(section);
-    for (Regex.Match match = section.find(regex, 0);
-        match != null;
-        match = section.find(regex, match.next())) {
-      String clock = match.group("clock");
-      int clockIndex = Math.max(match.start(), section.text().indexOf(clock, match.start()));
-      int line = section.source().lineAt(section.offset() + clockIndex);
+    Search search = new Search(section, regex, section.start());
+    for (Regex.Match match = search.next(); match != null; match = search.next()) {
+      Window window = search.window();
+      int clockIndex = window.text.indexOf(match.group("clock"), match.start() - window.offset);
+      int line = window.lineAt(Math.max(match.start(), window.offset + clockIndex));
       try {
         long micros = times == null ? Script.NO_TIME : times.micros(match.group(timeGroup));
         events.add(event(match, section.source().file(), line, micros));
@@ -66,9 +66,8 @@ final class EventReader {
     if (clock.get(host) == 0) {
       throw new BadInputException("the clock has no entry for its own host " + hosts.spell(host));
     }
-    Map<String, String> groups = new HashMap<>();
-    keptGroups.forEach(name -> groups.put(name, match.group(name)));
-    return new Event(host, clock, file, line, micros, Map.copyOf(groups));
+    Effects effects = flagsOf.apply(hosts.names().get(host)).effectsOf(match);
+    return new Event(host, clock, file, line, micros, effects);
   }
 
   private static String timeGroup(Section section) {

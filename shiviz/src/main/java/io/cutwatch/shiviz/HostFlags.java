@@ -55,11 +55,18 @@ final class HostFlags {
     return changes;
   }
 
-  List<Change> apply(Event event) {
+  Effects effectsOf(Regex.Match event) {
+    return Effects.of(event, host, trueFlags.keySet());
+  }
+
+  List<Change> apply(Effects effects) {
     List<Change> changes = new ArrayList<>();
     trueFlags.forEach(
         (flag, holding) -> {
-          CompiledFlag.Effect effect = flag.effectOf(event, host);
+          CompiledFlag.Effect effect = effects.byFlag().get(flag);
+          if (effect == null) {
+            return;
+          }
           for (FlagName name : effect.lowersTheRest() ? List.copyOf(holding) : effect.lowered()) {
             if (!effect.raised().contains(name) && holding.remove(name)) {
               changes.add(new Change(name, false));

@@ -6,12 +6,14 @@ import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Watch;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
@@ -38,9 +40,13 @@ public record Log(Trace trace, int eventCount, List<String> gaps) {
       rules.forEach((name, rule) -> defined.put(name, new CompiledFlag(engine, rule)));
       List<CompiledFlag> flags = watchedFlags(defined, watches, format);
       Hosts hosts = new Hosts();
+      Map<String, HostFlags> flagsByHost = new HashMap<>();
+      Function<String, HostFlags> flagsOf =
+          host -> flagsByHost.computeIfAbsent(host, name -> new HostFlags(name, flags, watches));
       EventReader reader =
           new EventReader(
               hosts,
+              flagsOf,
               flags.stream().map(CompiledFlag::rule).toList(),
               format.timeFormat(),
               progress);
@@ -49,7 +55,7 @@ public record Log(Trace trace, int eventCount, List<String> gaps) {
       Causality causality = new Causality(hosts, reader.events());
       Set<String> roster = new HashSet<>(hosts.names());
       watches.forEach(watch -> watch.checkRoster(roster));
-      Playback playback = new Playback(files, hosts.names(), flags, watches);
+      Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
       causality.order().forEach(playback::play);
       return new Log(playback.finish(), reader.events().size(), causality.gaps());
     }

@@ -4,67 +4,120 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.InputFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The text of one file, with LF at the end of each line. */
+/**
+ * The text of one file, with LF at the end of each line. A pipe cannot be read twice, so the text
+ * is kept, but in compressed blocks of whole lines.
+ */
 public final class LogText {
   public static final int MAX_BYTES = 1_000_000_000;
 
   /** The engine keeps a few dozen bytes for each character that a repeat has passed. */
   static final int MAX_LINE_CHARS = 1_000_000;
 
+  /** Every block but the last is at least this long. */
+  static final int BLOCK_CHARS = MAX_LINE_CHARS;
+
   private final String file;
-  private final String text;
-  private int countedTo;
-  private int countedLine = 1;
+  private final NavigableMap<Integer, Block> blocks = new TreeMap<>();
+  private int length;
+  private int lines;
+  private int linesInBlocks;
+
+  private LogText(String file, Reader reader) throws IOException {
+    this.file = file;
+    StringBuilder pending = new StringBuilder();
+    char[] buffer = new char[1 << 13];
+    int lineStart = 0;
+    char previous = 0;
+    for (int count = reader.read(buffer); count >= 0; count = reader.read(buffer)) {
+      for (int i = 0; i < count; previous = buffer[i++]) {
+        if (buffer[i] != '\r' && buffer[i] != '\n') {
+          pending.append(buffer[i]);
+          if (pending.length() - lineStart > MAX_LINE_CHARS) {
+            throw InputFiles.refusal(
+                file, lines + 1L, "a line has at most " + MAX_LINE_CHARS + " characters");
+          }
+        } else if (buffer[i] == '\r' || previous != '\r') {
+          endLine(pending, BLOCK_CHARS);
+          lineStart = pending.length();
+        }
+      }
+    }
+    if (pending.length() > lineStart || lines == 0) {
+      endLine(pending, 0);
+    } else if (!pending.isEmpty()) {
+      addBlock(pending);
+    }
+  }
 
   /** {@code file} names the text in errors and notes. */
-  public LogText(String file, String raw) {
-    this.file = file;
-    String unix = raw.replace("\r\n", "\n").replace('\r', '\n');
-    text = unix.endsWith("\n") ? unix : unix + "\n";
-    for (int start = 0; start < text.length(); ) {
-      int end = text.indexOf('\n', start);
-      if (end - start > MAX_LINE_CHARS) {
-        throw refusal(start, "a line has at most " + MAX_LINE_CHARS + " characters");
-      }
-      start = end + 1;
+  public static LogText of(String file, String text) {
+    try {
+      return new LogText(file, new StringReader(text));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   public static LogText read(Path file) {
-    return new LogText(file.toString(), InputFiles.readText(file, MAX_BYTES, "a log"));
+    return InputFiles.read(file, MAX_BYTES, "a log", text -> new LogText(file.toString(), text));
   }
 
   public static LogText read(InputStream in, String file) throws IOException {
-    return new LogText(file, InputFiles.readText(in, file, MAX_BYTES, "a log"));
+    return InputFiles.read(in, file, MAX_BYTES, "a log", text -> new LogText(file, text));
+  }
+
+  private void endLine(StringBuilder pending, int blockChars) throws IOException {
+    pending.append('\n');
+    lines++;
+    if (pending.length() >= blockChars) {
+      addBlock(pending);
+    }
+  }
+
+  private void addBlock(StringBuilder pending) throws IOException {
+    blocks.put(length, new Block(length, linesInBlocks + 1, pending.toString()));
+    length += pending.length();
+    linesInBlocks = lines;
+    pending.setLength(0);
   }
 
   String file() {
     return file;
   }
 
-  String text() {
-    return text;
+  int length() {
+    return length;
   }
 
-  /** The line of a character. It is quick for indexes that rise from call to call. */
-  int lineAt(int index) {
-    if (index < countedTo) {
-      countedTo = 0;
-      countedLine = 1;
-    }
-    for (int end = text.indexOf('\n', countedTo);
-        end >= 0 && end < index;
-        end = text.indexOf('\n', countedTo)) {
-      countedTo = end + 1;
-      countedLine++;
-    }
-    return countedLine;
+  /** The block of an index and its two neighbours, as far as they lie within these bounds. */
+  Window around(int index, int start, int end) {
+    Block own = blockAt(index);
+    Block first = blockAt(Math.max(start, own.start - 1));
+    Block last = blockAt(Math.min(end, own.end));
+    String text =
+        blocks.subMap(first.start, true, last.start, true).values().stream()
+            .map(block -> block.text(start, end))
+            .collect(Collectors.joining());
+    int offset = Math.max(start, first.start);
+    Window before = new Window(first.start, first.text(0, offset), first.firstLine, offset);
+    return new Window(offset, text, before.lineAt(offset), own.end);
+  }
+
+  private Block blockAt(int index) {
+    return blocks.floorEntry(index).getValue();
   }
 
   BadInputException refusal(int index, @Nullable String cause) {
-    return InputFiles.refusal(file, lineAt(index), String.valueOf(cause));
+    return InputFiles.refusal(file, around(index, 0, length).lineAt(index), String.valueOf(cause));
   }
 }

@@ -6,14 +6,13 @@ import io.cutwatch.trace.Trace;
 import io.cutwatch.watch.Watch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Writes events as a trace. Each receives, then changes its flags, then sends. So its changes
  * follow all that its clock names, and precede every event whose clock names it.
  */
 final class Playback {
-  private static final int MAX_NOTE_CHARS = 160;
-
   private final Script script;
   private final boolean severalFiles;
   private final List<Host> hosts = new ArrayList<>();
@@ -32,18 +31,22 @@ final class Playback {
   }
 
   Playback(
-      List<LogText> files, List<String> roster, List<CompiledFlag> flags, List<Watch> watches) {
+      List<LogText> files,
+      List<String> roster,
+      Function<String, HostFlags> flagsOf,
+      List<Watch> watches) {
     script = new Script(files.get(0).file(), roster);
     severalFiles = files.size() > 1;
     for (String host : roster) {
-      hosts.add(new Host(new HostFlags(host, flags, watches), new ChangeOrder(host, watches)));
+      hosts.add(new Host(flagsOf.apply(host), new ChangeOrder(host, watches)));
     }
   }
 
   void play(Event event) {
     Host host = hosts.get(event.host);
     host.line = event.line;
-    if (event.isMissing()) {
+    Effects effects = event.effects;
+    if (effects == null) {
       script.at(event.host, host.line, host.micros);
       script.beginGap();
       host.inGap = true;
@@ -55,8 +58,8 @@ final class Playback {
       // What a probe hears in a gap is not recorded, so leave it first if that is sound.
       leaveGapIfKnown(host);
       event.senders.forEach(sender -> script.receive(sender.message));
-      for (Change change : changes(host, event)) {
-        script.set(change.flag(), change.value(), note(event));
+      for (Change change : changes(host, event, effects)) {
+        script.set(change.flag(), change.value(), origin(event) + effects.text());
       }
       leaveGapIfKnown(host);
       send(event);
@@ -72,9 +75,9 @@ final class Playback {
     return script.build();
   }
 
-  private static List<Change> changes(Host host, Event event) {
+  private static List<Change> changes(Host host, Event event, Effects effects) {
     try {
-      return host.order.sort(host.flags.apply(event));
+      return host.order.sort(host.flags.apply(effects));
     } catch (BadInputException e) {
       throw event.refusal(e.getMessage());
     }
@@ -93,11 +96,7 @@ final class Playback {
     }
   }
 
-  private String note(Event event) {
-    String text = event.group("event").strip();
-    if (text.codePointCount(0, text.length()) > MAX_NOTE_CHARS) {
-      text = text.substring(0, text.offsetByCodePoints(0, MAX_NOTE_CHARS)) + "...";
-    }
-    return (severalFiles ? event.place() : "line " + event.line) + ": " + text;
+  private String origin(Event event) {
+    return (severalFiles ? event.place() : "line " + event.line) + ": ";
   }
 }

@@ -1,19 +1,12 @@
 package io.cutwatch.shiviz;
 
-import org.jspecify.annotations.Nullable;
-
-/** The text of one execution in one file, which starts at index {@code offset} of that file. */
-record Section(LogText source, String label, int offset, String text, Regex events) {
-  /** The next match of an expression in this text. */
-  Regex.@Nullable Match find(Regex regex, int from) {
-    try {
-      return regex.find(text, from);
-    } catch (Regex.TooSlow e) {
-      throw source.refusal(offset + e.index, e.getMessage());
-    }
+/** The text of one execution in one file. Indexes count from the start of that file. */
+record Section(LogText source, String label, int start, int end, Regex events) {
+  Section part(String partLabel, int partStart, int partEnd) {
+    return new Section(source, partLabel, partStart, partEnd, events);
   }
 
-  Section part(String partLabel, int start, int end) {
-    return new Section(source, partLabel, offset + start, text.substring(start, end), events);
+  Window around(int index) {
+    return source.around(index, start, end);
   }
 }

@@ -57,16 +57,16 @@ final class Sections {
   }
 
   private List<Section> executions(LogText file) {
-    String text = file.text();
-    List<String> top = text.lines().limit(2).toList();
+    List<String> top = file.around(0, 0, file.length()).text.lines().limit(2).toList();
     boolean hasHeader = top.get(0).contains("(?<host>") || top.get(0).contains("(?<clock>");
     List<String> header = hasHeader ? top : List.of();
     int offset = header.stream().mapToInt(line -> line.length() + 1).sum();
     Regex events = eventRegex(file, header);
-    Section body = new Section(file, "", offset, text.substring(offset), events);
+    Section body = new Section(file, "", offset, file.length(), events);
     Regex delimiter = delimiter(file, header);
     List<Section> executions = delimiter == null ? List.of(body) : split(body, delimiter);
-    executions = executions.stream().filter(e -> e.find(events, 0) != null).toList();
+    executions =
+        executions.stream().filter(e -> new Search(e, events, e.start()).next() != null).toList();
     boolean byDefault = !hasHeader && format.regex() == null;
     if (executions.isEmpty()) {
       throw file.refusal(
@@ -112,39 +112,36 @@ final class Sections {
   private static List<Section> split(Section body, Regex delimiter) {
     List<Section> parts = new ArrayList<>();
     String label = "";
-    int start = 0;
-    for (Regex.Match match = body.find(delimiter, 0);
-        match != null;
-        match = body.find(delimiter, match.next())) {
+    int start = body.start();
+    Search search = new Search(body, delimiter, start);
+    for (Regex.Match match = search.next(); match != null; match = search.next()) {
       if (match.start() == match.end()) {
-        throw body.source().refusal(body.offset() + match.start(), "the delimiter matches no text");
+        throw body.source().refusal(match.start(), "the delimiter matches no text");
       }
       parts.add(body.part(label, start, match.start()));
       label = match.group("trace");
       start = match.end();
     }
-    parts.add(body.part(label, start, body.text().length()));
+    parts.add(body.part(label, start, body.end()));
     return parts;
   }
 
   /** GoVector's expression matches such a log too, but pairs each clock with the wrong text. */
   private static void refuseTextBeforeClock(Section section) {
-    String text = section.text();
-    int end = text.length();
-    while (end > 0 && Character.isWhitespace(text.charAt(end - 1))) {
-      end--;
-    }
-    int lastLine = text.lastIndexOf('\n', end - 1) + 1;
-    Regex.Match last = section.find(section.events(), lastLine);
-    Regex.Match first = Objects.requireNonNull(section.find(section.events(), 0));
+    Window tail = section.around(section.end());
+    int lastLine = tail.offset + tail.text.stripTrailing().lastIndexOf('\n') + 1;
+    Regex.Match last = new Search(section, section.events(), lastLine).next();
+    Search search = new Search(section, section.events(), section.start());
+    Regex.Match first = Objects.requireNonNull(search.next());
+    Window head = search.window();
     if (last != null
         && last.start() == lastLine
         && last.group("clock").contains('"' + last.group("host") + '"')
-        && !text.substring(0, first.start()).isBlank()) {
+        && !head.text.substring(0, first.start() - head.offset).isBlank()) {
       throw section
           .source()
           .refusal(
-              section.offset() + lastLine,
+              lastLine,
               "the log starts with text and ends with a clock, unlike GoVector's; if each event's"
                   + " text precedes its clock, give"
                   + " --regex '(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})'");

@@ -38,7 +38,7 @@ final class Trigger {
   }
 
   /** The flags that an event names: one for each key found, one with no key, or none. */
-  Set<FlagName> match(Event event, String host) {
+  Set<FlagName> match(Regex.Match event, String host) {
     Set<FlagName> flags = Set.of();
     for (int i = 0; i < patterns.size(); i++) {
       Regex regex = regexFor(i, host);

@@ -52,7 +52,7 @@ final class Checked implements Findings {
 
   static Checked of(String text, LogFormat format, String flags, String condition) {
     return new Checked(
-        List.of(new LogText("log", text)), format, flags, condition, StampKind.DIRECT);
+        List.of(LogText.of("log", text)), format, flags, condition, StampKind.DIRECT);
   }
 
   String verdict() {

@@ -88,7 +88,7 @@ class LogPropertiesTest {
     Map<Integer, String> texts = new HashMap<>();
     int files = 1 + random.nextInt(3);
     shuffled.forEach(event -> texts.merge(random.nextInt(files), event.logged(), String::concat));
-    List<LogText> parts = texts.values().stream().map(text -> new LogText("log", text)).toList();
+    List<LogText> parts = texts.values().stream().map(text -> LogText.of("log", text)).toList();
     return new Checked(parts, LogFormat.DEFAULT, RandomLog.FLAGS, log.condition(), kind);
   }
 }

@@ -127,7 +127,7 @@ class LogTest {
 
   @Test
   void watchesThatNeedOppositeOrdersOfOneEventsChangesAreRefused() {
-    List<LogText> text = List.of(new LogText("log", log("a {'a':1}|x|a {'a':2}|y")));
+    List<LogText> text = List.of(LogText.of("log", log("a {'a':1}|x|a {'a':2}|y")));
     var flags = FlagsFile.parse("{x: {while: x}, y: {while: y}}", "flags");
     var watches = WatchesFile.parse("both: x@a AND y@a\nneither: NOT x@a AND NOT y@a", "watches");
     assertRefused(
@@ -213,6 +213,26 @@ class LogTest {
     String noise = ("x".repeat(200) + "\n").repeat(2000);
     String text = log("a {'a':1}|up") + noise + log("b {'b':1}|up");
     assertThat(check(text, BOTH).detections.get(0).cut().get(1).note()).isEqualTo("line 2003: up");
+  }
+
+  @Test
+  void readsEveryEventOfALogOfManyBlocks() {
+    int events = 4_000;
+    StringBuilder text = new StringBuilder(LogFormat.GOVECTOR + "\n=== (?<trace>.*) ===\n");
+    text.append(OVERLAP).append("=== long ===\n");
+    for (int i = 1; i <= events; i++) {
+      text.append(log("a {'a':" + i + "}|" + (i % 2 == 0 ? "up" : "down") + " é".repeat(i / 4)));
+    }
+    text.append(log("b {'a':" + events + ",'b':1}|up|=== last ===")).append(OVERLAP);
+    assertThat(text.length()).isGreaterThan(4 * LogText.BLOCK_CHARS);
+    int lastLine = 3 + (int) OVERLAP.lines().count() + 2 * events + 1;
+
+    Checked checked =
+        Checked.of(text.toString(), new LogFormat(null, null, "long", null), FLAGS, BOTH);
+
+    assertThat(checked.detections.get(0).cut().get(0).interval()).isEqualTo(events / 2);
+    assertThat(checked.detections.get(0).cut().get(1).note())
+        .isEqualTo("line " + lastLine + ": up");
   }
 
   @Test

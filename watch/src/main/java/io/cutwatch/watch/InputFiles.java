@@ -1,7 +1,6 @@
 package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
@@ -17,47 +16,54 @@ import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 public final class InputFiles {
   private InputFiles() {}
 
+  /** Makes something of a file's text, which it reads to the end. */
+  public interface Parser<T> {
+    T parse(Reader text) throws IOException;
+  }
+
   /**
    * Reads UTF-8, or what a byte-order mark announces.
    *
    * @param what the kind of file, for the error message, such as "a watches file"
    */
   public static String readText(Path file, int maxBytes, String what) {
+    return read(
+        file,
+        maxBytes,
+        what,
+        reader -> {
+          StringWriter text = new StringWriter();
+          reader.transferTo(text);
+          return text.toString();
+        });
+  }
+
+  /** As {@link #readText}, for text that is too long to hold. */
+  public static <T> T read(Path file, int maxBytes, String what, Parser<T> parser) {
     try (InputStream in = Files.newInputStream(file)) {
       if (Files.size(file) > maxBytes) {
         throw tooLarge(file.toString(), maxBytes, what);
       }
-      return readText(in, file.toString(), maxBytes, what);
+      return read(in, file.toString(), maxBytes, what, parser);
     } catch (IOException e) {
       throw unreadable(file, e);
     }
   }
 
-  public static String readText(InputStream in, String file, int maxBytes, String what)
+  public static <T> T read(InputStream in, String file, int maxBytes, String what, Parser<T> parser)
       throws IOException {
-    byte[] bytes = in.readNBytes(maxBytes + 1);
-    if (bytes.length > maxBytes) {
-      throw tooLarge(file, maxBytes, what);
-    }
-    StringWriter text = new StringWriter(bytes.length);
-    try (Reader reader = new YamlUnicodeReader(new ByteArrayInputStream(bytes))) {
-      reader.transferTo(text);
+    LineFeeder lines =
+        new LineFeeder(
+            in,
+            bytes -> {
+              if (bytes > maxBytes) {
+                throw tooLarge(file, maxBytes, what);
+              }
+            });
+    try {
+      return parser.parse(new YamlUnicodeReader(lines));
     } catch (CharacterCodingException e) {
-      throw refusal(file, lineOfBadByte(bytes), "not valid UTF-8");
-    }
-    return text.toString();
-  }
-
-  private static long lineOfBadByte(byte[] bytes) throws IOException {
-    long line = 1;
-    try (Reader reader = new YamlUnicodeReader(new ByteArrayInputStream(bytes))) {
-      // A character at a time, because a longer read drops what it had decoded before the error.
-      for (int c = reader.read(); c >= 0; c = reader.read()) {
-        line += c == '\n' ? 1 : 0;
-      }
-      return line;
-    } catch (CharacterCodingException expected) {
-      return line;
+      throw refusal(file, lines.line(), "not valid UTF-8");
     }
   }
 
