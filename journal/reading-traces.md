@@ -36,3 +36,11 @@ Since any message may be received never, late, twice or by anyone, every stamp i
 | Is `*` inside quotes a wildcard? | In an `ALL` term, yes; `\*` is a star | Otherwise `"worker pool *"` would match nothing |
 | May `msg` be an integer? | Yes | Ids often are, and there is one way to read it |
 | An empty watches file? | Refused | Exit status 0 would tell a CI job that something had been checked |
+
+## A large ShiViz log
+
+A log of 281 MB needed over 900 MB of heap: the bytes, a buffer and a string of the whole text, then
+each event's text again. One pass over a stream would not do, since the choice of an execution comes
+before its events, and a pipe cannot be read twice. So the text is kept in compressed blocks and searched
+through a window, and an event keeps only what it does to the watched flags. In three runs side by side,
+peak memory fell from 1.79-1.80 GB to 0.53-0.54, and the time rose from 19-23 s to 22-25.
