@@ -19,6 +19,7 @@ public final class Block {
   static final int WORDS = 1024;
   static final long[] NO_WORDS = {};
 
+  private static final int LINE_WORDS = 8;
   private static final int FIRST_WORDS = 32;
   private static final int HEARD_WORDS = 2;
   private static final int EVENT_WORDS = 4;
@@ -45,6 +46,7 @@ public final class Block {
   private int eventCount;
   private boolean evicted;
   private int heardHint;
+  private long heardHintTime;
   private int eventHint;
 
   private @Nullable String @Nullable [] keys;
@@ -97,6 +99,24 @@ public final class Block {
       nextNote = null;
     }
     eventCount++;
+  }
+
+  /** Loads the places of the next few records. The result means nothing. */
+  long touchEnds() {
+    int front = HEARD_WORDS * heardCount;
+    int back = wordOf(eventCount);
+    return back - front < 4 * LINE_WORDS
+        ? 0
+        : words[front] + words[front + LINE_WORDS] + words[front + 2 * LINE_WORDS] + words[back];
+  }
+
+  /** Loads so many events from this one, with the misses overlapping. The result means nothing. */
+  long touchEvents(int from, int count) {
+    long sum = 0;
+    for (int i = from; i < Math.min(eventCount, from + count) && !evicted; i += 2) {
+      sum += time(i);
+    }
+    return sum;
   }
 
   private int usedWords() {
@@ -180,7 +200,16 @@ public final class Block {
   }
 
   public int heardThrough(long time) {
-    heardHint = countAtMost(0, HEARD_WORDS, heardCount, heardHint, time);
+    long last = heardCount == 0 ? 0 : heardAt(heardCount - 1);
+    if (time >= last) {
+      return heardCount;
+    }
+    // Receives are spread about evenly, so a guess from the last answer saves cache misses.
+    long ahead =
+        (time - Math.max(heardHintTime, startTime)) * heardCount / Math.max(1, last - startTime);
+    int guess = (int) Math.max(0, Math.min(heardCount, heardHint + ahead));
+    heardHint = countAtMost(0, HEARD_WORDS, heardCount, guess, time);
+    heardHintTime = time;
     return heardHint;
   }
 

@@ -6,6 +6,11 @@ import io.cutwatch.probe.internal.HistoryFormat;
 
 /** Walks forward over events of an opened timeline. The getters describe the next event. */
 public abstract class EventCursor {
+  private static final int TOUCHED_TOGETHER = 16;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
   protected Block block;
   protected int event;
 
@@ -17,7 +22,9 @@ public abstract class EventCursor {
   public abstract boolean hasNext();
 
   public void skip() {
-    event++;
+    if (++event % TOUCHED_TOGETHER == 1) {
+      touched = block.touchEvents(event, TOUCHED_TOGETHER);
+    }
   }
 
   /** Every event up to this time has been passed. */

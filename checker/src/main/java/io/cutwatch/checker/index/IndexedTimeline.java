@@ -39,6 +39,14 @@ public final class IndexedTimeline extends Timeline {
     blocks = new StoredBlocks(index, history, number);
   }
 
+  /**
+   * Loads what {@link #readMore} will need into the processor's cache, which is cold again at each
+   * tick. In a short loop over many timelines, the misses overlap. The result means nothing.
+   */
+  long touch() {
+    return known + changes.length + record.time() + record.offset() + blocks.touch();
+  }
+
   /** Reads the next unread bytes, as many as fit the buffer. */
   void readMore(byte[] buffer) {
     int length = (int) Math.min(buffer.length, supply().unreadBytes());

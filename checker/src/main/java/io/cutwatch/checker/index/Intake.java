@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 /** Reads confirmed bytes into the index. */
 final class Intake {
   private static final int CHUNK_BYTES = 4096;
+  private static final int TOUCHED_TOGETHER = 32;
 
   private final LocalIndex run;
   private final byte[] chunk = new byte[CHUNK_BYTES];
@@ -22,6 +23,9 @@ final class Intake {
 
   private long surveyedVersion = -1;
   private final RoundRipeness ripeness;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
 
   Intake(LocalIndex run) {
     this.run = run;
@@ -41,7 +45,15 @@ final class Intake {
 
   /** Reads a chunk of each history that was up to date, and so many chunks of the others. */
   void read(int backlogChunks, long nowNanos) {
-    grown.forEach(this::readChunk);
+    for (int from = 0; from < grown.size(); from += TOUCHED_TOGETHER) {
+      int to = Math.min(grown.size(), from + TOUCHED_TOGETHER);
+      for (int i = from; i < to; i++) {
+        touched += grown.get(i).touch();
+      }
+      for (int i = from; i < to; i++) {
+        readChunk(grown.get(i));
+      }
+    }
     grown.clear();
     for (int left = backlogChunks; left > 0 && !backlog.isEmpty(); left--) {
       readChunk(backlog.remove());

@@ -28,6 +28,14 @@ public final class LatestHeard implements LongConsumer {
     return size;
   }
 
+  long earliest() {
+    long earliest = Long.MAX_VALUE;
+    for (int i = 0; i < size; i++) {
+      earliest = Math.min(earliest, latest[senders[i]]);
+    }
+    return earliest;
+  }
+
   public long remove() {
     int sender = senders[--size];
     long heard = Heard.of(sender, latest[sender]);

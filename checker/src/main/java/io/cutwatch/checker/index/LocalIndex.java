@@ -12,6 +12,8 @@ public final class LocalIndex extends RunIndex {
   /** Reading far ahead of a busy watch would push its blocks out of memory. */
   private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
 
+  private static final int HISTORIES_PER_SCALE = 2048;
+
   private final Base base;
   private final HistorySource source;
   private final BlockCache cache;
@@ -53,7 +55,9 @@ public final class LocalIndex extends RunIndex {
 
   @Override
   public boolean read(boolean busy, long nowNanos) {
-    intake.read(busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS, nowNanos);
+    // A step has a cost for each history, which a large run spreads over more reading.
+    int scale = 1 + all().size() / HISTORIES_PER_SCALE;
+    intake.read(scale * (busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS), nowNanos);
     return intake.hasBacklog();
   }
 

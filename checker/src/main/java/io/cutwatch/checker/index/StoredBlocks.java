@@ -30,8 +30,8 @@ import java.util.function.LongConsumer;
  * therefore never goes further back than the nearest summary, however old the thing that it seeks.
  */
 public final class StoredBlocks implements Blocks {
-  /** Keeps summaries to half a byte for each record. */
-  private static final int RECORDS_PER_SUMMARY_ENTRY = 16;
+  /** Keeps summaries to a quarter of a byte for each record. */
+  private static final int RECORDS_PER_SUMMARY_ENTRY = 32;
 
   private static final int INTS_PER_LINE = 16;
 
@@ -96,6 +96,11 @@ public final class StoredBlocks implements Blocks {
       flags = Arrays.copyOf(flags, 2 * flagCount + 2);
     }
     flags[flagCount++] = flag;
+  }
+
+  /** As {@link IndexedTimeline#touch}. */
+  long touch() {
+    return peers.length + flags.length + tail.touchEnds();
   }
 
   /** Loads the peer table into the processor's cache in one sweep, not one miss at a time. */
@@ -190,6 +195,9 @@ public final class StoredBlocks implements Blocks {
       }
       if (block.summary() != NULL) {
         summaries.read(block.summary(), summaries::include);
+        return summaries.write();
+      }
+      if (summaries.hasAllSince(peerCount, block.startTime())) {
         return summaries.write();
       }
     }

@@ -32,6 +32,13 @@ final class Summaries {
     latest.accept(heard);
   }
 
+  /**
+   * Whether it has so many senders, each with at least this time. No older record can add to it.
+   */
+  boolean hasAllSince(int count, long time) {
+    return latest.size() == count && latest.earliest() >= time;
+  }
+
   /** Returns its address, and starts the next. */
   long write() {
     int count = latest.size();

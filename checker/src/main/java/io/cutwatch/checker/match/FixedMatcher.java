@@ -38,7 +38,7 @@ final class FixedMatcher implements Matcher {
     }
     elimination = new Elimination(watch);
     chase = Chase.suits(parts) ? new Chase(run, parts, elimination) : null;
-    keepUp = new KeepUp(chase != null);
+    keepUp = new KeepUp(instance.idHigh());
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
   }

@@ -8,8 +8,8 @@ package io.cutwatch.checker.match;
 final class KeepUp {
   private static final long WHILE_NANOS = 100_000_000;
 
-  /** Reaching every one of many processes takes a long search. */
-  private static final long WIDE_REST_NANOS = 900_000_000;
+  /** It takes a search that reaches every part. Watches differ in it, so as not to go together. */
+  private static final long LEAST_REST_NANOS = 600_000_000;
 
   private final long restNanos;
   private long sinceNanos;
@@ -18,8 +18,8 @@ final class KeepUp {
   private long through;
   private boolean due;
 
-  KeepUp(boolean wide) {
-    restNanos = wide ? WIDE_REST_NANOS : 0;
+  KeepUp(long hash) {
+    restNanos = LEAST_REST_NANOS + Math.floorMod(hash, LEAST_REST_NANOS);
   }
 
   void tick(long nowNanos, long latestStart) {

@@ -29,6 +29,7 @@ final class MergedEvents {
     final Timeline timeline;
     final EventCursor cursor;
     long nextTime;
+    long rank;
     boolean queued;
 
     Feed(int number, Timeline timeline, EventCursor cursor) {
@@ -66,9 +67,8 @@ final class MergedEvents {
       addFeeds(run.firstRaises().size());
       lackingAfter = Long.MAX_VALUE;
       for (Feed feed : feeds) {
-        if (!feed.queued && feed.cursor.hasNext()) {
-          feed.queued = true;
-          unripe.add(feed.number, 0);
+        if (!feed.queued && seek(feed)) {
+          unripe.add(feed.number, feed.rank);
         }
         lackingAfter = Math.min(lackingAfter, feed.cursor.lackingAfter());
       }
@@ -109,11 +109,14 @@ final class MergedEvents {
     EventCursor cursor = feed.cursor;
     Change change = isOfInterest(cursor) ? Change.at(feed.timeline, cursor) : null;
     cursor.skip();
-    queue(feed, ripeness);
+    if (seek(feed)) {
+      queue(feed, ripeness);
+    }
     return change;
   }
 
-  private void queue(Feed feed, Ripeness ripeness) {
+  /** Moves on to an event of interest, and returns whether the feed has an event. */
+  private boolean seek(Feed feed) {
     EventCursor cursor = feed.cursor;
     int skips = 0;
     for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor); skips++) {
@@ -123,14 +126,18 @@ final class MergedEvents {
     feed.queued = cursor.hasNext();
     if (feed.queued) {
       feed.nextTime = cursor.time();
-      // A backlog is read in Lamport order, so only its end settles the wall clock's.
-      boolean isRipe =
-          (byWall && run.facts().finished())
-              ? ripeness.isAllRipe()
-              : ripeness.isRipe(feed.timeline, feed.nextTime);
-      (isRipe && feed.nextTime <= lackingAfter ? ripe : unripe)
-          .add(feed.number, byWall ? cursor.wall() : feed.nextTime);
+      feed.rank = byWall ? cursor.wall() : feed.nextTime;
     }
+    return feed.queued;
+  }
+
+  private void queue(Feed feed, Ripeness ripeness) {
+    // A backlog is read in Lamport order, so only its end settles the wall clock's.
+    boolean isRipe =
+        (byWall && run.facts().finished())
+            ? ripeness.isAllRipe()
+            : ripeness.isRipe(feed.timeline, feed.nextTime);
+    (isRipe && feed.nextTime <= lackingAfter ? ripe : unripe).add(feed.number, feed.rank);
   }
 
   private boolean isOfInterest(EventCursor event) {

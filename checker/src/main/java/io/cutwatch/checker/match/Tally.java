@@ -39,8 +39,8 @@ final class Tally {
       return false;
     }
     follow(run.firstRaises().size());
-    int flag = flag();
     for (EventCursor cursor : cursors) {
+      int flag = cursor.hasNext() ? flag() : FlagNames.NONE;
       for (; cursor.hasNext(); cursor.skip()) {
         if (run.effort().exhausted()) {
           return true;

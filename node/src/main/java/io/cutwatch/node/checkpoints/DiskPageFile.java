@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
-/** A checker's scratch space in a file, which is made only once it is used. */
+/** A checker's scratch space in a file, which is made only once it is used. Any thread may sync. */
 public final class DiskPageFile implements PageFile, AutoCloseable {
   private final Path path;
   private @Nullable FileChannel channel;
@@ -54,7 +54,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     }
   }
 
-  private FileChannel channel() throws IOException {
+  private synchronized FileChannel channel() throws IOException {
     if (channel == null) {
       Files.createDirectories(path.getParent());
       channel =
@@ -65,7 +65,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     if (channel != null) {
       channel.close();
       channel = null;

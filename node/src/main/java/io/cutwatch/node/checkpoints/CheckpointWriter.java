@@ -1,0 +1,109 @@
+package io.cutwatch.node.checkpoints;
+
+import io.cutwatch.checker.scratch.Snapshot;
+import io.cutwatch.os.Daemons;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores checkpoints without holding up the checker. Its thread writes a few pages between steps,
+ * and another waits for the disk. For the checker's thread alone.
+ */
+public final class CheckpointWriter implements AutoCloseable {
+  /** One sync of everything would hold up the store's syncs, on the same disk. */
+  private static final int WRITES_PER_SYNC = 8;
+
+  /**
+   * A checkpoint that has been begun.
+   *
+   * @param mayStore whether all that was found before the snapshot has been committed
+   * @param stored called on the checker's thread
+   */
+  public record Order(
+      long cluster,
+      Map<String, Long> watchIds,
+      Snapshot snapshot,
+      BooleanSupplier mayStore,
+      Runnable stored) {}
+
+  private final Workspace workspace;
+  private final DiskPageFile pages;
+  private final Runnable wake;
+  private @Nullable Order order;
+  private int writes;
+  private boolean storing;
+  private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
+
+  /** {@code wake} is called, on any thread, when {@link #step} has something to do again. */
+  public CheckpointWriter(Workspace workspace, DiskPageFile pages, Runnable wake) {
+    this.workspace = workspace;
+    this.pages = pages;
+    this.wake = wake;
+  }
+
+  /** Take no snapshot unless this is true. */
+  public boolean isIdle() {
+    return order == null;
+  }
+
+  public void begin(Order begun) {
+    order = begun;
+    storing = false;
+  }
+
+  /** Returns whether there is more to do at once. Throws if the disk has failed. */
+  public boolean step() {
+    Order current = order;
+    if (current == null || !disk.isDone()) {
+      return false;
+    }
+    disk.join();
+    if (storing) {
+      current.stored().run();
+      order = null;
+    } else if (current.snapshot().writeSome()) {
+      if (++writes % WRITES_PER_SYNC == 0) {
+        inBackground(pages::sync);
+      }
+      return true;
+    } else if (current.mayStore().getAsBoolean()) {
+      storing = true;
+      byte[] state = current.snapshot().finish();
+      inBackground(
+          () -> store(new Workspace.Checkpoint(current.cluster(), current.watchIds(), state)));
+    }
+    return false;
+  }
+
+  /** Waits until the checkpoint that was begun is stored, unless it may not be yet. */
+  public void finish() {
+    do {
+      disk.join();
+    } while (step() || (order != null && storing));
+  }
+
+  private void store(Workspace.Checkpoint checkpoint) {
+    pages.sync();
+    try {
+      workspace.store(checkpoint);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // step() reads the outcome
+  private void inBackground(Runnable task) {
+    disk = CompletableFuture.runAsync(task, started -> Daemons.start("checkpoint", started));
+    disk.whenComplete((ignored, failure) -> wake.run());
+  }
+
+  /** Afterwards nothing touches the workspace. An unfinished checkpoint is no loss. */
+  @Override
+  public void close() {
+    disk.exceptionally(failure -> null).join();
+  }
+}
