@@ -3,8 +3,8 @@ package io.cutwatch.checker;
 import io.cutwatch.checker.index.LocalIndex;
 import io.cutwatch.checker.indexer.Desk;
 import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Snapshot;
 
 /**
  * Indexes the histories of a spread run that one node holds, and answers lanes' letters about them.
@@ -65,12 +65,9 @@ public final class Indexer {
     return desk.step(nowNanos);
   }
 
-  /** As {@link Checker#checkpoint}. */
-  public byte[] checkpoint() {
-    Saver out = new Saver();
-    scratch.save(out);
-    run.save(out);
-    return out.finish();
+  /** As {@link Checker#snapshot}. */
+  public Snapshot snapshot() {
+    return new Snapshot(scratch, run::save);
   }
 
   public void checkpointStored() {

@@ -154,7 +154,7 @@ final class Indexers implements Post {
       } else if (kind == 2) {
         restart();
       } else {
-        checkpoint = indexer.checkpoint();
+        checkpoint = indexer.snapshot().finishAndSync();
         indexer.checkpointStored();
       }
     }

@@ -150,17 +150,6 @@ public final class Scratch {
     return misses;
   }
 
-  /**
-   * Writes and syncs all that has changed, at once. A {@link Snapshot} does it little by little.
-   */
-  public void save(Saver out) {
-    Saver heap = new Saver();
-    freeze(heap);
-    saveFrozen(out);
-    file.sync();
-    out.append(heap);
-  }
-
   /** Keeps the words as they are now, for {@link #saveFrozen}, however they are changed later. */
   void freeze(Saver heap) {
     for (int frame = 0; frame < frameCount; frame++) {

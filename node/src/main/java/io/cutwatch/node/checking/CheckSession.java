@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checkpoints.CheckpointWriter;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.peers.Job;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +31,9 @@ final class CheckSession implements AutoCloseable {
   private final DiskPageFile pages;
   private final Outbox outbox;
   private final Checker checker;
-  private @Nullable Unstored unstored;
+  private final CheckpointWriter writer;
   private long factsVersion = -1;
-
-  /** A checkpoint that would skip findings if it were stored before they are committed. */
-  private record Unstored(Workspace.Checkpoint checkpoint, BooleanSupplier findingsCommitted) {}
+  private boolean finished;
 
   CheckSession(Job job, Worker.Setting setting, Inbox inbox, Feed feed, long memoryBytes)
       throws IOException {
@@ -45,6 +43,7 @@ final class CheckSession implements AutoCloseable {
     this.feed = feed;
     workspace = job.workspace(setting.directory());
     pages = workspace.pages();
+    writer = new CheckpointWriter(workspace, pages, inbox::wake);
     outbox = new Outbox(ledger, job.run(), setting.holdBack().apply(job), inbox::wake);
     checker =
         new Resumption(job, ledger.view().clusterId(), workspace, pages)
@@ -60,7 +59,7 @@ final class CheckSession implements AutoCloseable {
   }
 
   /** Does a slice of work. Returns false if there is none until the inbox is woken. */
-  boolean work() throws IOException {
+  boolean work() {
     feed.drainInto(checker);
     Run changed = inbox.takeRun();
     if (changed != null) {
@@ -69,8 +68,7 @@ final class CheckSession implements AutoCloseable {
     long nowNanos = System.nanoTime();
     boolean more = checker.step(nowNanos);
     more |= outbox.pump(nowNanos);
-    storeCheckpointIfSafe();
-    return more;
+    return writer.step() || more;
   }
 
   private void follow(Run state) {
@@ -86,6 +84,7 @@ final class CheckSession implements AutoCloseable {
         });
     if (state.facts().version() != factsVersion) {
       factsVersion = state.facts().version();
+      finished = state.facts().finished();
       checker.factsChanged(state.facts());
     }
     for (Watch watch : state.watches()) {
@@ -127,34 +126,34 @@ final class CheckSession implements AutoCloseable {
     return outbox.isEmpty() && checker.isLevel();
   }
 
-  /** Takes a checkpoint, which {@link #work} stores as soon as that is safe. */
-  void checkpoint() throws IOException {
-    if (unstored == null) {
-      var checkpoint =
-          new Workspace.Checkpoint(
-              ledger.view().clusterId(), outbox.watchIds(), checker.checkpoint());
-      unstored = new Unstored(checkpoint, outbox.mark());
-      storeCheckpointIfSafe();
+  /** Whether it has only to be ready in case the first checker fails, and so need not hurry. */
+  boolean isUnderstudy() {
+    return !finished && outbox.isUnderstudy();
+  }
+
+  /** Takes a checkpoint, which {@link #work} writes, and stores as soon as that is safe. */
+  void checkpoint() {
+    if (writer.isIdle()) {
+      writer.begin(
+          new CheckpointWriter.Order(
+              ledger.view().clusterId(),
+              outbox.watchIds(),
+              checker.snapshot(),
+              outbox.mark(),
+              checker::checkpointStored));
     }
   }
 
   /** No later call will store this one, so it first waits a little for the findings' commit. */
-  void lastCheckpoint() throws IOException {
+  void lastCheckpoint() {
     long startNanos = System.nanoTime();
     while (!outbox.isEmpty() && System.nanoTime() - startNanos < LAST_COMMIT_NANOS) {
       outbox.pump(System.nanoTime());
       LockSupport.parkNanos(LAST_COMMIT_NANOS / 500);
     }
-    storeCheckpointIfSafe();
+    writer.finish();
     checkpoint();
-  }
-
-  private void storeCheckpointIfSafe() throws IOException {
-    if (unstored != null && unstored.findingsCommitted().getAsBoolean()) {
-      workspace.store(unstored.checkpoint());
-      checker.checkpointStored();
-      unstored = null;
-    }
+    writer.finish();
   }
 
   List<WatchProgress> progress() {
@@ -164,6 +163,7 @@ final class CheckSession implements AutoCloseable {
   @Override
   public void close() throws IOException {
     outbox.close();
+    writer.close();
     pages.close();
   }
 }

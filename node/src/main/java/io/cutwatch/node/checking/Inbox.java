@@ -2,6 +2,8 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.Run;
 import io.cutwatch.store.GrowthListener;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,10 @@ final class Inbox implements GrowthListener {
   private Growth filling = new Growth();
   private Growth spare = new Growth();
   private boolean woken;
+
+  /** Woken by something other than growth. */
+  private boolean called;
+
   private long lastInputNanos = System.nanoTime();
   private @Nullable Run run;
   private boolean runChanged;
@@ -30,7 +36,7 @@ final class Inbox implements GrowthListener {
     filling.lengths.put(history, Math.max(length, filling.lengths.get(history)));
     filling.aliveMicros.put(
         history, Math.max(Math.max(aliveMicros, 0), filling.aliveMicros.get(history)));
-    wake();
+    rouse();
   }
 
   synchronized void runIsNow(Run latest) {
@@ -48,6 +54,14 @@ final class Inbox implements GrowthListener {
   }
 
   synchronized void wake() {
+    if (!called) {
+      called = true;
+      woken = true;
+      notifyAll();
+    }
+  }
+
+  private void rouse() {
     if (!woken) {
       woken = true;
       notifyAll();
@@ -57,6 +71,7 @@ final class Inbox implements GrowthListener {
   /** The thread is about to look at all that it could have been woken for. */
   synchronized void awake() {
     woken = false;
+    called = false;
   }
 
   /** Passes on the growth since the last call. */
@@ -94,6 +109,14 @@ final class Inbox implements GrowthListener {
 
   synchronized long quietNanos() {
     return System.nanoTime() - lastInputNanos;
+  }
+
+  /** Waits so long, however much the histories grow, unless it is woken for anything else. */
+  synchronized void doze(Duration time) throws InterruptedException {
+    long endNanos = System.nanoTime() + time.toNanos();
+    for (long left = time.toNanos(); !called && left > 0; left = endNanos - System.nanoTime()) {
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
   }
 
   @SuppressWarnings("WaitNotInLoop") // The caller loops, and an early return does no harm.

@@ -37,12 +37,15 @@ final class Outbox implements Findings, AutoCloseable {
   private static final int FLOOD_PATIENCE = 5;
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long UNDERSTUDY_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Ledger ledger;
   private final String run;
   private final long holdBackNanos;
   private final Runnable wake;
   private final Map<String, Lane> lanes = new HashMap<>();
   private long totalWeight;
+  private long sentNanos = System.nanoTime() - UNDERSTUDY_NANOS;
 
   /**
    * Makes an outbox with no watches.
@@ -106,6 +109,11 @@ final class Outbox implements Findings, AutoCloseable {
       lane.send(nowNanos);
     }
     return committed;
+  }
+
+  /** Whether another checker goes first, and has lately left this one nothing to commit. */
+  boolean isUnderstudy() {
+    return holdBackNanos > 0 && isEmpty() && System.nanoTime() - sentNanos >= UNDERSTUDY_NANOS;
   }
 
   boolean isEmpty() {
@@ -218,6 +226,7 @@ final class Outbox implements Findings, AutoCloseable {
         sent = detections.size();
         batch = ledger.record(run, watchId, detections);
       }
+      sentNanos = nowNanos;
       batch.whenComplete((ignored, failure) -> wake.run());
     }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a whole run, or one lane of it. Thread-safe. */
 public final class RunChecker extends Worker {
+  /** Much of a round's cost is for each history, however little it has grown. */
+  private static final Duration UNDERSTUDY_ROUND = Duration.ofMillis(100);
+
   private final Lender lender;
   private final Questions questions = new Questions();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
@@ -107,6 +110,9 @@ public final class RunChecker extends Worker {
         if (setting.checkpoints() && feed.isLongQuiet() && !questions.hasAny()) {
           break;
         }
+      }
+      if (job.isWhole() && session.isUnderstudy() && !questions.hasAny()) {
+        inbox.doze(UNDERSTUDY_ROUND);
       }
       feed.await();
     }

@@ -2,8 +2,8 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.Indexer;
+import io.cutwatch.node.checkpoints.CheckpointWriter;
 import io.cutwatch.node.checkpoints.DiskPageFile;
-import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.post.Desk;
 import io.cutwatch.node.post.PostOffice;
@@ -24,23 +24,27 @@ final class RunIndexer extends Worker {
   @Override
   void work(long memoryBytes, boolean mayBorrow) throws IOException, InterruptedException {
     Desk desk = post.desks().attend(job.run(), inbox::wake);
-    try (DiskPageFile pages = workspace.pages()) {
+    try (DiskPageFile pages = workspace.pages();
+        var writer = new CheckpointWriter(workspace, pages, inbox::wake)) {
       HistorySource source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
       Indexer indexer =
           new Resumption(job, cluster(), workspace, pages)
               .restoreOrStart(
                   saved -> Indexer.restore(saved.state(), source, pages, memoryBytes, desk),
                   () -> new Indexer(source, pages, memoryBytes, desk));
-      serve(indexer, desk);
+      serve(indexer, desk, writer);
       if (wantsLastCheckpoint()) {
-        checkpoint(indexer);
+        writer.finish();
+        checkpoint(indexer, writer);
+        writer.finish();
       }
     } finally {
       desk.leave();
     }
   }
 
-  private void serve(Indexer indexer, Desk desk) throws IOException, InterruptedException {
+  private void serve(Indexer indexer, Desk desk, CheckpointWriter writer)
+      throws InterruptedException {
     // The store may also mirror the whole run, for a checker that has yet to hand over.
     Inbox.Reader ownHistories =
         (history, length, aliveMicros) -> {
@@ -60,9 +64,10 @@ final class RunIndexer extends Worker {
       desk.drainInto(indexer::asked, indexer::askerGone);
       boolean more = indexer.step(System.nanoTime());
       if (System.nanoTime() - checkpointNanos >= 0) {
-        checkpoint(indexer);
+        checkpoint(indexer, writer);
         checkpointNanos = nextCheckpoint();
       }
+      more |= writer.step();
       if (!more) {
         caughtUp();
         inbox.await(IDLE_STEP_MILLIS);
@@ -70,9 +75,12 @@ final class RunIndexer extends Worker {
     }
   }
 
-  private void checkpoint(Indexer indexer) throws IOException {
-    workspace.store(new Workspace.Checkpoint(cluster(), Map.of(), indexer.checkpoint()));
-    indexer.checkpointStored();
+  private void checkpoint(Indexer indexer, CheckpointWriter writer) {
+    if (writer.isIdle()) {
+      writer.begin(
+          new CheckpointWriter.Order(
+              cluster(), Map.of(), indexer.snapshot(), () -> true, indexer::checkpointStored));
+    }
   }
 
   private long cluster() {

@@ -60,6 +60,7 @@ class CheckSessionTest {
       workUntilAFindingIsSent(session);
       session.checkpoint();
       session.work();
+      session.lastCheckpoint();
       assertThat(workspace.load()).isNull();
     }
     ledger.held.clear();
@@ -133,7 +134,7 @@ class CheckSessionTest {
       workUntilAFindingIsSent(session);
       session.checkpoint();
       ledger.commitNext();
-      session.work();
+      session.lastCheckpoint();
     }
   }
 
