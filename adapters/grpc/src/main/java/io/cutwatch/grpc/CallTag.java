@@ -28,6 +28,10 @@ record CallTag(long id, boolean opensEnvelopes, boolean streams) {
         !type.clientSendsOneMessage());
   }
 
+  CallTag coveredByHeaders() {
+    return new CallTag(id, opensEnvelopes, false);
+  }
+
   void putIn(Metadata headers, MethodDescriptor<?, ?> method) {
     headers.discardAll(KEY);
     headers.put(

@@ -8,6 +8,9 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Stamps everything that one end of a gRPC call can tell the other: headers, each message, the
@@ -22,6 +25,10 @@ import io.grpc.ServerServiceDefinition;
  * untouched.
  */
 public final class GrpcStamps {
+  /** Runs on the timer's own thread, which the application's work cannot hold up. */
+  private static final Executor AFTER_A_MOMENT =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MICROSECONDS, Runnable::run);
+
   private GrpcStamps() {}
 
   /** Give this to the channel before any other interceptor, so that it is next to the wire. */
@@ -31,7 +38,7 @@ public final class GrpcStamps {
       public <Q, R> ClientCall<Q, R> interceptCall(
           MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
         return probe.isEnabled()
-            ? new StampedClientCall<>(probe, method, options, next)
+            ? new StampedClientCall<>(probe, method, options, next, AFTER_A_MOMENT)
             : next.newCall(method, options);
       }
     };

@@ -10,6 +10,9 @@ import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -22,31 +25,42 @@ import org.jspecify.annotations.Nullable;
  * <p>A call with one request stays here until its half-close, so that one stamp in the headers
  * covers all of it. A stream of requests waits for the server to agree to envelopes. Its
  * half-close, and any cancellation, follow a {@link Notice}.
+ *
+ * <p>Notices would triple the cost of a short stream, so a stream too waits, but only for a moment.
+ * If it is half-closed by then and all its stamps are equal, it leaves as one request does.
  */
 final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Probe probe;
   private final MethodDescriptor<Q, R> method;
   private final CallOptions options;
   private final Channel channel;
-  private final CallTag tag;
+  private final Executor afterAMoment;
   private final Context context = Context.current();
   private final Context.CancellationListener onContextCancelled = unused -> contextCancelled();
   private final ClientCall<Object, Object> wire;
   private final Outbox outbox = new Outbox(this::stepFailed);
 
+  private volatile CallTag tag;
+  private volatile byte @Nullable [] streamStartStamp;
   private volatile @Nullable Responses responses;
   private Metadata headers = new Metadata();
+  private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private volatile boolean started;
   private boolean serverOpensEnvelopes;
   private volatile boolean cancelled;
   private volatile boolean closed;
 
   StampedClientCall(
-      Probe probe, MethodDescriptor<Q, R> method, CallOptions options, Channel channel) {
+      Probe probe,
+      MethodDescriptor<Q, R> method,
+      CallOptions options,
+      Channel channel,
+      Executor afterAMoment) {
     this.probe = probe;
     this.method = method;
     this.options = options;
     this.channel = channel;
+    this.afterAMoment = afterAMoment;
     this.tag = CallTag.forNewCall(method.getType());
     this.wire = newWireCall();
   }
@@ -76,7 +90,8 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     responses = new Responses(listener);
     context.addListener(onContextCancelled, Runnable::run);
     if (tag.streams()) {
-      outbox.now(this::startOnWire);
+      streamStartStamp = probe.stamp();
+      afterAMoment.execute(() -> outbox.now(this::startOnWire));
     }
   }
 
@@ -84,19 +99,24 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     if (started) {
       return;
     }
-    Metadata stamped = Headers.stamped(headers, probe.stamp());
+    Metadata stamped =
+        Headers.stamped(headers, Objects.requireNonNullElseGet(streamStartStamp, probe::stamp));
     tag.putIn(stamped, method);
     started = true;
     wire.start(Objects.requireNonNull(responses, "the call has not been started"), stamped);
+    requestsBeforeStart.forEach(wire::request);
   }
 
   @Override
   public void request(int messages) {
-    if (tag.streams()) {
-      outbox.now(() -> wire.request(messages));
-    } else {
-      outbox.add(() -> wire.request(messages));
-    }
+    outbox.now(
+        () -> {
+          if (started) {
+            wire.request(messages);
+          } else {
+            requestsBeforeStart.add(messages);
+          }
+        });
   }
 
   @Override
@@ -108,6 +128,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   public void sendMessage(Q message) {
     if (tag.streams()) {
       Envelope envelope = new Envelope(probe.stamp(), message);
+      startUnlessCovered(envelope.stamp());
       outbox.add(() -> wire.sendMessage(serverOpensEnvelopes ? envelope : message));
     } else {
       outbox.add(() -> wire.sendMessage(message));
@@ -117,10 +138,33 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public void halfClose() {
     if (!tag.streams()) {
-      outbox.release(this::startOnWire, wire::halfClose);
+      leaveWhole();
       return;
     }
     byte[] stamp = probe.stamp();
+    startUnlessCovered(stamp);
+    outbox.now(
+        () -> {
+          if (started) {
+            halfCloseInTurn(stamp);
+          } else {
+            tag = tag.coveredByHeaders();
+            leaveWhole();
+          }
+        });
+  }
+
+  private void leaveWhole() {
+    outbox.release(this::startOnWire, wire::halfClose);
+  }
+
+  private void startUnlessCovered(byte[] stamp) {
+    if (!started && !Arrays.equals(stamp, streamStartStamp)) {
+      outbox.now(this::startOnWire);
+    }
+  }
+
+  private void halfCloseInTurn(byte[] stamp) {
     outbox.add(
         () -> {
           if (serverOpensEnvelopes) {
@@ -138,6 +182,9 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     Runnable cancelOnWire = () -> wire.cancel(message, cause);
     outbox.abandon(
         () -> {
+          if (streamStartStamp != null) {
+            startOnWire(); // The stamp in its headers is too old to cover the cancellation.
+          }
           if (started && !closed) {
             sendNotice(Notice.Kind.CANCEL, stamp, unused -> outbox.now(cancelOnWire));
             return;

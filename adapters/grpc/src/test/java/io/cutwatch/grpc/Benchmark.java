@@ -19,7 +19,8 @@ public final class Benchmark {
   public static void main(String[] arguments) throws Exception {
     Timing.compare("gRPC, unary call", 10_000, Benchmark::unary);
     Timing.compare("gRPC, message and echo on a busy stream", 300_000, Benchmark::stream);
-    Timing.compare("gRPC, whole stream of one message and echo", 3_000, Benchmark::shortStreams);
+    Timing.compare("gRPC, stream of one message, half-closed at once", 3_000, shortStreams(false));
+    Timing.compare("gRPC, the same, half-closed after the echo", 3_000, shortStreams(true));
   }
 
   private static long unary(int calls, @Nullable Probe client, @Nullable Probe server)
@@ -49,19 +50,25 @@ public final class Benchmark {
     }
   }
 
-  private static long shortStreams(int calls, @Nullable Probe client, @Nullable Probe server)
-      throws Exception {
-    try (Loopback link = new Loopback(client, server, BIDI_STREAMING, GrpcTransparencyTest.ECHO)) {
-      Semaphore ended = new Semaphore(0);
-      long start = System.nanoTime();
-      for (int i = 0; i < calls; i++) {
-        ClientCall<String, String> call =
-            Script.start(link.newCall(), Script.on("OK", ended::release));
-        call.sendMessage(PAYLOAD);
-        call.halfClose();
-        ended.acquire();
+  private static Timing.Workload shortStreams(boolean awaitEcho) {
+    return (calls, client, server) -> {
+      try (Loopback link =
+          new Loopback(client, server, BIDI_STREAMING, GrpcTransparencyTest.ECHO)) {
+        long start = System.nanoTime();
+        for (int i = 0; i < calls; i++) {
+          Semaphore echoed = new Semaphore(0);
+          Semaphore ended = new Semaphore(0);
+          ClientCall<String, String> call =
+              Script.start(
+                  link.newCall(),
+                  Script.on(PAYLOAD, echoed::release).andThen(Script.on("OK", ended::release)));
+          call.sendMessage(PAYLOAD);
+          echoed.acquire(awaitEcho ? 1 : 0);
+          call.halfClose();
+          ended.acquire();
+        }
+        return System.nanoTime() - start;
       }
-      return System.nanoTime() - start;
-    }
+    };
   }
 }

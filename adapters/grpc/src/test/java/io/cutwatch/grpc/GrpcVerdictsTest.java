@@ -5,6 +5,7 @@ import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static io.grpc.MethodDescriptor.MethodType.UNARY;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
@@ -25,6 +26,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The token is released just before one step of a call, and taken as that step arrives. */
 class GrpcVerdictsTest {
+  private static final ServerInterceptor SWALLOW_NOTICES =
+      new ServerInterceptor() {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+          boolean notice = call.getMethodDescriptor().getFullMethodName().contains("Notice");
+          return notice ? new ServerCall.Listener<>() {} : next.startCall(call, headers);
+        }
+      };
+
   @ParameterizedTest
   @CsvSource({
     "UNARY, headers",
@@ -125,7 +136,7 @@ class GrpcVerdictsTest {
           Consumer<String> taker = on("half-close", handover::take);
           try (Loopback link =
               new Loopback(null, handover.taker(), BIDI_STREAMING, closingServer(taker))) {
-            talk(link, BIDI_STREAMING, on("half-close", handover::release), event -> {});
+            talk(link.newCall(), BIDI_STREAMING, on("half-close", handover::release), event -> {});
           }
         },
         Verdict.DETECTED,
@@ -139,7 +150,7 @@ class GrpcVerdictsTest {
           ServerCallHandler<String, String> server =
               answeringServer(BIDI_STREAMING, on("two", handover::release), Status.Code.OK);
           try (Loopback link = new Loopback(handover.taker(), null, BIDI_STREAMING, server)) {
-            talk(link, BIDI_STREAMING, step -> {}, on("two", handover::take));
+            talk(link.newCall(), BIDI_STREAMING, step -> {}, on("two", handover::take));
           }
         },
         Verdict.DETECTED,
@@ -148,26 +159,47 @@ class GrpcVerdictsTest {
 
   @Test
   void aStreamWhoseNoticeIsNeverAnsweredGoesOnAndIsCounted() throws Exception {
-    ServerInterceptor swallowNotices =
-        new ServerInterceptor() {
-          @Override
-          public <Q, R> ServerCall.Listener<Q> interceptCall(
-              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            boolean notice = call.getMethodDescriptor().getFullMethodName().contains("Notice");
-            return notice ? new ServerCall.Listener<>() {} : next.startCall(call, headers);
-          }
-        };
     assertOutcome(
         handover -> {
           ServerCallHandler<String, String> server = closingServer(on("two", handover::take));
           try (Loopback link =
               new Loopback(
-                  handover.giver(), handover.taker(), BIDI_STREAMING, server, 1, swallowNotices)) {
-            talk(link, BIDI_STREAMING, on("two", handover::release), event -> {});
+                  handover.giver(), handover.taker(), BIDI_STREAMING, server, 1, SWALLOW_NOTICES)) {
+            talk(link.newCall(), BIDI_STREAMING, on("two", handover::release), event -> {});
           }
         },
         Verdict.DETECTED,
         List.of("one", "two", "half-close").size());
+  }
+
+  @Test
+  void aStreamThatIsWholeAtOnceNeedsNoNotice() throws Exception {
+    assertOutcome(
+        handover -> lingeringClientGives(handover, "headers", "two", SWALLOW_NOTICES),
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "one, headers, DETECTED",
+    "two, two, NEVER_HELD",
+    "half-close, two, DETECTED",
+    "half-close, half-close, NEVER_HELD"
+  })
+  void aStreamWhoseStampsDifferIsNotSentAsOneRequest(
+      String releasedBefore, String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(handover -> lingeringClientGives(handover, releasedBefore, takenAt), verdict, 0);
+  }
+
+  private static void lingeringClientGives(
+      Handover handover, String releasedBefore, String takenAt, ServerInterceptor... outside)
+      throws Exception {
+    ServerCallHandler<String, String> server = closingServer(on(takenAt, handover::take));
+    try (Loopback link = new Loopback(null, handover.taker(), BIDI_STREAMING, server, 1, outside)) {
+      ClientCall<String, String> call = link.newLingeringCall(requireNonNull(handover.giver()));
+      talk(call, BIDI_STREAMING, on(releasedBefore, handover::release), event -> {});
+    }
   }
 
   private static void clientGives(
@@ -175,7 +207,7 @@ class GrpcVerdictsTest {
       throws Exception {
     ServerCallHandler<String, String> server = closingServer(on(takenAt, handover::take));
     try (Loopback link = new Loopback(handover.giver(), handover.taker(), type, server, servers)) {
-      talk(link, type, on(releasedBefore, handover::release), event -> {});
+      talk(link.newCall(), type, on(releasedBefore, handover::release), event -> {});
     }
   }
 
@@ -185,7 +217,7 @@ class GrpcVerdictsTest {
     ServerCallHandler<String, String> server =
         answeringServer(type, on(releasedBefore, handover::release), end);
     try (Loopback link = new Loopback(handover.taker(), handover.giver(), type, server)) {
-      talk(link, type, step -> {}, on(takenAt, handover::take));
+      talk(link.newCall(), type, step -> {}, on(takenAt, handover::take));
     }
   }
 
@@ -225,14 +257,17 @@ class GrpcVerdictsTest {
 
   /** Makes a whole call, and waits for its end. */
   private static void talk(
-      Loopback link, MethodType type, Consumer<String> beforeStep, Consumer<String> onEvent) {
+      ClientCall<String, String> call,
+      MethodType type,
+      Consumer<String> beforeStep,
+      Consumer<String> onEvent) {
     CountDownLatch closed = new CountDownLatch(1);
     Consumer<String> listener = onEvent;
     for (Status.Code code : Status.Code.values()) {
       listener = listener.andThen(on(code.name(), closed::countDown));
     }
     beforeStep.accept("headers");
-    ClientCall<String, String> call = Script.start(link.newCall(), listener);
+    Script.start(call, listener);
     for (String message : messages(type.clientSendsOneMessage())) {
       beforeStep.accept(message);
       call.sendMessage(message);

@@ -104,6 +104,11 @@ final class Loopback implements AutoCloseable {
     return channel.newCall(method, options);
   }
 
+  /** A call, on a link with no client adapter, whose moment of waiting never runs out. */
+  ClientCall<String, String> newLingeringCall(Probe client) {
+    return new StampedClientCall<>(client, method, CallOptions.DEFAULT, channel, timeout -> {});
+  }
+
   String callBlocking(String request) {
     return ClientCalls.blockingUnaryCall(channel, method, CallOptions.DEFAULT, request);
   }
