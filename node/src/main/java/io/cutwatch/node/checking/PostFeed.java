@@ -1,12 +1,28 @@
 package io.cutwatch.node.checking;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.node.post.Mailbox;
 
 /** Feeds a lane, which fetches what it needs from the indexers by itself. */
-record PostFeed(Mailbox mailbox, Inbox inbox) implements Feed {
+final class PostFeed implements Feed {
+  /** News comes from every indexer at every tick, and a step for each letter would not scale. */
+  private static final long MIN_ROUND_NANOS = Duration.ofMillis(2).toNanos();
+
+  private final Mailbox mailbox;
+  private final Inbox inbox;
+  private @Nullable Checker lane;
+  private long roundNanos = System.nanoTime();
+
+  PostFeed(Mailbox mailbox, Inbox inbox) {
+    this.mailbox = mailbox;
+    this.inbox = inbox;
+  }
+
   @Override
   public Checker start(PageFile pages, long memoryBytes, Findings findings) {
     return Checker.lane(mailbox, pages, memoryBytes, findings);
@@ -19,14 +35,20 @@ record PostFeed(Mailbox mailbox, Inbox inbox) implements Feed {
 
   @Override
   public void drainInto(Checker checker) {
+    lane = checker;
     inbox.awake();
   }
 
   @Override
   public void await() throws InterruptedException {
+    // One that is behind fetches its backlog as fast as round trips go.
+    if (lane != null && lane.isLevel()) {
+      LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
+    }
     if (!mailbox.hasLetters()) {
       inbox.await(Worker.IDLE_STEP_MILLIS);
     }
+    roundNanos = System.nanoTime();
   }
 
   /** Only a lane that is asking hears that a history has grown. */
