@@ -163,6 +163,11 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public List<Prelude> preludes(String run) {
+    return List.of(get(Prelude[].class, target("/api/preludes", "run", run)));
+  }
+
+  @Override
   public void removeMember(Address node) {
     change("DELETE", "/api/members", null, "address", node);
   }

@@ -98,6 +98,9 @@ public interface Debugger extends AutoCloseable {
   /** Reads confirmed bytes of a history: exactly {@code length}, up to {@link #MAX_READ_BYTES}. */
   byte[] readHistory(String run, long history, long offset, int length);
 
+  /** What stands for the start of each history that has been trimmed. Mostly there is none. */
+  List<Prelude> preludes(String run);
+
   /** Takes a node out of the cluster. A node gets in by being started with the order to join. */
   void removeMember(Address node);
 

@@ -10,9 +10,19 @@ import org.jspecify.annotations.Nullable;
  * fields. {@link Insight} describes the last two.
  *
  * @param detection with the ends that have become known since it was reported
+ * @param trimmedMicros if history has been trimmed, the wall time up to which it has
  */
 public record Explanation(
     @Nullable Reported detection,
     @Nullable WatchReport watch,
     List<Insight.PartCount> parts,
-    @Nullable Excerpt excerpt) {}
+    @Nullable Excerpt excerpt,
+    @Nullable Long trimmedMicros) {
+  public Explanation(
+      @Nullable Reported detection,
+      @Nullable WatchReport watch,
+      List<Insight.PartCount> parts,
+      @Nullable Excerpt excerpt) {
+    this(detection, watch, parts, excerpt, null);
+  }
+}

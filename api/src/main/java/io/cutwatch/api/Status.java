@@ -43,6 +43,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    *
    * @param spread 1 if each of its checkers has all of it; else its number of keyed lanes
    * @param offRoster processes that have a history, though the roster lacks them
+   * @param retention null if the run is never trimmed
    */
   public record Run(
       String name,
@@ -50,7 +51,20 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       int spread,
       List<Watch> watches,
       List<Process> processes,
-      List<String> offRoster) {}
+      List<String> offRoster,
+      @Nullable Retention retention) {}
+
+  /**
+   * How the trimming of a run stands.
+   *
+   * @param trimmedMicros the latest wall time in the trimmed history; null if there is none
+   * @param holds what keeps history that would otherwise be on its way out, oldest first
+   */
+  public record Retention(
+      long retainMillis, long trimmedBytes, @Nullable Long trimmedMicros, List<Hold> holds) {}
+
+  /** Something that needs all history since this wall time, in plain words. */
+  public record Hold(String reason, long sinceMicros) {}
 
   /**
    * A watch, on the checker that is furthest along with it.

@@ -52,7 +52,7 @@ public final class DemoCommand implements Callable<Integer> {
       heading("3. Running a settlement service of " + processes + " processes, on real sockets");
       say("Leadership and locks change hands all the time. One handoff has a bug.");
       System.out.println();
-      outcome = new Trial(rig, WORKLOAD, StampKind.DEFAULT, 1, 1).run(new Narrator());
+      outcome = new Trial(rig, WORKLOAD, StampKind.DEFAULT, 1, 1, null).run(new Narrator());
       showVerdicts(outcome);
     }
     heading("5. Cleaned up");

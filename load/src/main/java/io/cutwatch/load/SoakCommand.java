@@ -13,6 +13,7 @@ import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -63,6 +64,12 @@ public final class SoakCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "As for start: check the run in lanes from its start.")
   private int spread = 1;
+
+  @Option(
+      names = "--retain",
+      paramLabel = "SECONDS",
+      description = "As for start: trim history that is older than this and that no watch needs.")
+  private int retainSeconds;
 
   @Option(
       names = "--pause",
@@ -128,7 +135,8 @@ public final class SoakCommand implements Callable<Integer> {
     }
     Workload load = workload.toWorkload();
     Soak.Plan plan =
-        new Soak.Plan(load, stamps, perJvm, spread, pairs, faults == Faults.NODES, pause(load));
+        new Soak.Plan(
+            load, stamps, perJvm, spread, retention(), pairs, faults == Faults.NODES, pause(load));
     Figures figures;
     try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile, load.rate());
         Workspace workspace = scratch.open();
@@ -167,5 +175,9 @@ public final class SoakCommand implements Callable<Integer> {
 
   private static void log(String news) {
     System.err.println("soak: " + news);
+  }
+
+  private @Nullable Duration retention() {
+    return retainSeconds == 0 ? null : Duration.ofSeconds(retainSeconds);
   }
 }

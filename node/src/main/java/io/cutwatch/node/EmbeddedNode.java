@@ -141,6 +141,8 @@ public final class EmbeddedNode extends LocalDebugger {
             histories,
             checkers,
             new Insights(ledger, checkers, data.checkers()),
+            ledger.view(),
+            run -> List.of(),
             () -> new NodeHealth.Quorum(true, true, ""));
     Consumer<Address> noMembers =
         node -> {

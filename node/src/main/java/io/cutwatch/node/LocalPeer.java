@@ -1,5 +1,7 @@
 package io.cutwatch.node;
 
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Checkers;
@@ -15,6 +17,7 @@ import io.cutwatch.store.StoreStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** This node's own answers. */
@@ -24,6 +27,7 @@ final class LocalPeer implements Peer {
   private final Checkers checkers;
   private final Insights insights;
   private final ProcessNames names;
+  private final Function<String, List<Needs.Hold>> holds;
   private final Supplier<NodeHealth.Quorum> quorum;
 
   LocalPeer(
@@ -31,11 +35,14 @@ final class LocalPeer implements Peer {
       Histories histories,
       Checkers checkers,
       Insights insights,
+      LedgerView ledger,
+      Function<String, List<Needs.Hold>> holds,
       Supplier<NodeHealth.Quorum> quorum) {
+    this.holds = holds;
     this.insights = insights;
     this.directory = directory;
     this.histories = histories;
-    names = new ProcessNames(histories);
+    names = new ProcessNames(histories, ledger);
     this.checkers = checkers;
     this.quorum = quorum;
   }
@@ -92,6 +99,11 @@ final class LocalPeer implements Peer {
         .filter(held -> held.length() > 0)
         .map(h -> new Held(h.history(), names.of(run, h), h.length(), h.aliveMicros()))
         .toList();
+  }
+
+  @Override
+  public List<Needs.Hold> holds(String run) {
+    return holds.apply(run);
   }
 
   @Override

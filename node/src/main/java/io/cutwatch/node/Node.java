@@ -1,6 +1,7 @@
 package io.cutwatch.node;
 
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.raft.LedgerStatus;
 import io.cutwatch.ledger.raft.RaftLedger;
 import io.cutwatch.ledger.raft.RaftLedgerConfig;
@@ -25,6 +26,7 @@ import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.post.PostOffice;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
+import io.cutwatch.node.retention.Retainer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
@@ -56,6 +58,7 @@ public final class Node implements AutoCloseable {
   private final StoredHistories store;
   private final PostOffice post;
   private final CheckerHost host;
+  private final Retainer retainer;
   private final Oversight oversight;
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private final AtomicBoolean serving = new AtomicBoolean();
@@ -79,7 +82,14 @@ public final class Node implements AutoCloseable {
     store.divertCorrespondents(post::admit);
     var insights = new Insights(ledger, checkers, data.checkers());
     var local =
-        new LocalPeer(data.root(), store, checkers, insights, () -> quorum(ledger.status()));
+        new LocalPeer(
+            data.root(),
+            store,
+            checkers,
+            insights,
+            ledger.view(),
+            this::holds,
+            () -> quorum(ledger.status()));
     Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     var plans = new Plans(self, ledger.view(), cluster::members);
@@ -96,6 +106,9 @@ public final class Node implements AutoCloseable {
             post);
     host = resources.add(new CheckerHost(checkers, setting, oversight::jobs));
 
+    retainer =
+        resources.add(
+            new Retainer(ledger, store, checkers, peers, job -> plans.holdBack(job).isZero()));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     Consumer<Address> removal = node -> Threads.await(ledger.removeNode(node), REMOVAL_PATIENCE);
@@ -141,6 +154,10 @@ public final class Node implements AutoCloseable {
         .toList();
   }
 
+  private List<Needs.Hold> holds(String run) {
+    return retainer.holds(run);
+  }
+
   private NodeHealth.Quorum quorum(LedgerStatus status) {
     String waitingFor =
         status.waitingFor().isEmpty() && awaitsVote(status) ? "a vote" : status.waitingFor();
@@ -174,6 +191,7 @@ public final class Node implements AutoCloseable {
         store.followLedger();
         tellPost();
         host.start();
+        retainer.start();
         entered = true;
       }
       if (!serving.get() && !awaitsVote(ledger.status())) {

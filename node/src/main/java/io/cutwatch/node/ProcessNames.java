@@ -2,6 +2,8 @@ package io.cutwatch.node;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Peer;
 import java.io.UncheckedIOException;
@@ -13,11 +15,13 @@ final class ProcessNames {
   private static final int MAX_REMEMBERED = 200_000;
 
   private final Histories histories;
+  private final LedgerView ledger;
   private final Map<Key, String> known = new ConcurrentHashMap<>();
 
   private record Key(String run, long history) {}
 
-  ProcessNames(Histories histories) {
+  ProcessNames(Histories histories, LedgerView ledger) {
+    this.ledger = ledger;
     this.histories = histories;
   }
 
@@ -27,6 +31,7 @@ final class ProcessNames {
     String name = known.get(key);
     if (name == null) {
       name = read(run, held);
+      name = name.isEmpty() ? ofTrimmed(key) : name;
       if (known.size() >= MAX_REMEMBERED) {
         known.clear();
       }
@@ -35,6 +40,14 @@ final class ProcessNames {
       }
     }
     return name;
+  }
+
+  /** The base has the names of all whose first record is gone. */
+  private String ofTrimmed(Key key) {
+    Bases.oldest(ledger, key.run)
+        .cutoffs()
+        .forEach(cutoff -> known.put(new Key(key.run, cutoff.history()), cutoff.process()));
+    return known.getOrDefault(key, "");
   }
 
   private String read(String run, Peer.Held held) {

@@ -7,6 +7,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
@@ -72,6 +73,11 @@ public final class TestCluster implements AutoCloseable {
   /** As a racer does when the run outgrows its spread. */
   void raiseSpread(String run, int spread) {
     nodes.values().iterator().next().ledger().submit(new Command.RaiseSpread(run, spread)).join();
+  }
+
+  /** As some node's ledger has it. */
+  Run run(String name) {
+    return nodes.values().iterator().next().ledger().view().run(name);
   }
 
   void startShipper() throws InterruptedException {

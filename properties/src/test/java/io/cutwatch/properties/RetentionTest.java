@@ -3,19 +3,26 @@ package io.cutwatch.properties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.properties.Recording.History;
+import io.cutwatch.verify.Verification;
+import io.cutwatch.verify.Verifier;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +40,7 @@ class RetentionTest {
   private final LongAdder bytes = new LongAdder();
   private final LongAdder trimmedBytes = new LongAdder();
   private final LongAdder foundAfterATrim = new LongAdder();
+  private final LongAdder verifiedAfterATrim = new LongAdder();
 
   @ParameterizedTest
   @EnumSource
@@ -42,13 +50,15 @@ class RetentionTest {
     Seeds.check(Shape.SMALL, 200, exact);
     Seeds.check(Shape.MEDIUM, 20, exact);
     Seeds.check(Shape.CROWD, 1, exact);
-    assertThat(trimmedBytes.sum()).isGreaterThan(bytes.sum() / 4);
+    assertThat(trimmedBytes.sum()).isGreaterThan(bytes.sum() / 3);
     assertThat(foundAfterATrim.sum()).isGreaterThan(100);
+    assertThat(verifiedAfterATrim.sum()).isGreaterThan(100);
   }
 
   private void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
     var recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
     var judge = new Judge(scenario);
+    List<Verifier.Claim> found = new ArrayList<>();
     var host = new TrimmingHost[1];
     host[0] =
         new TrimmingHost(
@@ -57,6 +67,7 @@ class RetentionTest {
             recording,
             detection -> {
               judge.detected(detection);
+              found.add(new Verifier.Claim(Runs.spec(scenario, detection), detection));
               boolean trimmed = host[0].base().cutoffs().stream().anyMatch(c -> c.position() > 0);
               foundAfterATrim.add(trimmed ? 1 : 0);
             });
@@ -65,6 +76,7 @@ class RetentionTest {
     Judge.watches(scenario).forEach(host[0]::addWatch);
     host[0].play(0, scenario.steps().size(), ROUNDS);
     host[0].finish(facts.get(2));
+    host[0].verifier().verify(found).forEach(this::isVerifiedOrTrimmed);
 
     var untrimmed = new TrimmingHost(Seeds.random(seed), scenario, recording, detection -> {});
     Judge.watches(scenario).forEach(untrimmed::addWatch);
@@ -82,6 +94,15 @@ class RetentionTest {
     }
     recording.histories().forEach(history -> bytes.add(history.bytes().length));
     trimmedBytes.add(host[0].base().cutoffs().stream().mapToLong(Cutoff::offset).sum());
+  }
+
+  private void isVerifiedOrTrimmed(Verification result) {
+    if (result.outcome() != Verification.Outcome.VERIFIED) {
+      assertThat(result.outcome()).as(result.reason()).isEqualTo(Verification.Outcome.UNPROVEN);
+      assertThat(result.reason()).contains("trimmed");
+    } else if (result.reason().contains("trimmed")) {
+      verifiedAfterATrim.increment();
+    }
   }
 
   private static List<Long> held(Conclusion conclusion) {
@@ -169,5 +190,63 @@ class RetentionTest {
             .allMatch(match -> found.contains(List.of(watch, match.instance())));
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFlagThatIsNeverTrueKeepsNothingOnceItsProcessHasHeard(StampKind kind) {
+    assertThat(keptBytesOfA(kind, true, false, null)).isLessThan(200);
+    assertThat(keptBytesOfA(kind, false, false, null)).isGreaterThan(1_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatDiedLongAgoKeepsNothingUnderWithin(StampKind kind) {
+    assertThat(keptBytesOfA(kind, false, true, 5L)).isLessThan(200);
+  }
+
+  /**
+   * Process a takes a lock 500 times, and two watches wait for one that b holds at the same time.
+   */
+  private static long keptBytesOfA(
+      StampKind kind, boolean tellsB, boolean bDiesHolding, Long within) {
+    FlagId lock = new FlagId("lock", "1");
+    List<Step> steps = new ArrayList<>();
+    steps.add(new Step("b", new Step.SetFlag(lock, bDiesHolding), null));
+    steps.add(new Step("b", bDiesHolding ? new Step.End() : new Step.Send("hello"), null));
+    for (int turn = 0; turn < 500; turn++) {
+      steps.add(new Step("a", new Step.SetFlag(lock, true), null));
+      steps.add(new Step("a", new Step.SetFlag(lock, false), null));
+      if (tellsB) {
+        steps.add(new Step("a", new Step.Send("m" + turn), null));
+        steps.add(new Step("b", new Step.Receive("m" + turn), null));
+        // With vector stamps, a history has what was heard only as of its last event.
+        steps.add(new Step("b", new Step.SetFlag(new FlagId("busy", null), turn % 2 == 0), null));
+      }
+    }
+    List<Watch> watches = new ArrayList<>();
+    for (List<String> names : List.of(List.of("1", "a", "b"), List.of("$k", "$x", "$y"))) {
+      List<Watch.Term> terms =
+          names.stream()
+              .skip(1)
+              .map(process -> new Watch.Term(false, false, "lock", names.get(0), process))
+              .toList();
+      watches.add(new Watch("watch-" + watches.size(), terms, within, null));
+    }
+    Scenario scenario = Timed.of(new Scenario(steps, watches));
+    var recording = Recording.of(scenario, kind);
+    var host =
+        new TrimmingHost(Seeds.random(1), scenario, recording, new Judge(scenario)::detected);
+    host.expectNobodyBack();
+    host.tell(Runs.facts(recording).get(0));
+    Judge.watches(scenario).forEach(host::addWatch);
+    host.play(0, steps.size(), ROUNDS);
+    History a =
+        recording.histories().stream().filter(h -> h.process().equals("a")).findAny().orElseThrow();
+    long kept = a.bytes().length - host.base().cutoff(a.id()).offset();
+    assertThat(host.holds().stream().map(Needs.Hold::reason))
+        .filteredOn(reason -> reason.endsWith("an interval on a may yet match on b"))
+        .hasSizeGreaterThanOrEqualTo(kept > 1_000 ? 2 : 0);
+    return kept;
   }
 }

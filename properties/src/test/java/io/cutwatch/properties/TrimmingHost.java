@@ -2,20 +2,25 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Prelude;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.properties.Recording.History;
+import io.cutwatch.verify.StoredRun;
+import io.cutwatch.verify.Verifier;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,6 +128,24 @@ final class TrimmingHost implements Findings {
   List<Conclusion> conclusions(String watch) {
     assertThat(conclusions.get(watch)).as("conclusions of %s", watch).hasSize(shares);
     return List.copyOf(conclusions.get(watch).values());
+  }
+
+  /** Over what is left of the histories. */
+  Verifier verifier() {
+    Map<Long, Prelude> preludes = new HashMap<>();
+    for (Cutoff at : base.cutoffs()) {
+      String id = HistoryIds.format(at.history());
+      preludes.put(
+          at.history(), new Prelude(id, at.offset(), at.position(), base.prelude(at.history())));
+    }
+    StoredRun.Reader reader =
+        (history, offset, length) -> {
+          byte[] bytes = new byte[length];
+          read(history, offset, bytes, length);
+          return bytes;
+        };
+    return new Verifier(
+        new StoredRun(facts.roster(), facts.finished(), confirmed, reader, preludes));
   }
 
   Base base() {

@@ -29,6 +29,17 @@ final class ExplanationLayout {
   }
 
   void explanation(Explanation explanation) {
+    body(explanation);
+    Long trimmed = explanation.trimmedMicros();
+    if (trimmed != null) {
+      page.sentence(
+          "History up to "
+              + Units.time(trimmed)
+              + " has been trimmed, so no message that old is shown.");
+    }
+  }
+
+  private void body(Explanation explanation) {
     Reported detection = explanation.detection();
     Excerpt excerpt = explanation.excerpt();
     if (detection != null) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's status as plain text. Of hosts and processes it shows those furthest behind. */
 public final class StatusText {
@@ -21,6 +22,7 @@ public final class StatusText {
       text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
           .append(watches(run.watches()))
           .append(run.spread() > 1 ? lanes(run, status.nodes()) : "")
+          .append(retention(run.retention()))
           .append(processes(run.processes()))
           .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
     }
@@ -93,6 +95,32 @@ public final class StatusText {
 
   private static String parts(Stream<Status.Job> jobs) {
     return jobs.map(Status.Job::part).collect(Collectors.joining(" "));
+  }
+
+  private static String retention(Status.@Nullable Retention retention) {
+    if (retention == null) {
+      return "";
+    }
+    Long until = retention.trimmedMicros();
+    StringBuilder text =
+        new StringBuilder("\n  Retention " + Units.duration(retention.retainMillis() * 1000));
+    text.append(
+        until == null
+            ? ": nothing trimmed yet\n"
+            : ": "
+                + Units.bytes(retention.trimmedBytes())
+                + " trimmed, up to "
+                + Units.time(until)
+                + "\n");
+    for (Status.Hold hold : retention.holds()) {
+      text.append(
+          "  Held back since "
+              + Units.time(hold.sinceMicros())
+              + ": "
+              + SafeText.of(hold.reason())
+              + "\n");
+    }
+    return text.toString();
   }
 
   private static String processes(List<Status.Process> processes) {

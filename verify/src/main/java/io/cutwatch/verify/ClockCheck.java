@@ -108,7 +108,7 @@ final class ClockCheck {
         throw Objection.refuted(
             "by " + name + ", the interval of " + process + " was already over");
       }
-      if (claimed < least || (exact && claimed > most)) {
+      if (claimed < least || (exact && claimed > Math.max(most, history.tape.trimmedEvents))) {
         throw Objection.refuted(
             name + " should have " + least + " for " + process + ", not " + claimed);
       }

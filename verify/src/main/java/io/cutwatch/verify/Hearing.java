@@ -29,18 +29,24 @@ final class Hearing {
   private final WatchSpec watch;
   private final Condition condition;
   private final Detection detection;
+  private final Trimmed trimmed;
   private final Map<Role, StoredInterval> intervals = new HashMap<>();
   private final List<List<StoredInterval>> readings = new ArrayList<>();
   private String confirmed = "";
   private @Nullable Objection objection;
   private int objectionRank;
 
-  Hearing(
-      WatchSpec watch, Condition condition, Detection detection, @Nullable List<String> roster) {
+  Hearing(WatchSpec watch, Condition condition, Detection detection, StoredRun run) {
     this.watch = watch;
     this.condition = condition;
     this.detection = detection;
-    attempt(0, () -> listReadings(roster));
+    trimmed = new Trimmed(run);
+    attempt(
+        0,
+        () -> {
+          trimmed.requireKept(detection);
+          listReadings(run.roster());
+        });
   }
 
   private void listReadings(@Nullable List<String> roster) {
@@ -106,6 +112,10 @@ final class Hearing {
   }
 
   Verification result() {
+    return trimmed.qualify(detection, finding());
+  }
+
+  private Verification finding() {
     return objection != null
         ? objection.verification()
         : new Verification(

@@ -10,6 +10,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 import static java.util.Objects.requireNonNull;
 
@@ -115,7 +116,7 @@ final class IntervalReader {
     int type = cursor.type();
     long position = cursor.record.position();
     afterDamage |= type == DAMAGE || type == TAINT;
-    afterGap |= type == GAP;
+    afterGap |= type == GAP || type == SKIP;
     switch (type) {
       case RAISE, LOWER -> change(cursor, false, type == RAISE);
       case RAISE_KEY, LOWER_KEY -> change(cursor, true, type == RAISE_KEY);

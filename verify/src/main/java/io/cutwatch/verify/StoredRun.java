@@ -1,10 +1,12 @@
 package io.cutwatch.verify;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Prelude;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -16,9 +18,19 @@ import org.jspecify.annotations.Nullable;
  * @param roster null until it is given
  * @param finished no ended history will be restarted
  * @param lengths of the confirmed histories, by id
+ * @param preludes of the histories whose starts have been trimmed, by id
  */
 public record StoredRun(
-    @Nullable List<String> roster, boolean finished, Map<Long, Long> lengths, Reader reader) {
+    @Nullable List<String> roster,
+    boolean finished,
+    Map<Long, Long> lengths,
+    Reader reader,
+    Map<Long, Prelude> preludes) {
+  /** For a run of which nothing has been trimmed. */
+  public StoredRun(
+      @Nullable List<String> roster, boolean finished, Map<Long, Long> lengths, Reader reader) {
+    this(roster, finished, lengths, reader, Map.of());
+  }
 
   /** Reads confirmed bytes of a history. */
   @FunctionalInterface
@@ -40,6 +52,42 @@ public record StoredRun(
             .collect(
                 Collectors.toMap(
                     stored -> HistoryIds.parse(stored.history()), StoredHistory::length)),
-        (history, offset, length) -> debugger.readHistory(run, history, offset, length));
+        (history, offset, length) -> debugger.readHistory(run, history, offset, length),
+        debugger.preludes(run).stream()
+            .collect(
+                Collectors.toMap(
+                    prelude -> HistoryIds.parse(prelude.history()), prelude -> prelude)));
+  }
+
+  long trimmedEvents(long history) {
+    Prelude prelude = preludes.get(history);
+    return prelude == null ? 0 : prelude.trimmedEvents();
+  }
+
+  /** Of the history's prelude, if it has one, and the bytes that are kept. */
+  long length(long history) {
+    Prelude prelude = preludes.get(history);
+    long stored = lengths.getOrDefault(history, 0L);
+    return prelude == null
+        ? stored
+        : prelude.bytes().length + Math.max(0, stored - prelude.trimmedBytes());
+  }
+
+  /** Reads them as if they were one. */
+  byte[] read(long history, long offset, int length) {
+    Prelude prelude = preludes.get(history);
+    if (prelude == null) {
+      return reader.read(history, offset, length);
+    }
+    byte[] start = prelude.bytes();
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    if (offset < start.length) {
+      bytes.put(start, (int) offset, (int) Math.min(length, start.length - offset));
+    }
+    if (bytes.hasRemaining()) {
+      long from = prelude.trimmedBytes() + offset + bytes.position() - start.length;
+      bytes.put(reader.read(history, from, bytes.remaining()));
+    }
+    return bytes.array();
   }
 }

@@ -25,6 +25,7 @@ final class Tape {
 
   final long history;
   final long length;
+  final long trimmedEvents;
   final boolean finished;
 
   /** Each peer once, though a history may give one several numbers. */
@@ -42,9 +43,10 @@ final class Tape {
 
   Tape(StoredRun run, long history) {
     this.history = history;
-    length = run.lengths().getOrDefault(history, 0L);
+    length = run.length(history);
+    trimmedEvents = run.trimmedEvents(history);
     finished = run.finished();
-    reader = run.reader();
+    reader = run::read;
     int share = ALL_WINDOWS_BYTES / Math.max(1, run.lengths().size());
     windowBytes = Math.min(MAX_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, share));
   }

@@ -73,7 +73,7 @@ public final class Verifier {
     for (Claim claim : claims) {
       Condition condition =
           conditions.computeIfAbsent(claim.watch.condition(), ConditionParser::parse);
-      hearings.add(new Hearing(claim.watch, condition, claim.detection, run.roster()));
+      hearings.add(new Hearing(claim.watch, condition, claim.detection, run));
     }
     hearings.stream()
         .flatMap(hearing -> hearing.intervals().stream())

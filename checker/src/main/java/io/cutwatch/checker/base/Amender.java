@@ -102,7 +102,8 @@ public final class Amender {
         && part.stream().anyMatch(term -> term.negated() && term.keyed());
   }
 
-  private long uncounted(Cutoff cutoff, Set<Ground> part, Map<String, String> bindings) {
+  /** How many more intervals the part had before the cutoff than the prelude shows. */
+  public long uncounted(Cutoff cutoff, Set<Ground> part, Map<String, String> bindings) {
     for (PartShape shape : PartShape.of(condition, cutoff.process())) {
       List<String> keys =
           shape.variables().stream().map(key -> Objects.requireNonNull(bindings.get(key))).toList();

@@ -237,6 +237,9 @@ public final class CutInquiry extends Inquiry {
       once(() -> sketch.addNews(to, from, null, true, List.of()));
       return;
     }
+    if (position <= run.base().cutoff(from.history()).position()) {
+      return; // The event and the messages that told of it have been trimmed.
+    }
     long time = timeOf(from, position);
     long start = hearer.holding().start();
     var search = new ChainSearch(run, from, proved ? time : 1, time, to, start, effort);

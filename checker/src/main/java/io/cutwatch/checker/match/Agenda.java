@@ -7,6 +7,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.checker.scratch.Stacks;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -136,9 +137,9 @@ final class Agenda {
     return settled;
   }
 
-  /** Whether the only pending prospects are those that wait for a flag to fall. */
-  boolean isEmpty() {
-    return IntStream.range(READY, SPARE).allMatch(queue -> stacks.isEmpty(queues + queue));
+  /** Tests every prospect but those that wait for a flag to fall, until one fails. */
+  boolean allQueuedMatch(LongPredicate test) {
+    return IntStream.range(READY, SPARE).allMatch(queue -> stacks.allMatch(queues + queue, test));
   }
 
   boolean isWaitingForHistory() {

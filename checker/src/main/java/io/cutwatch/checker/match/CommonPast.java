@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * What a pattern with variables can spare, while no instance waits to be decided.
+ * What a pattern with variables can spare, apart from the instances that wait to be decided.
  *
  * <p>Any match that it has yet to report has a start that it has yet to see. So an interval can go
  * once its end is in the past of every process that could supply such a start. To show that with

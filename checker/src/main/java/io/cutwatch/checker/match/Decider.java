@@ -84,14 +84,32 @@ final class Decider {
       if (prospects.isPending(prospect)) {
         Binding binding = prospects.binding(prospect);
         Instance instance = new Instance(pattern, binding);
-        List<TrackedIntervals> parts = partsOf(instance);
-        for (int i = 0; i < parts.size(); i++) {
-          parts.get(i).moveTo(prospects.place(prospect, i));
-        }
-        decide(instance, binding, prospect, parts);
+        decide(instance, binding, prospect, resume(instance, prospect));
       }
     }
     return effort.exhausted();
+  }
+
+  /** Keeps the heads of the instances that wait for history. False if there are too many to say. */
+  boolean need(Spare spare) {
+    return agenda.allQueuedMatch(
+        prospect -> {
+          effort.spend(INSTANCE_EFFORT);
+          if (prospects.isPending(prospect)) {
+            Instance instance = new Instance(pattern, prospects.binding(prospect));
+            List<TrackedIntervals> parts = resume(instance, prospect);
+            spare.keepHeads(parts, Intervals::findHead, watch.limits(), elimination.awaited());
+          }
+          return !effort.exhausted();
+        });
+  }
+
+  private List<TrackedIntervals> resume(Instance instance, long prospect) {
+    List<TrackedIntervals> parts = partsOf(instance);
+    for (int i = 0; i < parts.size(); i++) {
+      parts.get(i).moveTo(prospects.place(prospect, i));
+    }
+    return parts;
   }
 
   private List<TrackedIntervals> partsOf(Instance instance) {

@@ -10,6 +10,7 @@ import io.cutwatch.model.Insight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
@@ -87,17 +88,15 @@ final class FixedMatcher implements Matcher {
     return done || (checkedVersion == run.version() && outcome != Outcome.INTERRUPTED);
   }
 
-  /** What it has dropped can match nothing, and nothing can if a part will never hold again. */
   @Override
   public boolean need(Spare spare) {
-    if (done
-        || parts.stream()
-            .anyMatch(p -> !p.hasHead() && p.isSearchedWhole() && spare.isGone(p.timeline()))) {
-      return true;
-    }
-    Timeline other = starved != null ? starved.timeline() : elimination.awaited();
-    for (StreamedIntervals part : parts) {
-      spare.keepFor(part.isOpen() ? null : other, part.timeline(), part.end() - 1);
+    if (!done) {
+      // Dropping is put off while a part has no interval. The next step looks at the outcome.
+      elimination.resume(parts, Long.MAX_VALUE);
+      starved = elimination.starved();
+      checkedVersion = -1;
+      Timeline other = starved != null ? starved.timeline() : elimination.awaited();
+      spare.keepHeads(parts, StreamedIntervals::hasHead, watch.limits(), other);
     }
     return true;
   }
@@ -132,7 +131,10 @@ final class FixedMatcher implements Matcher {
 
   @Override
   public List<Insight.PartCount> partCounts() {
-    return parts.stream().map(StreamedIntervals::count).toList();
+    List<List<Literal>> literals = instance.parts();
+    return IntStream.range(0, parts.size())
+        .mapToObj(i -> watch.origin().amend(parts.get(i).count(), literals.get(i)))
+        .toList();
   }
 
   @Override

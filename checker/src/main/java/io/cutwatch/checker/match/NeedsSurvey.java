@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a checker's watches what history they still need, one watch between two of its steps. */
 public final class NeedsSurvey {
-  /** A busy watch mostly has something undecided for only a step or two. */
+  /** A watch that cannot say mostly can a step or two later. */
   private static final int TRIES_PER_WATCH = 50;
+
+  /** About ten milliseconds. */
+  private static final long EFFORT_PER_WATCH = 2_000_000;
 
   private final RunIndex run;
   private final long goneBeforeMicros;
@@ -41,13 +44,14 @@ public final class NeedsSurvey {
       return new Needs(through, standings, holds);
     }
     var spare = new Spare(run, watch.assignment().spec().name(), goneBeforeMicros);
+    run.effort().allow(EFFORT_PER_WATCH);
     Standing standing = hasReadPreludes() ? watch.need(spare) : null;
     if (standing != null) {
       standings.add(standing);
     } else if (++tries < TRIES_PER_WATCH) {
       return null;
     } else {
-      spare.keepAll("it has candidates that wait for history or for the ledger");
+      spare.keepAll("too much of it waits for history or for the ledger");
     }
     through.replaceAll((history, time) -> Math.min(time, spare.through(run.timeline(history))));
     if (spare.oldestHold() != null) {

@@ -13,16 +13,17 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What it means for one watch that its checker starts at a {@link Base}. */
@@ -125,16 +126,28 @@ final class Origin {
     return amender.amend(term, count);
   }
 
+  Insight.PartCount amend(Insight.PartCount count, List<Literal> part) {
+    Cutoff cutoff = base.cutoff(part.get(0).process().history());
+    long more = amender.uncounted(cutoff, ground(part), Map.of());
+    return new Insight.PartCount(
+        count.terms(), count.held() + more, count.exact() && standing.blindMicros() == null);
+  }
+
+  private static Set<Amender.Ground> ground(List<Literal> part) {
+    return part.stream()
+        .map(
+            t ->
+                new Amender.Ground(t.negated(), t.flagName(), FlagNames.isKeyed(t.flag()), t.key()))
+        .collect(Collectors.toSet());
+  }
+
   Detection amend(Detection found, Instance instance) {
     if (base.isEmpty()) {
       return found;
     }
     Map<String, Set<Amender.Ground>> parts = new HashMap<>();
-    for (Literal term : instance.literals()) {
-      boolean keyed = FlagNames.isKeyed(term.flag());
-      parts
-          .computeIfAbsent(HistoryIds.format(term.process().history()), id -> new HashSet<>())
-          .add(new Amender.Ground(term.negated(), term.flagName(), keyed, term.key()));
+    for (List<Literal> part : instance.parts()) {
+      parts.put(HistoryIds.format(part.get(0).process().history()), ground(part));
     }
     Map<String, Long> join = found.join() == null ? null : new LinkedHashMap<>(found.join());
     if (join != null) {

@@ -4,6 +4,8 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,33 @@ final class Spare {
             other == null
                 ? "it has yet to get past " + process.describe()
                 : "an interval on " + process.describe() + " may yet match on " + other.describe());
+  }
+
+  /**
+   * Keeps all that one instance has yet to drop, unless it waits for a process that is gone.
+   *
+   * @param other what the instance waits for, if that is known
+   */
+  <T extends Intervals> void keepHeads(
+      List<T> parts, Predicate<T> hasHead, WallLimits limits, @Nullable Timeline other) {
+    long startWall =
+        parts.stream()
+            .filter(hasHead)
+            .mapToLong(part -> limits.wallAt(part.timeline(), part.start()))
+            .max()
+            .orElse(HistoryFormat.NO_WALL);
+    for (T part : parts) {
+      boolean lacking =
+          !hasHead.test(part)
+              || (part.isOpen() && limits.excludesAlive(part.aliveWall(), startWall));
+      if (lacking && part.isSearchedWhole() && isGone(part.timeline())) {
+        return;
+      }
+    }
+    for (T part : parts) {
+      boolean closed = hasHead.test(part) && !part.isOpen();
+      keepFor(closed ? other : null, part.timeline(), closed ? part.end() - 1 : part.through());
+    }
   }
 
   void keepAll(String reason) {

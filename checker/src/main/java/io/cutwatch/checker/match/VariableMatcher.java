@@ -144,7 +144,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public boolean need(Spare spare) {
-    boolean decided = processesSeen == run.opened().size() && decider.agenda().isEmpty();
+    boolean decided = processesSeen == run.opened().size() && decider.need(spare);
     if (decided) {
       new CommonPast(watch, pattern, flags, changes::through).limit(spare);
     }

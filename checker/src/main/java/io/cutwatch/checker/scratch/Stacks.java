@@ -3,6 +3,7 @@ package io.cutwatch.checker.scratch;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.function.LongPredicate;
 
 /** Linked stacks in scratch that share spare cells. A stack is named by the word with its top. */
 public final class Stacks {
@@ -29,6 +30,16 @@ public final class Stacks {
     long cell = unlink(stack);
     link(spare, cell);
     return scratch.get(cell + 1);
+  }
+
+  /** From the top, for as long as the test passes. Returns whether all did. */
+  public boolean allMatch(long stack, LongPredicate test) {
+    for (long cell = scratch.get(stack); cell != NULL; cell = scratch.get(cell)) {
+      if (!test.test(scratch.get(cell + 1))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Moves a whole stack to an empty one. */

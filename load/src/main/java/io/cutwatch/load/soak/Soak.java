@@ -7,6 +7,7 @@ import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,7 @@ public final class Soak {
       StampKind stamps,
       int perJvm,
       int spread,
+      @Nullable Duration retention,
       int pairs,
       boolean faults,
       @Nullable Pause pause) {}
@@ -92,7 +94,7 @@ public final class Soak {
   }
 
   private Trial trial(Workload workload) {
-    return new Trial(rig, workload, plan.stamps(), plan.perJvm(), plan.spread());
+    return new Trial(rig, workload, plan.stamps(), plan.perJvm(), plan.spread(), plan.retention());
   }
 
   /** Adds the faults, the time series and news of progress. */

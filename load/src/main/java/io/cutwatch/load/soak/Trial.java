@@ -100,11 +100,19 @@ public final class Trial {
   private final StampKind stamps;
   private final int perJvm;
   private final int spread;
+  private final @Nullable Duration retention;
   private final Service service;
   private final Scorecard scorecard = new Scorecard();
   private @Nullable Window opening;
 
-  public Trial(Rig rig, Workload workload, StampKind stamps, int perJvm, int spread) {
+  public Trial(
+      Rig rig,
+      Workload workload,
+      StampKind stamps,
+      int perJvm,
+      int spread,
+      @Nullable Duration retention) {
+    this.retention = retention;
     this.spread = spread;
     this.rig = rig;
     this.workload = workload;
@@ -128,7 +136,9 @@ public final class Trial {
     watches.forEach((name, condition) -> specs.add(new WatchSpec(name, condition, null)));
     List<String> roster = new Topology(workload.scale(), workload.shape()).roster();
     long diskBefore = diskBytes(debugger.status());
-    debugger.startRun(run, new RunStart(roster, rig.shippers(), specs, true).withSpread(spread));
+    debugger.startRun(
+        run,
+        new RunStart(roster, rig.shippers(), specs, true).withSpread(spread).retaining(retention));
 
     try (Subscription live = debugger.follow(run, 0, detection -> receive(detection, observer))) {
       Window window = measure(service.start(workload, run, stamps, perJvm), observer);

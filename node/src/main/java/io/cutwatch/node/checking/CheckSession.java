@@ -2,7 +2,10 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Detection;
@@ -11,6 +14,7 @@ import io.cutwatch.node.checkpoints.CheckpointWriter;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.waiting.UnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,27 +33,41 @@ final class CheckSession implements AutoCloseable {
   private final Inbox inbox;
   private final Workspace workspace;
   private final DiskPageFile pages;
+  private final Footing footing;
+  private final @Nullable StoredBase base;
+  private final Archive archive;
   private final Outbox outbox;
   private final Checker checker;
   private final CheckpointWriter writer;
   private long factsVersion = -1;
   private boolean finished;
 
-  CheckSession(Job job, Worker.Setting setting, Inbox inbox, Feed feed, long memoryBytes)
+  /** It stands on an older base than the newest, for the sake of a watch that was added late. */
+  private boolean wentBack;
+
+  CheckSession(
+      Job job, Worker.Setting setting, Inbox inbox, Feed feed, Footing footing, long memoryBytes)
       throws IOException {
     this.job = job;
     this.ledger = setting.ledger();
     this.inbox = inbox;
     this.feed = feed;
+    this.footing = footing;
+    base = footing.base();
     workspace = job.workspace(setting.directory());
     pages = workspace.pages();
     writer = new CheckpointWriter(workspace, pages, inbox::wake);
     outbox = new Outbox(ledger, job.run(), setting.holdBack().apply(job), inbox::wake);
+    archive = new Archive(setting, workspace, outbox);
     checker =
-        new Resumption(job, ledger.view().clusterId(), workspace, pages)
+        new Resumption(job, ledger.view().clusterId(), baseNumber(base), workspace, pages)
             .restoreOrStart(
                 saved -> restore(saved, memoryBytes), () -> feed.start(pages, memoryBytes, outbox));
     inbox.repeatRun();
+  }
+
+  private static long baseNumber(@Nullable StoredBase base) {
+    return base == null ? 0 : base.number();
   }
 
   private Checker restore(Workspace.Checkpoint saved, long memoryBytes) {
@@ -67,11 +85,14 @@ final class CheckSession implements AutoCloseable {
     }
     long nowNanos = System.nanoTime();
     boolean more = checker.step(nowNanos);
+    footing.work(checker, outbox, factsVersion >= 0 && !(wentBack && more));
     more |= outbox.pump(nowNanos);
     return writer.step() || more;
   }
 
   private void follow(Run state) {
+    Retention retention = state.retention();
+    wentBack = retention != null && !retention.newest().equals(base);
     Map<String, Long> checked = outbox.watchIds();
     Map<String, Long> current =
         state.watches().stream().collect(Collectors.toMap(Watch::name, Watch::id));
@@ -89,10 +110,16 @@ final class CheckSession implements AutoCloseable {
     }
     for (Watch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
-          && Placement.needsChecking(watch)) {
+          && Placement.needsChecking(watch)
+          && admits(state, watch)) {
         add(watch);
       }
     }
+  }
+
+  private boolean admits(Run state, Watch watch) {
+    Retention retention = state.retention();
+    return retention == null || base == null || Footing.admits(retention, base, watch);
   }
 
   private void add(Watch watch) {
@@ -100,23 +127,35 @@ final class CheckSession implements AutoCloseable {
         .ifPresent(
             place -> {
               outbox.open(watch.name(), watch.id());
-              checker.addWatch(watch.spec(), place.share(), place.shares());
+              checker.addWatch(
+                  new Assignment(watch.spec(), watch.id(), place.share(), place.shares()));
             });
   }
 
   /** Does a slice of work on the questions, and returns whether there is more to do at once. */
-  boolean answer(Questions questions) {
-    return factsVersion >= 0 && questions.work(this);
+  boolean answer(Questions questions) throws IOException {
+    boolean more = archive.step(System.nanoTime(), questions.hasAny());
+    return (factsVersion >= 0 && questions.work(this)) || more;
   }
 
   Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
-    return checker.explain(detection, condition, detailed);
+    Run state = ledger.view().run(job.run());
+    Retention retention = state.retention();
+    Checker older =
+        retention == null || base == null
+            ? null
+            : archive.indexFor(state, retention, base, detection);
+    return (older == null ? checker : older).explain(detection, condition, detailed);
   }
 
   /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
   Inquiry explain(String watch) {
     if (!outbox.watchIds().containsKey(watch)) {
-      add(ledger.view().run(job.run()).watch(watch));
+      Run state = ledger.view().run(job.run());
+      if (!admits(state, state.watch(watch))) {
+        throw new UnavailableException("its checker has yet to go back for that watch");
+      }
+      add(state.watch(watch));
     }
     return checker.explain(watch);
   }
@@ -137,6 +176,7 @@ final class CheckSession implements AutoCloseable {
       writer.begin(
           new CheckpointWriter.Order(
               ledger.view().clusterId(),
+              baseNumber(base),
               outbox.watchIds(),
               checker.snapshot(),
               outbox.mark(),
@@ -164,6 +204,7 @@ final class CheckSession implements AutoCloseable {
   public void close() throws IOException {
     outbox.close();
     writer.close();
+    archive.close();
     pages.close();
   }
 }

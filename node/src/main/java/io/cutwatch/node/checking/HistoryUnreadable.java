@@ -1,6 +1,11 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.BaseBytes;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Retention.StoredBase;
+import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
 import java.io.UncheckedIOException;
 
@@ -21,5 +26,19 @@ final class HistoryUnreadable extends UncheckedIOException {
         throw new HistoryUnreadable(e);
       }
     };
+  }
+
+  /** Likewise a base, which may be dropped while it is being read. */
+  static Base base(LedgerView ledger, String run, StoredBase stored) {
+    BaseBytes bytes = Bases.bytes(ledger, run, stored);
+    return Base.read(
+        (offset, length) -> {
+          try {
+            return bytes.read(offset, length);
+          } catch (UncheckedIOException e) {
+            throw new HistoryUnreadable(e);
+          }
+        },
+        stored.bytes());
   }
 }

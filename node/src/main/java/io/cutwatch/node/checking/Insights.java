@@ -63,6 +63,9 @@ public final class Insights {
       if (e.getCause() instanceof BadInputException refusal) {
         throw refusal;
       }
+      if (e.getCause() instanceof UnavailableException unready) {
+        throw unready;
+      }
       if (e.getCause() instanceof UncheckedIOException unreadable) {
         throw new UnavailableException("cannot read the run: " + unreadable.getMessage());
       }

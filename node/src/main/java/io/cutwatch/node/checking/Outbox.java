@@ -91,6 +91,12 @@ final class Outbox implements Findings, AutoCloseable {
   }
 
   @Override
+  public boolean isCommitted(String watch, String instance) {
+    Lane lane = lanes.get(watch);
+    return lane != null && ledger.view().isSettled(run, lane.watchId, instance);
+  }
+
+  @Override
   public void detected(Detection detection) {
     lane(detection.watch()).add(detection);
   }

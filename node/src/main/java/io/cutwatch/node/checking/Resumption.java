@@ -10,14 +10,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Takes a job up from its checkpoint or, if that is of no use, from nothing. */
-record Resumption(Job job, long cluster, Workspace workspace, DiskPageFile pages) {
+record Resumption(Job job, long cluster, long base, Workspace workspace, DiskPageFile pages) {
   private static final System.Logger LOG = System.getLogger(Resumption.class.getName());
 
   <T> T restoreOrStart(Function<Workspace.Checkpoint, T> restore, Supplier<T> start)
       throws IOException {
     try {
       Workspace.Checkpoint saved = workspace.load();
-      if (saved != null && saved.cluster() == cluster) {
+      if (saved != null && saved.cluster() == cluster && saved.base() == base) {
         return restore.apply(saved);
       }
     } catch (HistoryUnreadable | CancellationException e) {

@@ -1,6 +1,10 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Retention.StoredBase;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.Lender;
@@ -22,6 +26,7 @@ public final class RunChecker extends Worker {
   private static final Duration UNDERSTUDY_ROUND = Duration.ofMillis(100);
 
   private final Lender lender;
+  private final Footing footing = new Footing(this::wake);
   private final Questions questions = new Questions();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
       new AtomicReference<>();
@@ -30,6 +35,16 @@ public final class RunChecker extends Worker {
   RunChecker(Job job, Setting setting) {
     super(job, setting);
     lender = new Lender(workspace);
+  }
+
+  public Footing footing() {
+    return footing;
+  }
+
+  /** Even from a rest. */
+  private void wake() {
+    inbox.wake();
+    ensureThread();
   }
 
   public Lender lender() {
@@ -52,8 +67,7 @@ public final class RunChecker extends Worker {
   /** Has the checker's thread work the inquiry out, between its steps. */
   CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> inquiry) {
     CompletableFuture<Insight> answer = questions.ask(inquiry);
-    inbox.wake();
-    ensureThread();
+    wake();
     return answer;
   }
 
@@ -73,26 +87,42 @@ public final class RunChecker extends Worker {
             .isPresent()) {
       setting.borrow().accept(job, workspace);
     }
-    try (Feed feed = openFeed();
-        var session = new CheckSession(job, setting, inbox, feed, memoryBytes)) {
-      check(session, feed);
-    } finally {
-      questions.rewind();
-    }
+    do {
+      try (Feed feed = openFeed();
+          var session = new CheckSession(job, setting, inbox, feed, footing, memoryBytes)) {
+        check(session, feed);
+      } finally {
+        questions.rewind();
+      }
+    } while (footing.mustLeave() && !stopped());
   }
 
   private Feed openFeed() {
     if (job.isWhole()) {
-      return new StoreFeed(job.run(), setting.histories(), inbox);
+      return new StoreFeed(job.run(), chooseBase(), setting.histories(), inbox);
     }
     Mailbox mailbox =
         Objects.requireNonNull(setting.post()).mailbox(job.run(), inbox::wake, this::isCalledOff);
     return new PostFeed(mailbox, inbox);
   }
 
+  private Base chooseBase() {
+    Run run = setting.ledger().view().findRun(job.run()).orElse(null);
+    Retention retention = run == null ? null : run.retention();
+    if (run == null || retention == null) {
+      return Base.START;
+    }
+    StoredBase base = retention.startFor(run.watches());
+    footing.standOn(base);
+    return HistoryUnreadable.base(setting.ledger().view(), job.run(), base);
+  }
+
   private void check(CheckSession session, Feed feed) throws IOException, InterruptedException {
     long checkpointNanos = nextCheckpoint();
     while (!stopped()) {
+      if (footing.mustLeave()) {
+        return;
+      }
       boolean more = session.work();
       more |= session.answer(questions);
       answerProgress(session);
@@ -107,7 +137,10 @@ public final class RunChecker extends Worker {
       }
       if (session.isLevel()) {
         caughtUp();
-        if (setting.checkpoints() && feed.isLongQuiet() && !questions.hasAny()) {
+        if (setting.checkpoints()
+            && feed.isLongQuiet()
+            && !questions.hasAny()
+            && !footing.isAsked()) {
           break;
         }
       }

@@ -28,7 +28,7 @@ final class RunIndexer extends Worker {
         var writer = new CheckpointWriter(workspace, pages, inbox::wake)) {
       HistorySource source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
       Indexer indexer =
-          new Resumption(job, cluster(), workspace, pages)
+          new Resumption(job, cluster(), 0, workspace, pages)
               .restoreOrStart(
                   saved -> Indexer.restore(saved.state(), source, pages, memoryBytes, desk),
                   () -> new Indexer(source, pages, memoryBytes, desk));
@@ -79,7 +79,7 @@ final class RunIndexer extends Worker {
     if (writer.isIdle()) {
       writer.begin(
           new CheckpointWriter.Order(
-              cluster(), Map.of(), indexer.snapshot(), () -> true, indexer::checkpointStored));
+              cluster(), 0, Map.of(), indexer.snapshot(), () -> true, indexer::checkpointStored));
     }
   }
 

@@ -4,6 +4,7 @@ import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.PageFile;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.node.histories.Histories;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -18,11 +19,13 @@ final class StoreFeed implements Feed {
 
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private final Base base;
   private final HistorySource source;
   private final Inbox inbox;
   private long roundNanos = System.nanoTime();
 
-  StoreFeed(String run, Histories histories, Inbox inbox) {
+  StoreFeed(String run, Base base, Histories histories, Inbox inbox) {
+    this.base = base;
     this.inbox = inbox;
     source = HistoryUnreadable.thrownBy(histories, run);
     histories.list(run, inbox);
@@ -30,12 +33,12 @@ final class StoreFeed implements Feed {
 
   @Override
   public Checker start(PageFile pages, long memoryBytes, Findings findings) {
-    return new Checker(source, pages, memoryBytes, findings);
+    return Checker.at(base, source, pages, memoryBytes, findings);
   }
 
   @Override
   public Checker restore(byte[] checkpoint, PageFile pages, long memoryBytes, Findings findings) {
-    return Checker.restore(checkpoint, source, pages, memoryBytes, findings);
+    return Checker.restore(checkpoint, base, source, pages, memoryBytes, findings);
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class CheckpointWriter implements AutoCloseable {
    */
   public record Order(
       long cluster,
+      long base,
       Map<String, Long> watchIds,
       Snapshot snapshot,
       BooleanSupplier mayStore,
@@ -74,7 +75,10 @@ public final class CheckpointWriter implements AutoCloseable {
       storing = true;
       byte[] state = current.snapshot().finish();
       inBackground(
-          () -> store(new Workspace.Checkpoint(current.cluster(), current.watchIds(), state)));
+          () ->
+              store(
+                  new Workspace.Checkpoint(
+                      current.cluster(), current.watchIds(), state, current.base())));
     }
     return false;
   }

@@ -71,4 +71,9 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
       channel = null;
     }
   }
+
+  public void delete() throws IOException {
+    close();
+    Files.deleteIfExists(path);
+  }
 }

@@ -35,8 +35,9 @@ public final class Workspace {
    * A checker's state. On disk: a version, this record as the ledger encodes records, a CRC-32C.
    *
    * @param watchIds the ledger's id of each watch, since a name may have been used again since
+   * @param base the number of the base at which the checker started
    */
-  public record Checkpoint(long cluster, Map<String, Long> watchIds, byte[] state) {}
+  public record Checkpoint(long cluster, Map<String, Long> watchIds, byte[] state, long base) {}
 
   public Workspace(Path root, String run) {
     directory = root.resolve(UUID.nameUUIDFromBytes(run.getBytes(UTF_8)).toString());
@@ -46,6 +47,11 @@ public final class Workspace {
 
   public DiskPageFile pages() {
     return new DiskPageFile(pageFile);
+  }
+
+  /** For an index that is never restored. */
+  public DiskPageFile sidePages(long number) {
+    return new DiskPageFile(directory.resolve("side-" + number));
   }
 
   public boolean hasCheckpoint() {

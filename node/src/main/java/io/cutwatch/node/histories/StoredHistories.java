@@ -15,6 +15,7 @@ import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -117,6 +118,11 @@ public final class StoredHistories implements Histories, LedgerListener {
                 ledger.view().deletedRuns().contains(run)
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Gives up, for good, each history's bytes before an offset. */
+  public void trim(String run, Map<Long, Long> offsets) {
+    store.trim(run, offsets);
   }
 
   @Override

@@ -97,6 +97,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/explain", onceServing(this::explain));
     routes.get("/api/settled", query(this::settled));
 
+    routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get(
         "/api/history", onceServing(r -> Routes.answerWithHistory(r, debugger::readHistory)));

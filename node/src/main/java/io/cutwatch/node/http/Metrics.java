@@ -72,6 +72,14 @@ public final class Metrics implements Routes {
         "Processes that its roster lacks",
         Labels.of("run", run.name()),
         run.offRoster().size());
+    Status.Retention retention = run.retention();
+    if (retention != null) {
+      Labels labels = Labels.of("run", run.name());
+      gauges.add(
+          "run_trimmed_bytes", "History that has been trimmed", labels, retention.trimmedBytes());
+      gauges.add(
+          "run_trim_holds", "Things that hold its trimming back", labels, retention.holds().size());
+    }
     for (Status.Watch watch : run.watches()) {
       Labels labels = Labels.of("run", run.name(), "watch", watch.name());
       gauges.add(

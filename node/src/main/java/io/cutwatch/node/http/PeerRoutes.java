@@ -41,6 +41,7 @@ public final class PeerRoutes implements Routes {
         request -> answer(request, Codec.encode(local.progress(text(request, "run")))));
     routes.get(
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
+    routes.get("/peer/holds", request -> answer(request, local.holds(text(request, "run"))));
     routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
   }
 

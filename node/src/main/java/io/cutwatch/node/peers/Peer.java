@@ -1,5 +1,6 @@
 package io.cutwatch.node.peers;
 
+import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.Loan;
@@ -40,6 +41,9 @@ public interface Peer {
   List<WatchProgress> progress(String run);
 
   List<Held> histories(String run);
+
+  /** What holds the run's trimming back, if this node made the last try at a base. */
+  List<Needs.Hold> holds(String run);
 
   byte[] read(String run, long history, long offset, int length);
 }

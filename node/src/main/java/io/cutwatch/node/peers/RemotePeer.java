@@ -1,6 +1,7 @@
 package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
@@ -62,6 +63,11 @@ public final class RemotePeer implements Peer {
   @Override
   public List<Held> histories(String run) {
     return List.of(get(Held[].class, HttpNode.target("/peer/histories", "run", run)));
+  }
+
+  @Override
+  public List<Needs.Hold> holds(String run) {
+    return List.of(get(Needs.Hold[].class, HttpNode.target("/peer/holds", "run", run)));
   }
 
   @Override

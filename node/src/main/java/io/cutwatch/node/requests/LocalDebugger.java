@@ -5,6 +5,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Headline;
 import io.cutwatch.api.OrderedDelivery;
+import io.cutwatch.api.Prelude;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -229,7 +230,9 @@ public class LocalDebugger implements Debugger {
   }
 
   public Explanation explain(Question question) {
-    return new Explanations(peers, reports).of(caughtUp().run(question.run()), question);
+    Run run = caughtUp().run(question.run());
+    Explanation explanation = new Explanations(peers, reports).of(run, question);
+    return trimmings(run.name()).mention(explanation);
   }
 
   /** The detections of a run or of one watch, after the first so many. */
@@ -257,7 +260,23 @@ public class LocalDebugger implements Debugger {
   @Override
   public byte[] readHistory(String run, long history, long offset, int length) {
     Inputs.checkStretch(offset, length);
-    return peers.read(caughtUp().run(run).name(), history, offset, length);
+    String name = caughtUp().run(run).name();
+    try {
+      return peers.read(name, history, offset, length);
+    } catch (BadInputException e) {
+      trimmings(run).refuseIfTrimmed(history, offset);
+      throw e;
+    }
+  }
+
+  @Override
+  public List<Prelude> preludes(String run) {
+    caughtUp();
+    return trimmings(run).preludes();
+  }
+
+  private Trimmings trimmings(String run) {
+    return new Trimmings(ledger.view(), ledger.view().run(run));
   }
 
   @Override

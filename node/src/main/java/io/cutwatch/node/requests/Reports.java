@@ -53,7 +53,10 @@ final class Reports {
 
   private Map<String, WatchProgress> progress(String run) {
     NodeHealth.Checking here = peers.local().health().checking(Job.whole(run));
-    boolean allHere = here != null && !here.behind() && ledger.run(run).spread() == 1;
+    Run state = ledger.run(run);
+    // With a retention, a watch that was added late is at first checked on one node alone.
+    boolean allHere =
+        here != null && !here.behind() && state.spread() == 1 && state.retention() == null;
     return peers.progress(run, allHere ? List.of(peers.self()) : peers.addresses());
   }
 

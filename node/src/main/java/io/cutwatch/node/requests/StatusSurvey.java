@@ -1,6 +1,7 @@
 package io.cutwatch.node.requests;
 
 import io.cutwatch.api.Status;
+import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
@@ -110,7 +111,14 @@ final class StatusSurvey {
                 w -> watch(w, nodesDoing(split.jobsOf(w.name())::contains), progress.get(w.name())))
             .toList(),
         histories.stream().map(StatusSurvey::process).toList(),
-        run.facts().offRoster(histories.stream().map(Peer.Held::process)));
+        run.facts().offRoster(histories.stream().map(Peer.Held::process)),
+        new Trimmings(ledger, run).status(() -> holds(run)));
+  }
+
+  private List<Needs.Hold> holds(Run run) {
+    return peers.ask(health.keySet(), peer -> peer.holds(run.name())).values().stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private List<Address> nodesDoing(Predicate<Job> wanted) {

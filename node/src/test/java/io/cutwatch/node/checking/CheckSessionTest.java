@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.Verdict;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
@@ -158,6 +159,11 @@ class CheckSessionTest {
             true,
             null);
     return new CheckSession(
-        Job.whole("r"), setting, inbox, new StoreFeed("r", histories, inbox), 16 << 20);
+        Job.whole("r"),
+        setting,
+        inbox,
+        new StoreFeed("r", Base.START, histories, inbox),
+        new Footing(() -> {}),
+        16 << 20);
   }
 }

@@ -1,0 +1,72 @@
+package io.cutwatch.node.histories;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.BaseBytes;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Retention.StoredBase;
+import io.cutwatch.ledger.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Reads a run's bases from the ledger. */
+public final class Bases {
+  /** The size of every piece of a base but its last. It is part of the stored format. */
+  public static final int PIECE_BYTES = 64 << 10;
+
+  private Bases() {}
+
+  /** The base before which the run's history has been trimmed by now. */
+  public static Base oldest(LedgerView ledger, String run) {
+    for (long tried = -1; ; ) {
+      Retention retention = ledger.findRun(run).map(Run::retention).orElse(null);
+      if (retention == null) {
+        return Base.START;
+      }
+      try {
+        return open(ledger, run, retention.oldest());
+      } catch (UncheckedIOException trimmedMeanwhile) {
+        if (tried == retention.oldest().number()) {
+          throw trimmedMeanwhile;
+        }
+        tried = retention.oldest().number();
+      }
+    }
+  }
+
+  public static Base open(LedgerView ledger, String run, StoredBase stored) {
+    return Base.read(bytes(ledger, run, stored), stored.bytes());
+  }
+
+  /** For one thread at a time. */
+  public static BaseBytes bytes(LedgerView ledger, String run, StoredBase stored) {
+    return new BaseBytes() {
+      private byte[] piece = {};
+      private long pieceOffset = -1;
+
+      @Override
+      public byte[] read(long offset, int length) {
+        byte[] bytes = new byte[length];
+        for (int done = 0; done < length; ) {
+          int within = (int) ((offset + done) % PIECE_BYTES);
+          fetch(offset + done - within);
+          int count = Math.min(length - done, PIECE_BYTES - within);
+          System.arraycopy(piece, within, bytes, done, count);
+          done += count;
+        }
+        return bytes;
+      }
+
+      private void fetch(long offset) {
+        if (offset != pieceOffset) {
+          byte[] found = ledger.basePiece(run, stored.number(), offset);
+          if (found == null) {
+            throw new UncheckedIOException(new IOException("that history has just been trimmed"));
+          }
+          piece = found;
+          pieceOffset = offset;
+        }
+      }
+    };
+  }
+}

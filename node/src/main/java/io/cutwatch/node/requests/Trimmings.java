@@ -1,0 +1,84 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Prelude;
+import io.cutwatch.api.Status;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.probe.internal.HistoryFormat;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What users are told of the history that a run has trimmed. */
+final class Trimmings {
+  private static final int MAX_HOLDS = 8;
+
+  private final Run run;
+  private final Base base;
+
+  Trimmings(LedgerView ledger, Run run) {
+    this.run = run;
+    base = Bases.oldest(ledger, run.name());
+  }
+
+  List<Prelude> preludes() {
+    try {
+      return base.cutoffs().stream().map(this::preludeOf).toList();
+    } catch (UncheckedIOException e) {
+      // The client tries again, and then finds the next base.
+      throw new UnavailableException("the run is being trimmed");
+    }
+  }
+
+  private Prelude preludeOf(Cutoff at) {
+    return new Prelude(
+        HistoryIds.format(at.history()), at.offset(), at.position(), base.prelude(at.history()));
+  }
+
+  /** Says why a read failed, if it was of bytes that have been trimmed. */
+  void refuseIfTrimmed(long history, long offset) {
+    long kept = base.cutoff(history).offset();
+    if (offset < kept) {
+      throw new BadInputException(
+          "history " + HistoryIds.format(history) + " has been trimmed up to byte " + kept);
+    }
+  }
+
+  Explanation mention(Explanation plain) {
+    return new Explanation(
+        plain.detection(), plain.watch(), plain.parts(), plain.excerpt(), trimmedMicros());
+  }
+
+  /** Null if the run has no retention. */
+  Status.@Nullable Retention status(Supplier<List<Needs.Hold>> holds) {
+    Retention retention = run.retention();
+    if (retention == null) {
+      return null;
+    }
+    return new Status.Retention(
+        retention.retainMillis(),
+        base.offsets().values().stream().mapToLong(Long::longValue).sum(),
+        trimmedMicros(),
+        holds.get().stream()
+            .sorted(Comparator.comparingLong(Needs.Hold::sinceMicros))
+            .map(hold -> new Status.Hold(hold.reason(), hold.sinceMicros()))
+            .distinct()
+            .limit(MAX_HOLDS)
+            .toList());
+  }
+
+  private @Nullable Long trimmedMicros() {
+    return base.latestWall() == HistoryFormat.NO_WALL ? null : base.latestWall();
+  }
+}

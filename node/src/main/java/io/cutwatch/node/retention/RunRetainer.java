@@ -1,0 +1,153 @@
+package io.cutwatch.node.retention;
+
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Retention.StoredBase;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.node.checking.Footing;
+import io.cutwatch.node.checking.RunChecker;
+import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.waiting.Threads;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node does about one run's retention. The run's first checker acts at once, and the other
+ * nodes only when it has not. The ledger refuses whichever of two comes second.
+ */
+final class RunRetainer {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** So long may a watch that was added late be checked nowhere, before this node goes back too. */
+  private static final long UNCHECKED_MICROS = 3_000_000;
+
+  private final Retainer.Parts parts;
+  private final Job job;
+
+  /** Of the time between bases, how much longer it waits than the first checker would. */
+  private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
+
+  private long trimmedTo;
+  private long notBeforeMicros;
+  private long contentMicros;
+  private @Nullable Future<?> making;
+  private volatile Held held = new Held(0, List.of());
+
+  /** What held a base back, as found at about this time. */
+  private record Held(long micros, List<Needs.Hold> holds) {}
+
+  RunRetainer(Retainer.Parts parts, String run, long nowMicros) {
+    this.parts = parts;
+    job = Job.whole(run);
+    contentMicros = nowMicros;
+  }
+
+  void review(Run run, Retention retention, long nowMicros) {
+    if (retention.oldest().number() > trimmedTo) {
+      parts.store().trim(run.name(), Bases.oldest(parts.ledger().view(), run.name()).offsets());
+      trimmedTo = retention.oldest().number();
+    }
+    long spacingMicros = retention.retainMillis() * 1_000 / 2;
+    long waitMicros = parts.isFirst().test(job) ? 0 : (long) (reluctance * spacingMicros);
+    RunChecker checker = parts.checkers().find(job);
+    if (checker != null) {
+      renew(checker.footing(), run, retention, waitMicros / 2, nowMicros);
+    }
+    if (run.facts().finished()) {
+      return;
+    }
+    boolean latecomer = retention.hasLatecomer(run.watches());
+    if (nowMicros
+            >= Math.max(
+                notBeforeMicros, retention.newest().madeMicros() + spacingMicros + waitMicros)
+        || (latecomer && retention.bases().size() > 1 && nowMicros >= notBeforeMicros)) {
+      makeBase(checker, run, retention, nowMicros, spacingMicros);
+    }
+    StoredBase expired = retention.expiredBy(nowMicros - waitMicros);
+    if (!latecomer && expired.number() > retention.oldest().number()) {
+      Threads.await(
+          parts.ledger().submit(new Command.Trim(run.name(), expired.number())), PATIENCE);
+    }
+  }
+
+  /**
+   * Has the checker start again where the watches now start, which frees its scratch file. It takes
+   * a while to catch up, so the racers do it at different times.
+   */
+  private void renew(
+      Footing footing, Run run, Retention retention, long waitMicros, long nowMicros) {
+    StoredBase base = footing.base();
+    StoredBase target = retention.startFor(run.watches());
+    if (base == null || base.equals(target)) {
+      contentMicros = nowMicros;
+      return;
+    }
+    List<Watch> left =
+        run.watches().stream().filter(w -> !Footing.admits(retention, base, w)).toList();
+    boolean due;
+    if (!retention.bases().contains(base)) {
+      due = true;
+    } else if (run.facts().finished()) {
+      due = !left.isEmpty();
+    } else if (left.isEmpty() || waitMicros == 0) {
+      due = nowMicros - contentMicros >= waitMicros;
+    } else {
+      // Going back would leave the other watches with no checker that keeps up.
+      contentMicros = areCheckedElsewhere(left) ? nowMicros : contentMicros;
+      due = nowMicros - contentMicros >= UNCHECKED_MICROS;
+    }
+    if (due) {
+      footing.leave(base);
+    }
+  }
+
+  private boolean areCheckedElsewhere(List<Watch> watches) {
+    var checked = parts.peers().progress(job.run(), parts.peers().addresses()).keySet();
+    return watches.stream().map(Watch::name).allMatch(checked::contains);
+  }
+
+  private void makeBase(
+      @Nullable RunChecker checker,
+      Run run,
+      Retention retention,
+      long nowMicros,
+      long spacingMicros) {
+    if (making != null && !making.isDone()) {
+      return;
+    }
+    List<Footing.Account> accounts = List.of();
+    if (!run.watches().isEmpty()) {
+      if (checker == null || !retention.startFor(run.watches()).equals(checker.footing().base())) {
+        return;
+      }
+      long goneBeforeMicros = nowMicros - 2 * spacingMicros;
+      Footing.Account account = checker.footing().account(goneBeforeMicros);
+      if (account == null) {
+        return;
+      }
+      accounts = List.of(account);
+    }
+    notBeforeMicros = nowMicros + spacingMicros / 4;
+    List<Footing.Account> given = accounts;
+    var baser = new Baser(parts.ledger(), parts.peers());
+    making =
+        parts
+            .inBackground()
+            .apply(() -> held = new Held(nowMicros, baser.make(run, retention, given, nowMicros)));
+  }
+
+  /** What keeps history that is older than the last base should have been. */
+  List<Needs.Hold> holds(Retention retention) {
+    Held latest = held;
+    long oldMicros = latest.micros() - retention.retainMillis() * 1_000 / 2;
+    return latest.micros() < retention.newest().madeMicros()
+        ? List.of()
+        : latest.holds().stream().filter(hold -> hold.sinceMicros() < oldMicros).toList();
+  }
+}
