@@ -8,6 +8,7 @@ Each SECONDS=LABEL marks a moment of the run, such as a fault, in every plot.
 import csv
 import math
 import sys
+from collections.abc import Callable, Iterator, Sequence
 from html import escape
 
 WIDTH, LEFT, RIGHT = 960, 70, 20
@@ -17,13 +18,17 @@ TARGET_COLOUR = "#b00020"
 MIB, GIB = 2**20, 2**30
 COPIES, DISK_BYTES_PER_MESSAGE = 3, 6
 
+Rows = list[dict[str, str]]
+Points = Sequence[tuple[float, float | None]]
+Lines = dict[str, Points]
 
-def column(rows, name, unit=1):
+
+def column(rows: Rows, name: str, unit: float = 1) -> Points:
     """The points of one column. An empty cell is None, which breaks the line."""
     return [(float(row["seconds"]), float(row[name]) / unit if row[name] else None) for row in rows]
 
 
-def plots(rows):
+def plots(rows: Rows) -> list[tuple[str, bool, Lines, Lines]]:
     """For each plot: its title, whether it is logarithmic, its lines and its targets."""
     end = float(rows[-1]["seconds"])
     offered = float(rows[0]["offered_per_s"])
@@ -31,7 +36,7 @@ def plots(rows):
     first_disk = next((value for _, value in disk if value is not None), 0)
     disk_allowed = offered * end * COPIES * DISK_BYTES_PER_MESSAGE / GIB
 
-    def level(value):
+    def level(value: float) -> Points:
         return [(0, value), (end, value)]
 
     return [
@@ -55,18 +60,18 @@ def plots(rows):
     ]
 
 
-def round_steps(most, count):
+def round_steps(most: float, count: int) -> list[float]:
     """Round numbers from 0 to at least `most`, in at most `count` steps."""
     power = 10 ** math.floor(math.log10(most / count))
     step = next(power * k for k in (1, 2, 5, 10) if power * k * count >= most)
     return [step * i for i in range(math.ceil(most / step) + 1)]
 
 
-def text(x, y, words, anchor="start", extra=""):
+def text(x: float, y: float, words: str, anchor: str = "start", extra: str = "") -> str:
     return f'<text x="{x:.1f}" y="{y:.1f}" text-anchor="{anchor}" {extra}>{escape(words)}</text>'
 
 
-def path(points, colour, extra=""):
+def path(points: Points, colour: str, extra: str = "") -> str:
     steps, drawing = [], False
     for x, y in points:
         if y is not None:
@@ -75,19 +80,20 @@ def path(points, colour, extra=""):
     return f'<path d="{"".join(steps)}" fill="none" stroke="{colour}" {extra}/>'
 
 
-def draw_plot(top, x_of, end, title, logarithmic, lines, targets):
+def draw_plot(top: float, x_of: Callable[[float], float], end: float, title: str,
+              logarithmic: bool, lines: Lines, targets: Lines) -> Iterator[str]:
     values = [v for points in (*lines.values(), *targets.values()) for _, v in points if v]
     most = max(values) * 1.15
     if logarithmic:
-        ticks = [10**power for power in range(math.ceil(math.log10(most)) + 1)]
+        ticks = [10.0**power for power in range(math.ceil(math.log10(most)) + 1)]
     else:
         ticks = round_steps(most, 5)
 
-    def y_of(value):
+    def y_of(value: float) -> float:
         share = math.log(max(value, 1), ticks[-1]) if logarithmic else value / ticks[-1]
         return top + PLOT_HEIGHT * (1 - share)
 
-    def placed(points):
+    def placed(points: Points) -> Points:
         return [(x_of(t), None if value is None else y_of(value)) for t, value in points]
 
     yield text(LEFT, top - 10, title, extra='font-weight="bold"')
@@ -103,16 +109,16 @@ def draw_plot(top, x_of, end, title, logarithmic, lines, targets):
         yield text(WIDTH - RIGHT - 150 * place, top - 10, name, "end", f'fill="{colour}"')
     for name, points in targets.items():
         yield path(placed(points), TARGET_COLOUR, 'stroke-dasharray="5 4"')
-        yield text(WIDTH - RIGHT, y_of(points[-1][1]) - 3, f"target: {name}", "end",
+        yield text(WIDTH - RIGHT, y_of(points[-1][1] or 0) - 3, f"target: {name}", "end",
                    f'fill="{TARGET_COLOUR}"')
 
 
-def draw(rows, marks):
+def draw(rows: Rows, marks: list[tuple[float, str]]) -> Iterator[str]:
     end = float(rows[-1]["seconds"])
     every_plot = plots(rows)
     height = TOP + len(every_plot) * (PLOT_HEIGHT + PLOT_GAP)
 
-    def x_of(seconds):
+    def x_of(seconds: float) -> float:
         return LEFT + (WIDTH - LEFT - RIGHT) * seconds / end
 
     yield (f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{height}" '
@@ -126,7 +132,7 @@ def draw(rows, marks):
     yield "</svg>"
 
 
-def main():
+def main() -> None:
     if len(sys.argv) < 2:
         sys.exit(__doc__)
     try:

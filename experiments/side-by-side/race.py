@@ -9,7 +9,6 @@ machine does falls on all copies alike, so equal ones differ by less than 0.1 co
 Build with ./cutwatch first. No node runs: a loop reads and releases the spools every 10 ms.
 """
 
-import collections
 import os
 import random
 import subprocess
@@ -29,22 +28,24 @@ FLAGS = """-Xms16m -Xmx384m -XX:MaxNewSize=4m -XX:+UseSerialGC -XX:TieredStopAtL
 -XX:Tier3MinInvocationThreshold=20 -XX:Tier3CompileThreshold=500 -XX:-UsePerfData
 -XX:+UseTransparentHugePages -XX:+DisplayVMOutputToStderr -Xlog:disable""".split()
 
+Worker = subprocess.Popen[str]
 
-def tell(worker, order):
+
+def tell(worker: Worker, order: str) -> None:
     print(order, file=worker.stdin, flush=True)
 
 
-def answers(workers):
-    return [worker.stdout.readline().strip() for worker in workers]
+def answers(workers: list[Worker]) -> list[str]:
+    return [worker.stdout.readline().strip() for worker in workers if worker.stdout]
 
 
-def ask(workers, order):
+def ask(workers: list[Worker], order: str) -> list[str]:
     for worker in workers:
         tell(worker, order)
     return answers(workers)
 
 
-def start_worker(process, scale, run, probe, spool):
+def start_worker(process: int, scale: float, run: str, probe: str, spool: str) -> Worker:
     workload = f"{scale} {1.5e6 * scale} 1 STANDARD STANDARD 60000 8000 600000 10 14".split()
     class_path = f"{LOAD}:{PROBE if probe == 'none' else probe}"
     worker = subprocess.Popen(
@@ -58,8 +59,8 @@ def start_worker(process, scale, run, probe, spool):
     return worker
 
 
-def cpu_seconds(workers):
-    spent = collections.Counter()
+def cpu_seconds(workers: list[Worker]) -> dict[str, float]:
+    spent = {"all": 0.0, "compiler": 0.0}
     for worker in workers:
         for thread in Path(f"/proc/{worker.pid}/task").iterdir():
             seconds = int((thread / "schedstat").read_text().split()[0]) / 1e9
@@ -69,8 +70,8 @@ def cpu_seconds(workers):
     return spent
 
 
-def measure(copies, scale, begin, times):
-    before = None
+def measure(copies: dict[str, list[Worker]], scale: float, begin: float, times: list[float]) -> None:
+    before: dict[str, tuple[float, dict[str, float]]] = {}
     for second in times:
         time.sleep(max(0, begin + second - time.time()))
         now = {name: (time.time(), cpu_seconds(workers)) for name, workers in copies.items()}
@@ -78,22 +79,20 @@ def measure(copies, scale, begin, times):
             cells, first = [], None
             for name, (at, spent) in now.items():
                 divisor = (at - before[name][0]) * scale
-                cores = collections.Counter(
-                    {part: cpu / divisor for part, cpu in (spent - before[name][1]).items()}
-                )
+                cores = {part: (cpu - before[name][1][part]) / divisor for part, cpu in spent.items()}
                 cells.append(f"{name} {cores['all'] - (first or 0):+.2f} ({cores['compiler']:.2f})")
                 first = first or cores["all"]
             print(f"to {second:.0f} s:", " | ".join(cells), flush=True)
         before = now
 
 
-def main():
+def main() -> None:
     if len(sys.argv) < 4:
         sys.exit(__doc__)
     scale, times = float(sys.argv[1]), [float(time) for time in sys.argv[2].split(",")]
     probes = dict(argument.split("=", 1) for argument in sys.argv[3:])
-    copies = {name: [] for name in probes}
-    drains = []
+    copies: dict[str, list[Worker]] = {name: [] for name in probes}
+    drains: list[Worker] = []
     with tempfile.TemporaryDirectory() as spool:
         try:
             for process in range(round(600 * scale)):
@@ -103,8 +102,8 @@ def main():
                 peers = (f"{at} 127.0.0.1 {port}" for at, port in enumerate(answers(workers)))
                 ask(workers, "connect " + " ".join(peers))
             if runs := [name for name, probe in probes.items() if probe != "none"]:
-                drain = ["java", "-cp", PROBE, HERE / "Drain.java", spool, *runs]
-                drains.append(subprocess.Popen(drain))
+                drain = ["java", "-cp", str(PROBE), str(HERE / "Drain.java"), spool, *runs]
+                drains.append(subprocess.Popen(drain, text=True))
             begin = time.time() + 1
             for workers in copies.values():
                 ask(workers, f"begin {int(begin * 1e6)}")
