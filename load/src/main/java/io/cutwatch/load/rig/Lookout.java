@@ -93,8 +93,11 @@ final class Lookout implements AutoCloseable {
     return new Usage(Mark.nowMicros(), new TreeMap<>(sums), Map.of());
   }
 
-  private synchronized void hangUp() {
-    sums.replaceAll((node, part) -> part.withNothingResident());
+  /** Holds no lock while it closes, since TLS then waits for the silent peer. */
+  private void hangUp() {
+    synchronized (this) {
+      sums.replaceAll((node, part) -> part.withNothingResident());
+    }
     try {
       if (host != null) {
         host.close();
