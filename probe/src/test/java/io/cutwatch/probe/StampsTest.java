@@ -1,5 +1,6 @@
 package io.cutwatch.probe;
 
+import static java.util.concurrent.CompletableFuture.runAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.PeerTable;
@@ -10,6 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -52,6 +56,30 @@ class StampsTest {
     receiver.probe().close();
     receiver.probe().accept(stamp);
     assertThat(receiver.probe().stamp()).hasSize(1);
+  }
+
+  @Test
+  void aStampShowsWhatItsThreadAcceptedEvenIfAnotherThreadRecordedIt() {
+    ScriptedProbe sender = open(0xa, StampKind.DIRECT);
+    List<byte[]> stamps = Stream.generate(() -> stampAfterEvent(sender)).limit(30_000).toList();
+    Probe shared = open(0xb, StampKind.DIRECT).probe();
+    AtomicInteger turns = new AtomicInteger();
+    Runnable acceptAndAnswer =
+        () -> {
+          ScriptedProbe listener = open(0xc, StampKind.DIRECT);
+          for (int turn; (turn = turns.getAndIncrement()) < 3 * stamps.size(); ) {
+            shared.accept(stamps.get(turn / 3));
+            byte[] answer = shared.stamp();
+            assertThat(directTime(answer)).isGreaterThan(directTime(stamps.get(turn / 3)));
+            listener.probe().accept(answer);
+          }
+          assertThat(DecodedHistory.of(listener).count("damage")).isZero();
+        };
+
+    Stream.generate(() -> runAsync(acceptAndAnswer, task -> new Thread(task).start()))
+        .limit(3)
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   @Test
@@ -271,6 +299,10 @@ class StampsTest {
   private static byte[] stampAfterEvent(ScriptedProbe probe) {
     probe.probe().keyedFlag("event").set(probe.length(), true);
     return probe.probe().stamp();
+  }
+
+  private static int directTime(byte[] stamp) {
+    return ByteBuffer.wrap(stamp).order(ByteOrder.LITTLE_ENDIAN).getInt(6) / 2;
   }
 
   private static ScriptedProbe open(long id, StampKind kind) {
