@@ -30,10 +30,10 @@ final class Inbox {
     letters.add(new Letter(delivery, System.nanoTime() + track.hopNanos));
   }
 
-  /** Delivers what is due. An idle checker first waits for a message or the next shipment. */
-  void deliver(boolean idle) {
+  /** Delivers what is due. It first waits up to this long for a message. */
+  void deliver(long waitNanos) {
     try {
-      Letter letter = letters.poll(idle ? track.nanosToNextShipment() : 0, TimeUnit.NANOSECONDS);
+      Letter letter = letters.poll(waitNanos, TimeUnit.NANOSECONDS);
       for (; letter != null; letter = letters.poll()) {
         letter.delivery.run();
       }

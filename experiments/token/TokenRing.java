@@ -36,7 +36,8 @@ final class TokenRing {
 
   private void step(int index) {
     TokenChecker checker = checkers.get(index);
-    inboxes.get(index).deliver(shipmentsRead[index] == track.shipped());
+    boolean idle = shipmentsRead[index] == track.shipped();
+    inboxes.get(index).deliver(idle ? track.nanosToNextShipment() : 0);
     int through = Math.min(track.shipped(), shipmentsRead[index] + SHIPMENTS_A_STEP);
     if (through > shipmentsRead[index]) {
       shipmentsRead[index] = through;

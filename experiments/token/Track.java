@@ -40,12 +40,15 @@ final class Track {
     Thread thread =
         new Thread(
             () -> {
-              while (!finish.isDone()) {
-                step.run();
+              try {
+                while (!isFinished()) {
+                  step.run();
+                }
+              } finally {
+                long cpu = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                allCpuNanos.addAndGet(cpu);
+                busiestCpuNanos.accumulateAndGet(cpu, Math::max);
               }
-              long cpu = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-              allCpuNanos.addAndGet(cpu);
-              busiestCpuNanos.accumulateAndGet(cpu, Math::max);
             });
     thread.setUncaughtExceptionHandler((failed, cause) -> finish.completeExceptionally(cause));
     threads.add(thread);
@@ -83,6 +86,10 @@ final class Track {
 
   void finish(List<Long> intervals, long nanos) {
     finish.complete(new Finish(intervals, nanos));
+  }
+
+  boolean isFinished() {
+    return finish.isDone();
   }
 
   long allCpuNanos() {
