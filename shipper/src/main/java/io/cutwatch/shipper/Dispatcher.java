@@ -30,10 +30,13 @@ public final class Dispatcher {
     void run() throws IOException;
   }
 
-  private static final long TICK_MILLIS = 10;
+  /**
+   * A longer tick saves CPU in stores and checkers too, and adds 0.8 of its length to the delay.
+   */
+  private static final long TICK_MILLIS = 12;
 
   /** The copy that no reader waits for is sent at one tick in so many. */
-  private static final int TICKS_PER_LAZY_SEND = 8;
+  private static final int TICKS_PER_LAZY_SEND = 7;
 
   private static final long IDLE_TICK_MILLIS = 50;
   private static final long UPKEEP_MILLIS = 100;

@@ -33,7 +33,7 @@ public final class Store {
   public record Environment(
       Clock clock, Disk disk, Link.Dialer dialer, Function<String, Worker> workers, Loop thread) {}
 
-  private static final long MAX_ACK_SPACING_MILLIS = 200;
+  private static final int MANY_SHIPPERS = 50;
 
   final String member;
   final Clock clock;
@@ -53,7 +53,7 @@ public final class Store {
   private boolean viewShown;
   private boolean flushScheduled;
   private boolean reading = true;
-  private long ackAtMillis;
+  private long ticks;
 
   /** Recovers what the disk holds. */
   public Store(
@@ -198,7 +198,6 @@ public final class Store {
   }
 
   public void tick() {
-    long now = clock.millis();
     showView();
     repairer.connect();
     repairer.sweep();
@@ -206,8 +205,8 @@ public final class Store {
     surplus.surveyIfDue();
     followers.forEach(FollowerSession::markStale);
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
-    if (now >= ackAtMillis) {
-      ackAtMillis = now + Math.min(MAX_ACK_SPACING_MILLIS, 2L * shippers.size());
+    ticks++;
+    if (shippers.size() < MANY_SHIPPERS || ticks % 2 == 0) {
       shippers.forEach(ShipperSession::acknowledge);
     }
     afterSync();

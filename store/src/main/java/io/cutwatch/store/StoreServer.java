@@ -96,7 +96,9 @@ public final class StoreServer implements AutoCloseable {
   private void tick() {
     try {
       store.tick();
-      transport.after(Store.TICK_MILLIS, this::tick);
+      // At round times, so that a shipper wakes once for the acknowledgements of all its stores.
+      long pastMillis = Clock.SYSTEM.wallMicros() / 1_000 % Store.TICK_MILLIS;
+      transport.after(Store.TICK_MILLIS - pastMillis, this::tick);
     } catch (RuntimeException | Error e) {
       LOG.error("The store has stopped", e);
       failure = e;
