@@ -36,7 +36,6 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +85,6 @@ final class Voter implements AutoCloseable {
     Address self = identity.seat().address();
     RaftProperties properties = RatisSettings.of(disk.storage());
     Parameters parameters = RatisTransport.choose(properties, new RaftCalls(self.ledger(), dialer));
-    ExitUtils.disableSystemExit(); // Ratis would end the JVM at some failures.
     server =
         RaftServer.newBuilder()
             .setServerId(identity.seat().toPeer().getId())
@@ -94,6 +92,7 @@ final class Voter implements AutoCloseable {
             .setOption(ticket.fresh() ? StartupOption.FORMAT : StartupOption.RECOVER)
             .setProperties(properties)
             .setParameters(parameters)
+            .setThreadGroup(RatisThreads.GROUP)
             .setStateMachine(machine)
             .build();
     division = server.getDivision(group);

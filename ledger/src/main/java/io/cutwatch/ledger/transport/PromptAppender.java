@@ -174,7 +174,7 @@ final class PromptAppender extends LogAppenderBase {
           getLeaderState()
               .newAppendEntriesRequestProto(
                   getFollower(), List.of(), null, CallId.getAndIncrement()));
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.debug("{} has no answer to a heartbeat", this, e);
     }
   }

@@ -97,6 +97,15 @@ class VoterTest extends ClusterFixture {
     }
   }
 
+  /** Ratis has a handler of its own, which would let a node's threads die unnoticed. */
+  @Test
+  void theProgramKeepsItsHandlerOfUncaughtExceptions() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    start(self, List.of(self));
+    cluster.until(voter::leads);
+    assertThat(Thread.getDefaultUncaughtExceptionHandler()).isNull();
+  }
+
   private void start(Seat self, List<Seat> founders) throws IOException {
     var disk = new VoterDisk(root.resolve("voter"));
     disk.erase();
