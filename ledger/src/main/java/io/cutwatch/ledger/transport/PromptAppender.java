@@ -126,7 +126,7 @@ final class PromptAppender extends LogAppenderBase {
     AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
     getFollower().updateLastRpcResponseTime();
     if (reply.getResult() == AppendResult.NOT_LEADER) {
-      onFollowerTerm(reply.getTerm());
+      deposedBy(reply.getTerm());
     }
     return reply;
   }
@@ -141,7 +141,7 @@ final class PromptAppender extends LogAppenderBase {
         break;
       }
       if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
-        onFollowerTerm(reply.getTerm());
+        deposedBy(reply.getTerm());
       }
       if (reply.getResult() != InstallSnapshotResult.SUCCESS || !isRunning()) {
         return false;
@@ -150,6 +150,14 @@ final class PromptAppender extends LogAppenderBase {
     getFollower().setSnapshotIndex(snapshot.getIndex());
     getFollower().setAttemptedToInstallSnapshot();
     return true;
+  }
+
+  /**
+   * On another thread, since it takes the server's lock. A leader that is stepping down holds that
+   * lock for up to 5 s while it waits for this thread to end, and answers nobody meanwhile.
+   */
+  private void deposedBy(long term) {
+    Daemons.start("ledger-step-down", () -> onFollowerTerm(term));
   }
 
   /** Or a large entry or a slow sync would make the follower stand, and the leader step down. */
