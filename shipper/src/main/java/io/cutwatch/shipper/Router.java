@@ -7,10 +7,12 @@ import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ final class Router {
 
   Router(Dispatcher dispatcher, Link.Dialer dialer, List<Address> seeds) {
     this.dispatcher = dispatcher;
-    this.seeds = seeds;
+    this.seeds = new ArrayList<>(seeds);
+    Collections.shuffle(this.seeds, new Random(dispatcher.host.hashCode()));
     links =
         new Redialer<>(
             dispatcher.host, dispatcher.clock, to -> new StoreLink(dispatcher, dialer, to));
@@ -49,7 +52,7 @@ final class Router {
     Set<Address> wanted = new LinkedHashSet<>(needed);
     if (links().stream().noneMatch(link -> link.isUp() && needed.contains(link.address))) {
       links().stream().filter(StoreLink::isUp).forEach(link -> wanted.add(link.address));
-      long first = dispatcher.host.hashCode() + dispatcher.clock.millis() / SEED_TURN_MILLIS;
+      long first = dispatcher.clock.millis() / SEED_TURN_MILLIS;
       for (int i = 0; i < SEEDS_AT_ONCE; i++) {
         wanted.add(seeds.get(Math.floorMod(first + i, seeds.size())));
       }
