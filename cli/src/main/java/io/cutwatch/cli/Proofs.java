@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Prelude;
 import io.cutwatch.api.Reported;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
@@ -9,21 +10,27 @@ import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
 import io.cutwatch.watch.Names;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The stored histories of a run, to derive the proofs of detections that were fetched before. */
 final class Proofs {
   private static final Verification REMOVED =
       new Verification(Verification.Outcome.UNPROVEN, "its watch has been removed");
 
-  private final Verifier verifier;
+  private static final int MAX_TRIES = 5;
+
+  private final Debugger debugger;
+  private final String run;
   private final Map<String, String> conditions = new HashMap<>();
 
   Proofs(Debugger debugger, String run) {
-    verifier = new Verifier(StoredRun.of(debugger, run));
+    this.debugger = debugger;
+    this.run = run;
     debugger.watches(run).forEach(watch -> conditions.put(watch.name(), watch.condition()));
   }
 
@@ -42,7 +49,7 @@ final class Proofs {
             .filter(this::hasWatch)
             .map(detection -> new Verifier.Claim(watchOf(detection), detection))
             .toList();
-    Iterator<Verification> results = verifier.verify(claims).iterator();
+    Iterator<Verification> results = derive(verifier -> verifier.verify(claims)).iterator();
     return detections.stream().map(found -> hasWatch(found) ? results.next() : REMOVED).toList();
   }
 
@@ -51,7 +58,26 @@ final class Proofs {
   }
 
   Map<String, Long> clock(Detection detection, String process) {
-    return verifier.clock(watchOf(detection), detection, process);
+    return derive(verifier -> verifier.clock(watchOf(detection), detection, process));
+  }
+
+  /** Starts again if a trim takes away what it is reading. */
+  private <T> T derive(Function<Verifier, T> work) {
+    for (int tries = 1; ; tries++) {
+      StoredRun stored = StoredRun.of(debugger, run);
+      try {
+        return work.apply(new Verifier(stored));
+      } catch (BadInputException e) {
+        if (tries == MAX_TRIES
+            || trimmedBytes(debugger.preludes(run)) == trimmedBytes(stored.preludes().values())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static long trimmedBytes(Collection<Prelude> preludes) {
+    return preludes.stream().mapToLong(Prelude::trimmedBytes).sum();
   }
 
   /** Without its {@code since}, which a re-arm may have moved past this detection. */

@@ -132,7 +132,7 @@ public sealed interface Command {
   }
 
   /**
-   * Adds bytes to the base that is being made. A piece at offset 0 discards any unfinished base.
+   * Adds bytes to a base that is being made. The first base to be committed discards the others.
    *
    * @param draft an id that the maker has drawn at random
    */

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.model.BadInputException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * that covers it, or where it first started.
  */
 final class RetentionRecord {
-  private static final long NO_DRAFT = 0;
+  /** A maker that dies leaves its draft, until some base is committed. */
+  private static final int MAX_OPEN_DRAFTS = 8;
+
+  private static final String OVERTAKEN = "another node has made a base meanwhile";
 
   private final long retainMillis;
   private final List<StoredBase> bases = new ArrayList<>();
@@ -25,8 +30,8 @@ final class RetentionRecord {
   /** By a base's number, the draft under which its pieces are in the table. */
   private final Map<Long, Long> drafts = new HashMap<>();
 
-  private long openDraft = NO_DRAFT;
-  private long openBytes;
+  /** The bytes of each unfinished base. If one displaced another, slow makers would never end. */
+  private final Map<Long, Long> open = new TreeMap<>();
 
   @JsonCreator
   private RetentionRecord(@JsonProperty("retainMillis") long retainMillis) {
@@ -63,27 +68,24 @@ final class RetentionRecord {
   }
 
   private void put(Command.PutBasePiece piece, long run, BaseTable table) {
-    boolean first = piece.offset() == 0;
-    require(piece.draft() != NO_DRAFT && !drafts.containsValue(piece.draft()), "its id is taken");
-    require(
-        first || (piece.draft() == openDraft && piece.offset() == openBytes),
-        "another node has begun a base meanwhile");
-    if (first) {
-      table.delete(run, openDraft);
-      openDraft = piece.draft();
+    require(!drafts.containsValue(piece.draft()), "its id is taken");
+    require(piece.offset() == open.getOrDefault(piece.draft(), 0L), OVERTAKEN);
+    if (!open.containsKey(piece.draft()) && open.size() == MAX_OPEN_DRAFTS) {
+      long shortest = Collections.min(open.entrySet(), Map.Entry.comparingByValue()).getKey();
+      open.remove(shortest);
+      table.delete(run, shortest);
     }
-    table.put(run, openDraft, piece.offset(), piece.bytes());
-    openBytes = piece.offset() + piece.bytes().length;
+    table.put(run, piece.draft(), piece.offset(), piece.bytes());
+    open.put(piece.draft(), piece.offset() + piece.bytes().length);
   }
 
   private void commit(Command.CommitBase commit, List<Watch> watches, long run, BaseTable table) {
     Retention before = toRetention();
+    long bytes = open.getOrDefault(commit.draft(), 0L);
     var base =
         new StoredBase(
-            before.newest().number() + 1, openBytes, commit.nowMicros(), commit.lastWatchId());
-    require(
-        openDraft != NO_DRAFT && commit.draft() == openDraft,
-        "another node has begun a base meanwhile");
+            before.newest().number() + 1, bytes, commit.nowMicros(), commit.lastWatchId());
+    require(bytes > 0, OVERTAKEN);
     require(
         before.startFor(watches).number() == commit.parent()
             && watches.stream().allMatch(base::covers),
@@ -92,8 +94,10 @@ final class RetentionRecord {
       drop(before.bases().subList(1, bases.size()), run, table);
     }
     bases.add(base);
-    drafts.put(base.number(), openDraft);
-    openDraft = NO_DRAFT;
+    drafts.put(base.number(), commit.draft());
+    open.remove(commit.draft());
+    open.keySet().forEach(overtaken -> table.delete(run, overtaken));
+    open.clear();
   }
 
   private void drop(List<StoredBase> dropped, long run, BaseTable table) {

@@ -50,6 +50,17 @@ class RetentionRulesTest {
   }
 
   @Test
+  void aSlowMakerIsNotDisplacedByOneThatBegins() {
+    assertThat(apply(new Command.PutBasePiece(RUN, 11, 0, new byte[2]))).isEmpty();
+    for (int other = 20; other < 40; other++) {
+      assertThat(apply(new Command.PutBasePiece(RUN, other, 0, new byte[1]))).isEmpty();
+    }
+
+    assertThat(apply(new Command.PutBasePiece(RUN, 11, 2, new byte[1]))).isEmpty();
+    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5))).isEmpty();
+  }
+
+  @Test
   void aNewWatchStopsTrimmingUntilABaseFromTheOldestCoversIt() {
     assertThat(makeBase(11, 0, 1)).isEmpty();
     apply(new Command.AddWatches(RUN, List.of(new WatchSpec("late", "y@a", null))));

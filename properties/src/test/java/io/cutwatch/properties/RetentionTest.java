@@ -215,8 +215,7 @@ class RetentionTest {
     steps.add(new Step("b", new Step.SetFlag(lock, bDiesHolding), null));
     steps.add(new Step("b", bDiesHolding ? new Step.End() : new Step.Send("hello"), null));
     for (int turn = 0; turn < 500; turn++) {
-      steps.add(new Step("a", new Step.SetFlag(lock, true), null));
-      steps.add(new Step("a", new Step.SetFlag(lock, false), null));
+      takeLock(steps, "a", 1);
       if (tellsB) {
         steps.add(new Step("a", new Step.Send("m" + turn), null));
         steps.add(new Step("b", new Step.Receive("m" + turn), null));
@@ -224,15 +223,10 @@ class RetentionTest {
         steps.add(new Step("b", new Step.SetFlag(new FlagId("busy", null), turn % 2 == 0), null));
       }
     }
-    List<Watch> watches = new ArrayList<>();
-    for (List<String> names : List.of(List.of("1", "a", "b"), List.of("$k", "$x", "$y"))) {
-      List<Watch.Term> terms =
-          names.stream()
-              .skip(1)
-              .map(process -> new Watch.Term(false, false, "lock", names.get(0), process))
-              .toList();
-      watches.add(new Watch("watch-" + watches.size(), terms, within, null));
-    }
+    List<Watch> watches =
+        List.of(
+            clash("fixed", List.of("1", "a", "b"), within),
+            clash("keyed", List.of("$k", "$x", "$y"), within));
     Scenario scenario = Timed.of(new Scenario(steps, watches));
     var recording = Recording.of(scenario, kind);
     var host =
@@ -248,5 +242,57 @@ class RetentionTest {
         .filteredOn(reason -> reason.endsWith("an interval on a may yet match on b"))
         .hasSizeGreaterThanOrEqualTo(kept > 1_000 ? 2 : 0);
     return kept;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStrangerThatHasHeardOfAllBringsNoGapThoughAHolderIsLongGone(StampKind kind) {
+    assertThat(gapsOfAStranger(kind, true)).isEmpty();
+    assertThat(gapsOfAStranger(kind, false)).extracting(Gap::process).containsExactly("c");
+  }
+
+  /** The lock goes from a, which ends, to b, which takes it many times, and then to a newcomer. */
+  private static List<Gap> gapsOfAStranger(StampKind kind, boolean told) {
+    List<Step> steps = new ArrayList<>();
+    takeLock(steps, "a", 1);
+    steps.add(new Step("a", new Step.Send("from-a"), null));
+    steps.add(new Step("a", new Step.SetFlag(new FlagId("unwatched", null), true), null));
+    steps.add(new Step("a", new Step.End(), null));
+    steps.add(new Step("b", new Step.Receive("from-a"), null));
+    takeLock(steps, "b", 100);
+    int beforeStranger = steps.size();
+    steps.add(new Step("b", new Step.Send("from-b"), null));
+    steps.add(new Step("b", new Step.End(), null));
+    if (told) {
+      steps.add(new Step("c", new Step.Receive("from-b"), null));
+    }
+    takeLock(steps, "c", 1);
+    steps.add(new Step("c", new Step.End(), null));
+    Scenario scenario =
+        Timed.of(new Scenario(steps, List.of(clash("clash", List.of("$k", "$x", "$y"), null))));
+    var recording = Recording.of(scenario, kind);
+    var host = new TrimmingHost(Seeds.random(1), scenario, recording, detection -> {});
+    host.expectNobodyBack();
+    Judge.watches(scenario).forEach(host::addWatch);
+    host.play(0, beforeStranger, ROUNDS);
+    host.finish(Runs.facts(recording).get(2));
+    return host.conclusions("clash").get(0).gaps();
+  }
+
+  private static void takeLock(List<Step> steps, String process, int times) {
+    for (int change = 0; change < 2 * times; change++) {
+      steps.add(
+          new Step(process, new Step.SetFlag(new FlagId("lock", "1"), change % 2 == 0), null));
+    }
+  }
+
+  /** {@code names} are the key and then the processes. */
+  private static Watch clash(String name, List<String> names, Long within) {
+    List<Watch.Term> terms =
+        names.stream()
+            .skip(1)
+            .map(process -> new Watch.Term(false, false, "lock", names.get(0), process))
+            .toList();
+    return new Watch(name, terms, within, null);
   }
 }

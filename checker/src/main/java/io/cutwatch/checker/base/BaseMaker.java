@@ -83,7 +83,7 @@ public final class BaseMaker {
     standings.forEach(
         (watch, own) -> conditions.put(watch, ConditionParser.parse(own.condition())));
 
-    var condenser = new Condenser(parent, source, List.copyOf(conditions.values()));
+    var condenser = new Condenser(parent, source, List.copyOf(conditions.values()), cut.silent());
     Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
     long offset = 0;
     for (long history : lengths.keySet()) {

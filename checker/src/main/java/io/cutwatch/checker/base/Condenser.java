@@ -1,6 +1,5 @@
 package io.cutwatch.checker.base;
 
-import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the start of each history into a prelude, and counts what the preludes leave out. */
 final class Condenser {
@@ -28,20 +28,25 @@ final class Condenser {
   private final Base parent;
   private final HistorySource source;
   private final List<Condition> conditions;
-  private final Set<FlagKind> negated;
+  private final Prelude.Wanted wanted;
   private final Map<Term, long[]> uncounted = new HashMap<>();
 
-  /** {@code source} has the parent's preludes. */
-  Condenser(Base parent, HistorySource source, List<Condition> conditions) {
+  /**
+   * {@code source} has the parent's preludes. Nothing more will be heard from the {@code silent}.
+   */
+  Condenser(Base parent, HistorySource source, List<Condition> conditions, Set<Long> silent) {
     this.parent = parent;
     this.source = source;
     this.conditions = conditions;
     conditions.forEach(each -> each.terms().forEach(term -> uncounted.put(term, new long[1])));
-    negated =
-        uncounted.keySet().stream()
-            .filter(Term::negated)
-            .map(FlagKind::of)
-            .collect(Collectors.toSet());
+    Set<Term> terms = uncounted.keySet();
+    wanted =
+        new Prelude.Wanted(
+            flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), silent);
+  }
+
+  private static Set<FlagKind> flagsOf(Stream<Term> terms) {
+    return terms.map(FlagKind::of).collect(Collectors.toSet());
   }
 
   /** Of the changes that make the term hold, how many the parent showed and the preludes do not. */
@@ -52,7 +57,7 @@ final class Condenser {
   /** Condenses so many bytes into {@code out}, which will start at this offset of the base. */
   Contents.HistoryEntry condense(long history, long bytes, Packing out, long offset) {
     var replay = new Replay(source, history, bytes, BUFFER_BYTES);
-    var prelude = new Prelude(replay, negated);
+    var prelude = new Prelude(replay, wanted);
     prelude.take(replay.next());
     Map<PartShape, Map<String, Long>> counts = countsSoFar(history, prelude.process());
     count(replay, prelude.process(), counts, 1, prelude::take);
@@ -104,9 +109,6 @@ final class Condenser {
       }
     }
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
-      if (type == HEARD) {
-        continue;
-      }
       alsoTo.accept(type);
       if (type == GAP || type == RESUME || type == RESTART) {
         intervals.split(type);

@@ -3,6 +3,8 @@ package io.cutwatch.checker.base;
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
@@ -15,6 +17,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +33,14 @@ final class ConsistentCut {
   private static final int ALL_BUFFERS_BYTES = 32 << 20;
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
+  private static final int MAX_RECORDS_AHEAD = 10_000;
+
   private final Map<Long, Edge> edges = new LinkedHashMap<>();
   private final Map<Long, Edge> absent = new HashMap<>();
   private final HistorySource source;
   private final Set<Long> lost;
+  private final List<Needs.Hold> holds;
+  private final Set<Long> silent = new HashSet<>();
   private long hiddenThrough;
 
   /**
@@ -65,11 +72,23 @@ final class ConsistentCut {
         moved |= edge.advance();
       }
     }
+    holds = findHolds();
+    edges.forEach(
+        (history, edge) -> {
+          if (edge.isLost || edge.endsSoon()) {
+            silent.add(history);
+          }
+        });
   }
 
   /** How many of the history's bytes are in the cut. */
   long bytes(long history) {
     return edgeOf(history).bytes;
+  }
+
+  /** The histories that are lost, or that end at the cut or soon after it. */
+  Set<Long> silent() {
+    return silent;
   }
 
   /** Lost records in the cut may have heard anything older than this time. */
@@ -79,6 +98,10 @@ final class ConsistentCut {
 
   /** The histories that are late, and that the cut could not pass without. */
   List<Needs.Hold> holds() {
+    return holds;
+  }
+
+  private List<Needs.Hold> findHolds() {
     Map<String, Long> since = new LinkedHashMap<>();
     for (Edge edge : edges.values()) {
       if (!edge.stopped && edge.sender().exhausted) {
@@ -115,6 +138,7 @@ final class ConsistentCut {
     boolean waiting;
 
     boolean inHole;
+    boolean ended;
 
     Edge(long history, long length, int bufferBytes, long limit) {
       this.limit = limit;
@@ -143,10 +167,19 @@ final class ConsistentCut {
       return stopped || bytes > before;
     }
 
+    /** The last events of a process that has ended are often unheard, and so stay after the cut. */
+    boolean endsSoon() {
+      for (int left = MAX_RECORDS_AHEAD; left > 0 && !exhausted; left--) {
+        read();
+      }
+      return exhausted && ended;
+    }
+
     private int read() {
       try {
         int type = replay.next();
         exhausted = type == INCOMPLETE;
+        ended = exhausted ? ended : type == MARK && replay.record.argument() != MARK_ALIVE;
         return type;
       } catch (CorruptHistoryException unreadable) {
         exhausted = true;

@@ -6,7 +6,8 @@ import io.cutwatch.probe.internal.HistoryFormat;
  * Where a base cuts one history, and a reader's three numbers there.
  *
  * @param offset the first byte that the base does not stand for
- * @param lastEvent the time of the last event before the cut, or 0
+ * @param lastEvent the time of the last event before the cut that could end a watched interval, or
+ *     0
  */
 public record Cutoff(
     long history,

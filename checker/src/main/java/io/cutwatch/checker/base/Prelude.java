@@ -1,5 +1,6 @@
 package io.cutwatch.checker.base;
 
+import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
@@ -23,6 +24,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,18 +37,26 @@ import org.jspecify.annotations.Nullable;
  * ends it with the same tables, flags and numbers, and can go on with the rest of the history.
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
- * its last fall; and the rare records of restarts, gaps and damage. A SKIP with no GAP before it
- * leads from each to the next.
+ * its last fall; the last word of each process that has ended; and the rare records of restarts,
+ * gaps and damage. A SKIP with no GAP before it leads from each to the next.
  */
 final class Prelude {
+  /**
+   * What the watches need of a prelude.
+   *
+   * @param negated the keyed flags whose falls are kept
+   * @param silent the histories whose last word is kept, since no later one will stand for it
+   */
+  record Wanted(Set<FlagKind> watched, Set<FlagKind> negated, Set<Long> silent) {}
+
   private record Key(FlagKind flag, String key) {}
 
-  /** A record, with the reader's numbers after it. */
+  /** A record, with the reader's numbers after it. {@code number} is a key, or a time heard. */
   private record Kept(
       long offset,
       int type,
       long argument,
-      long keyNumber,
+      long number,
       String key,
       @Nullable String note,
       long time,
@@ -54,7 +64,9 @@ final class Prelude {
       long wall) {}
 
   private final Replay replay;
-  private final Set<FlagKind> negated;
+  private final Wanted wanted;
+  private final BitSet silentPeers = new BitSet();
+  private final Map<Long, Kept> lastWords = new HashMap<>();
   private final Map<Key, Kept> rises = new HashMap<>();
   private final Map<Key, Kept> falls = new HashMap<>();
   private final List<Kept> rare = new ArrayList<>();
@@ -71,16 +83,22 @@ final class Prelude {
   private long time;
   private long wall;
 
-  /** {@code negated} are the keyed flags whose falls are kept. */
-  Prelude(Replay replay, Set<FlagKind> negated) {
+  Prelude(Replay replay, Wanted wanted) {
     this.replay = replay;
-    this.negated = negated;
+    this.wanted = wanted;
   }
 
   /** Takes the record that the replay has just read. */
   void take(int type) {
     HistoryDecoder record = replay.record;
     switch (type) {
+      case HEARD -> {
+        if (silentPeers.get((int) record.argument())) {
+          lastWords.merge(
+              record.argument(), keep(type), (a, b) -> a.number() >= b.number() ? a : b);
+        }
+      }
+      case PEER -> silentPeers.set(replay.peers.size() - 1, wanted.silent().contains(record.id()));
       case OPEN -> open(record);
       case NOTE -> note = record.text();
       case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type);
@@ -101,7 +119,7 @@ final class Prelude {
       case MARK -> endMark = record.argument() == MARK_ALIVE ? endMark : record.argument();
       case UNSTAMPED -> unstamped += record.argument();
       default -> {
-        // The replay has the tables, and no receive matters any more.
+        // The replay has the flags' names.
       }
     }
   }
@@ -123,7 +141,7 @@ final class Prelude {
     if (!up) {
       rises.put(key, change);
       falls.remove(key);
-    } else if (!key.flag().keyed() || negated.contains(key.flag())) {
+    } else if (!key.flag().keyed() || wanted.negated().contains(key.flag())) {
       falls.put(key, change);
     } else {
       rises.remove(key);
@@ -144,7 +162,10 @@ final class Prelude {
     HistoryDecoder record = replay.record;
     String own = null;
     if (isEvent(type)) {
-      lastEvent = record.time();
+      lastEvent =
+          replay.isChange() && !wanted.watched().contains(replay.flag())
+              ? lastEvent
+              : record.time();
       own = note;
       note = null;
     }
@@ -152,16 +173,16 @@ final class Prelude {
         replay.offset(),
         type,
         record.argument(),
-        record.keyNumber(),
+        type == HEARD ? record.sentAt() : record.keyNumber(),
         record.text(),
         own,
-        record.time(),
+        type == HEARD ? record.heardAt() - 1 : record.time(),
         record.position(),
         record.wall());
   }
 
   private static boolean isEvent(int type) {
-    return type != SKIP && type != TAINT;
+    return type != SKIP && type != TAINT && type != HEARD;
   }
 
   String process() {
@@ -179,6 +200,7 @@ final class Prelude {
     List<Kept> all = new ArrayList<>(rare);
     all.addAll(rises.values());
     all.addAll(falls.values());
+    all.addAll(lastWords.values());
     all.sort(Comparator.comparingLong(Kept::offset));
     all.forEach(this::write);
     if (unstamped > 0) {
@@ -198,6 +220,11 @@ final class Prelude {
     if (kept.type() == SKIP || kept.time() - events > time) {
       skipTo(kept.time() - events, kept.position() - events);
     }
+    if (kept.type() == HEARD) {
+      out.number(2 * kept.argument()).signed(kept.number() - kept.time());
+      time = kept.time() + (replay.record.direct() ? 1 : 0);
+      return;
+    }
     if (kept.note() != null) {
       head(NOTE, 0).text(kept.note());
     }
@@ -215,11 +242,11 @@ final class Prelude {
   }
 
   private void writeKey(Kept kept) {
-    if (kept.keyNumber() == HistoryDecoder.TEXT_KEY) {
+    if (kept.number() == HistoryDecoder.TEXT_KEY) {
       byte[] text = kept.key().getBytes(UTF_8);
       out.number(2L * text.length + 1).writeBytes(text);
     } else {
-      out.number(2 * kept.keyNumber());
+      out.number(2 * kept.number());
     }
   }
 

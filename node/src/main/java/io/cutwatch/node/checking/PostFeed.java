@@ -1,12 +1,12 @@
 package io.cutwatch.node.checking;
 
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.node.post.Mailbox;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds a lane, which fetches what it needs from the indexers by itself. */
 final class PostFeed implements Feed {

@@ -37,10 +37,10 @@ final class RunRetainer {
   private long notBeforeMicros;
   private long contentMicros;
   private @Nullable Future<?> making;
-  private volatile Held held = new Held(0, List.of());
+  private volatile Held held = new Held(0, 0, List.of());
 
-  /** What held a base back, as found at about this time. */
-  private record Held(long micros, List<Needs.Hold> holds) {}
+  /** What held back a try at a base, which began at this time, after the base with this number. */
+  private record Held(long micros, long after, List<Needs.Hold> holds) {}
 
   RunRetainer(Retainer.Parts parts, String run, long nowMicros) {
     this.parts = parts;
@@ -135,18 +135,35 @@ final class RunRetainer {
     }
     notBeforeMicros = nowMicros + spacingMicros / 4;
     List<Footing.Account> given = accounts;
-    var baser = new Baser(parts.ledger(), parts.peers());
-    making =
-        parts
-            .inBackground()
-            .apply(() -> held = new Held(nowMicros, baser.make(run, retention, given, nowMicros)));
+    making = parts.inBackground().apply(() -> make(run, retention, given, nowMicros));
+  }
+
+  private void make(Run run, Retention retention, List<Footing.Account> accounts, long nowMicros) {
+    try {
+      held =
+          new Held(
+              nowMicros,
+              retention.newest().number(),
+              new Baser(parts.ledger(), parts.peers()).make(run, retention, accounts, nowMicros));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      String reason = "the last try at a base failed: " + e.getMessage();
+      held =
+          new Held(
+              nowMicros,
+              retention.newest().number(),
+              List.of(new Needs.Hold(reason, retention.newest().madeMicros())));
+      throw e;
+    }
   }
 
   /** What keeps history that is older than the last base should have been. */
   List<Needs.Hold> holds(Retention retention) {
     Held latest = held;
     long oldMicros = latest.micros() - retention.retainMillis() * 1_000 / 2;
-    return latest.micros() < retention.newest().madeMicros()
+    boolean overtaken =
+        retention.newest().number() > latest.after()
+            && latest.micros() != retention.newest().madeMicros();
+    return overtaken
         ? List.of()
         : latest.holds().stream().filter(hold -> hold.sinceMicros() < oldMicros).toList();
   }
