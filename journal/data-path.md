@@ -63,3 +63,5 @@ shipper's tick. Two alternating pairs of runs, with 600 histories on one host at
 | 20 ms | 0.54, 0.54 cores | 25, 26 ms |
 
 It was left at 10 ms, because checking and the ledger need the rest of the 25 ms allowed for the delay.
+
+[Making it cheaper](cheaper-data-path.md) has what was done about that.
