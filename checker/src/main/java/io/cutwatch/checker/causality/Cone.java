@@ -33,6 +33,17 @@ public interface Cone {
     return false;
   }
 
+  /**
+   * Starts a little searching above this time, which other cones can do meanwhile too. False if
+   * nothing is left there, or if this kind of cone gains nothing by that.
+   */
+  default boolean startSearch(long floor) {
+    return false;
+  }
+
+  /** Call after {@link #startSearch}, before anything else. */
+  default void endSearch() {}
+
   /** The history that the last LATE was waiting for. */
   @Nullable Timeline awaited();
 

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * about the same starts, and this way they share the searching.
  */
 public final class Cones {
-  static final int KEPT = 6;
+  public static final int KEPT = 6;
 
   private final Supplier<Cone> maker;
 

@@ -64,6 +64,17 @@ public abstract class RunIndex {
   /** A watch is waiting for this history to go on, even if no flag changes. */
   public void await(Timeline timeline) {}
 
+  /**
+   * Sees to it that cursors soon have all that the cluster had at this time, and returns the latest
+   * time for which that is so now.
+   */
+  public long catchUp(long nanos) {
+    return nanos;
+  }
+
+  /** Says that the blocks at these {@link Heard points} will soon be needed. */
+  public void expectBlocks(long[] points) {}
+
   /** Whether the run has finished, though {@link #facts} do not say so yet. Watches then wait. */
   public boolean isFinishing() {
     return false;

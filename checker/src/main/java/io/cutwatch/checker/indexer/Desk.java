@@ -59,6 +59,7 @@ public final class Desk {
       case INTEREST -> session.addInterest(Interest.read(in, run.flagNames()));
       case FOLLOW -> followers.add(new Follower(run, session, in), nowNanos);
       case QUESTIONS -> answerer.answer(in, session);
+      case PING -> Item.PING.begin(session.news()).put(in.nextLong());
       case RECOUNT -> session.recount();
       case CLOSING -> {
         session.close();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The blocks of a history that another node holds. Proofs and explanations need a few of them. */
 final class AskedBlocks implements Blocks {
@@ -28,6 +29,10 @@ final class AskedBlocks implements Blocks {
 
     Cache(long bytes) {
       mostTimelines = 1 + bytes / BYTES_PER_TIMELINE;
+    }
+
+    long capacity() {
+      return mostTimelines;
     }
 
     private Deque<Copy> of(Timeline timeline) {
@@ -54,11 +59,18 @@ final class AskedBlocks implements Blocks {
 
   @Override
   public Block at(long time) {
-    return find(
-        Topic.BLOCK_AT,
-        time,
-        time,
-        block -> (time > block.startTime() || block.number() == 0) && time <= block.endTime());
+    return find(Topic.BLOCK_AT, time, time, holding(time));
+  }
+
+  /** Sends for the block, without waiting. */
+  void expect(long time) {
+    if (cached(time, holding(time)) == null) {
+      send(Topic.BLOCK_AT, time, time);
+    }
+  }
+
+  private static Predicate<Block> holding(long time) {
+    return block -> (time > block.startTime() || block.number() == 0) && time <= block.endTime();
   }
 
   @Override
@@ -87,25 +99,41 @@ final class AskedBlocks implements Blocks {
     boolean[] any = {false};
     Question.Reader reader = (in, translation) -> any[0] = in.nextBoolean();
     var question = new Question(timeline, block.startTime() + 1, reader, block.number());
-    asker.ask(Topic.SUMMARY, 0, List.of(question), (word, direct) -> action.accept(word));
+    asker.send(Topic.SUMMARY, 0, List.of(question), (word, direct) -> action.accept(word));
+    asker.await();
     return any[0];
   }
 
-  /** The last block will do only if it was read through the time that matters. */
   private Block find(Topic topic, long argument, long matters, Predicate<Block> fits) {
-    Deque<Copy> copies = cache.of(timeline);
-    for (Copy copy : copies) {
+    Block block = cached(matters, fits);
+    if (block != null) {
+      return block;
+    }
+    Deque<Copy> copies = send(topic, argument, matters);
+    asker.await();
+    return copies.getFirst().block;
+  }
+
+  /** The last block will do only if it was read through the time that matters. */
+  private @Nullable Block cached(long matters, Predicate<Block> fits) {
+    for (Copy copy : cache.of(timeline)) {
       if (fits.test(copy.block)
           && (!copy.block.isLast() || copy.readThrough >= Math.min(matters, timeline.known()))) {
         return copy.block;
       }
     }
+    return null;
+  }
+
+  /** Returns where the block will be put, at the front. */
+  private Deque<Copy> send(Topic topic, long argument, long matters) {
+    Deque<Copy> copies = cache.of(timeline);
     Question.Reader reader =
         (in, translation) -> {
           long readThrough = in.nextLong();
           copies.addFirst(new Copy(BlockCodec.read(in, translation), readThrough));
         };
-    asker.ask(topic, 0, List.of(new Question(timeline, matters, reader, argument)));
-    return copies.getFirst().block;
+    asker.send(topic, 0, List.of(new Question(timeline, matters, reader, argument)));
+    return copies;
   }
 }

@@ -50,7 +50,8 @@ final class AskedChains implements Chains {
       if (round.isEmpty()) {
         return;
       }
-      asker.ask(Topic.HOP, base, round);
+      asker.send(Topic.HOP, base, round);
+      asker.await();
     }
   }
 

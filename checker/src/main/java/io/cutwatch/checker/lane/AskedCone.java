@@ -10,6 +10,7 @@ import io.cutwatch.checker.letters.Topic;
 import io.cutwatch.checker.scratch.Loader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
@@ -34,11 +35,13 @@ final class AskedCone implements Cone {
   private final Stretches unscanned = new Stretches();
   private final List<Shortfall> shortfalls = new ArrayList<>();
   private final IntArrayList touched = new IntArrayList();
+  private final IntArrayList further = new IntArrayList();
 
   /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
   private long[] reached = {};
 
   private long[] queued = {};
+  private final BitSet pointsOn = new BitSet();
   private long newestPoint;
   private int roundSize = FIRST_ROUND;
 
@@ -59,6 +62,7 @@ final class AskedCone implements Cone {
       queued[touched.getInt(i)] = 0;
     }
     touched.clear();
+    pointsOn.clear();
     unscanned.clear();
     shortfalls.clear();
     newestPoint = 0;
@@ -76,6 +80,7 @@ final class AskedCone implements Cone {
       newestPoint = time;
       roundSize = FIRST_ROUND;
     }
+    pointsOn.set(timeline.number());
     reach(timeline.number(), time);
     enqueue(timeline.number(), time);
   }
@@ -84,6 +89,7 @@ final class AskedCone implements Cone {
   public boolean reaches(Timeline timeline, long time) {
     resumeShortfalls();
     while (reached(timeline) < time && unscanned.topNewest() > time) {
+      roundSize = Math.max(roundSize, pointsOn.cardinality());
       scanRound(time, found -> {});
     }
     return reached(timeline) >= time;
@@ -172,7 +178,30 @@ final class AskedCone implements Cone {
     }
   }
 
+  @Override
+  public boolean startSearch(long floor) {
+    resumeShortfalls();
+    boolean any = unscanned.topNewest() > floor;
+    if (any) {
+      startRound(floor, found -> {});
+    }
+    return any;
+  }
+
+  @Override
+  public void endSearch() {
+    asker.await();
+    // Several nodes may have heard from one sender, and that makes one stretch.
+    further.forEachInt(timeline -> enqueue(timeline, reached[timeline]));
+    further.clear();
+  }
+
   private void scanRound(long floor, LongConsumer found) {
+    startRound(floor, found);
+    endSearch();
+  }
+
+  private void startRound(long floor, LongConsumer found) {
     List<Question> round = new ArrayList<>();
     for (; round.size() < roundSize && unscanned.topNewest() > floor; unscanned.removeTop()) {
       Timeline timeline = run.numbered(unscanned.topTimeline());
@@ -182,8 +211,7 @@ final class AskedCone implements Cone {
       round.add(new Question(timeline, through, reader, after - floor, through - floor));
     }
     roundSize = Math.min(LARGEST_ROUND, 4 * roundSize);
-    IntArrayList further = new IntArrayList();
-    asker.ask(
+    asker.send(
         Topic.SCAN,
         floor,
         round,
@@ -195,8 +223,6 @@ final class AskedCone implements Cone {
             }
           }
         });
-    // Several nodes may have heard from one sender, and that makes one stretch.
-    further.forEachInt(timeline -> enqueue(timeline, reached[timeline]));
   }
 
   private void scanned(Timeline timeline, long after, long through, Loader in) {

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.lane;
 
-import io.cutwatch.checker.index.Blocks;
 import io.cutwatch.checker.index.Outline;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -37,7 +36,7 @@ final class AskedTimeline extends Timeline {
   }
 
   @Override
-  public Blocks blocks() {
+  public AskedBlocks blocks() {
     return new AskedBlocks(this, asker, cache);
   }
 

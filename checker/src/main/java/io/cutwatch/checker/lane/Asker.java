@@ -13,7 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Asks each question of a node that holds its history, all at once, and waits for every answer. */
+/** Asks each question of a node that holds its history, and waits until all are answered. */
 final class Asker {
   /** Makes a watch yield to the others after a few round trips. */
   private static final int ROUND_EFFORT = 20_000;
@@ -21,18 +21,27 @@ final class Asker {
   private static final int QUESTION_EFFORT = 20;
   private static final long WAIT_NANOS = 5_000_000;
 
-  /** Takes the {@link Heard} words that come with a batch's answers. */
+  /** Takes the {@link Heard} words that come with answers. */
   interface Hearer {
     /** {@code direct}: the sender's own past is in the cone too, and has yet to be followed. */
     void heard(long word, boolean direct);
   }
 
-  private record Batch(Line line, int lapses, List<Question> questions) {}
+  private record Errand(Topic topic, long base, List<Question> questions, Hearer hearer) {
+    Errand with(List<Question> others) {
+      return new Errand(topic, base, others, hearer);
+    }
+  }
+
+  private record Sent(Errand errand, Line line, int lapses) {}
 
   private final Switchboard switchboard;
   private final Effort effort;
-  private final Map<Long, Batch> unanswered = new HashMap<>();
-  private final List<Question> again = new ArrayList<>();
+  private final Map<Long, Sent> unanswered = new HashMap<>();
+
+  /** Every holder has said no to these, so asking again at once would only get the same. */
+  private final List<Errand> refused = new ArrayList<>();
+
   private long nextTicket;
 
   Asker(Switchboard switchboard, Effort effort) {
@@ -40,59 +49,59 @@ final class Asker {
     this.effort = effort;
   }
 
-  void ask(Topic topic, long base, List<Question> questions) {
-    ask(topic, base, questions, (word, direct) -> {});
+  void send(Topic topic, long base, List<Question> questions) {
+    send(topic, base, questions, (word, direct) -> {});
   }
 
-  /** It waits for as long as no holder can answer: a lane may be delayed, but never guesses. */
-  void ask(Topic topic, long base, List<Question> questions, Hearer hearer) {
-    effort.spend(ROUND_EFFORT + (long) QUESTION_EFFORT * questions.size());
-    send(topic, base, questions);
-    while (!unanswered.isEmpty() || !again.isEmpty()) {
-      Switchboard.Mail mail = switchboard.awaitAnswers(WAIT_NANOS);
-      if (mail == null) {
-        unanswered.values().removeIf(this::takeBackIfLapsed);
-      } else {
-        read(mail, base, hearer);
-      }
-      // Once all holders have said no, asking again at once would only get the same.
-      if (mail == null
-          || again.stream()
-              .noneMatch(each -> switchboard.hasTriedAll(each.timeline, each.attempt))) {
-        send(topic, base, again);
-        again.clear();
-      }
-    }
+  /** Call {@link #await} next, perhaps after sending more. */
+  void send(Topic topic, long base, List<Question> questions, Hearer hearer) {
+    effort.spend(
+        (unanswered.isEmpty() ? ROUND_EFFORT : 0) + (long) QUESTION_EFFORT * questions.size());
+    send(new Errand(topic, base, questions, hearer));
   }
 
-  private boolean takeBackIfLapsed(Batch batch) {
-    return batch.line.lapses() != batch.lapses && again.addAll(batch.questions);
-  }
-
-  private void send(Topic topic, long base, List<Question> questions) {
+  private void send(Errand errand) {
     Map<Line, List<Question>> byLine = new LinkedHashMap<>();
-    for (Question question : questions) {
+    for (Question question : errand.questions) {
       Line line = switchboard.holder(question.timeline, question.attempt);
       byLine.computeIfAbsent(line, any -> new ArrayList<>()).add(question);
     }
     byLine.forEach(
-        (line, batch) -> {
-          unanswered.put(nextTicket, new Batch(line, line.lapses(), batch));
+        (line, questions) -> {
+          unanswered.put(nextTicket, new Sent(errand.with(questions), line, line.lapses()));
           Saver out = line.begin(Item.QUESTIONS).put(nextTicket++);
-          topic.write(out).put(base).put(batch.size());
-          batch.forEach(question -> question.write(out, base));
-          line.flush();
+          errand.topic.write(out).put(errand.base).put(questions.size());
+          questions.forEach(question -> question.write(out, errand.base));
         });
   }
 
-  private void read(Switchboard.Mail mail, long base, Hearer hearer) {
-    Loader in = mail.rest();
-    Translation translation = mail.line().translation;
-    Batch batch = unanswered.remove(in.nextLong());
-    if (batch == null) {
+  /** It waits for as long as no holder can answer: a lane may be delayed, but never guesses. */
+  void await() {
+    while (!unanswered.isEmpty() || !refused.isEmpty()) {
+      switchboard.flush();
+      Switchboard.Mail mail = switchboard.awaitAnswers(WAIT_NANOS);
+      if (mail != null) {
+        read(mail.rest(), mail.line().translation);
+      } else {
+        unanswered.values().removeIf(this::takeBackIfLapsed);
+        refused.forEach(this::send);
+        refused.clear();
+      }
+    }
+  }
+
+  private boolean takeBackIfLapsed(Sent sent) {
+    return sent.line.lapses() != sent.lapses && refused.add(sent.errand);
+  }
+
+  private void read(Loader in, Translation translation) {
+    Sent sent = unanswered.remove(in.nextLong());
+    if (sent == null) {
       return;
     }
-    for (Question question : batch.questions) {
+    Errand errand = sent.errand;
+    List<Question> again = new ArrayList<>();
+    for (Question question : errand.questions) {
       if (in.nextBoolean()) {
         question.reader.read(in, translation);
       } else {
@@ -102,8 +111,13 @@ final class Asker {
     }
     for (boolean direct : new boolean[] {true, false}) {
       for (int left = in.nextInt(); left > 0; left--) {
-        hearer.heard(translation.readHeard(in, base), direct);
+        errand.hearer.heard(translation.readHeard(in, errand.base), direct);
       }
+    }
+    if (again.stream().anyMatch(each -> switchboard.hasTriedAll(each.timeline, each.attempt))) {
+      refused.add(errand.with(again));
+    } else {
+      send(errand.with(again));
     }
   }
 }

@@ -28,6 +28,8 @@ public final class LaneIndex extends RunIndex {
   private final Ripeness ripeness = new AsFetched();
   private @Nullable RunFacts comingFacts;
   private long recountNanos;
+  private long stepNanos;
+  private boolean pingWanted;
 
   public LaneIndex(Post post, Scratch scratch, long cacheBytes) {
     super(scratch);
@@ -71,6 +73,7 @@ public final class LaneIndex extends RunIndex {
   @Override
   public boolean read(boolean busy, long nowNanos) {
     Queue<Switchboard.Mail> news = switchboard.news();
+    stepNanos = nowNanos;
     subscriptions.review(switchboard.nanos());
     for (Switchboard.Mail mail = news.poll(); mail != null; mail = news.poll()) {
       Loader in = mail.rest();
@@ -102,13 +105,26 @@ public final class LaneIndex extends RunIndex {
         long heard = line.translation.readHeard(in, 0);
         frontier().heardElsewhere(Heard.timeline(heard), Heard.time(heard));
       }
+      case PING -> line.echoed = in.nextLong();
       case SURVEYED -> line.surveyed = in.nextBoolean() == switchboard.isClosing();
       default -> throw new IllegalStateException("an indexer cannot send " + item + " as news");
     }
   }
 
   @Override
+  public long catchUp(long nanos) {
+    long echoed = switchboard.echoed(stepNanos);
+    pingWanted |= echoed - nanos < 0 && stepNanos - nanos >= 0;
+    return echoed;
+  }
+
+  @Override
   public boolean endStep() {
+    // It follows this step's requests, so whatever those find at once comes before its echo.
+    if (pingWanted) {
+      pingWanted = false;
+      switchboard.ping(stepNanos);
+    }
     switchboard.flush();
     return switchboard.hasNews();
   }
@@ -151,6 +167,14 @@ public final class LaneIndex extends RunIndex {
   @Override
   public EventCursor follow(Timeline timeline, long after, Interest interest) {
     return subscriptions.create((AskedTimeline) timeline, after, interest);
+  }
+
+  @Override
+  public void expectBlocks(long[] points) {
+    for (int i = 0; i < Math.min(points.length, blocks.capacity()); i++) {
+      ((AskedTimeline) numbered(Heard.timeline(points[i]))).blocks().expect(Heard.time(points[i]));
+    }
+    asker.await();
   }
 
   @Override

@@ -38,6 +38,11 @@ final class Line {
   /** Whether it has sent every outline since the line was made, or told that the run is closing. */
   boolean surveyed;
 
+  /** The time in the last PING that it was sent, and in the last that it sent back. */
+  long pinged;
+
+  long echoed;
+
   /** One that takes a dead line's place counts as silent until it is heard. */
   Line(RunIndex run, Post post, String node, long id, boolean silent) {
     this.post = post;
@@ -47,6 +52,8 @@ final class Line {
     translation = new Translation(run);
     flagNames = run.flagNames();
     heardNanos = post.nanos();
+    pinged = heardNanos;
+    echoed = heardNanos;
     roomy();
   }
 

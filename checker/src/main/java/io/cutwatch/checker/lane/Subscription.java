@@ -79,7 +79,9 @@ final class Subscription extends EventCursor {
   @Override
   public long lackingAfter() {
     boolean stalled = behind && asking && subscriptions.nowNanos() - askedNanos >= STALLED_NANOS;
-    return behind && !stalled ? fetchedThrough : Long.MAX_VALUE;
+    return (behind && !stalled) || (nextExtract != null && !asking)
+        ? fetchedThrough
+        : Long.MAX_VALUE;
   }
 
   @Override

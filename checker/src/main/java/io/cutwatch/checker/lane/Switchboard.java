@@ -72,6 +72,25 @@ final class Switchboard {
     lines.values().forEach(line -> line.begin(item));
   }
 
+  /** Sends this time to each indexer that has sent back the last. */
+  void ping(long nanos) {
+    for (Line line : lines.values()) {
+      if (line.echoed == line.pinged && line.pinged != nanos) {
+        line.pinged = nanos;
+        line.begin(Item.PING).put(nanos);
+      }
+    }
+  }
+
+  /** The latest time, up to this one, that every indexer which can be heard has sent back. */
+  long echoed(long nanos) {
+    long oldest = nanos;
+    for (Line line : lines.values()) {
+      oldest = !line.isSilent() && line.echoed - oldest < 0 ? line.echoed : oldest;
+    }
+    return oldest;
+  }
+
   /** The run has finished. */
   void close() {
     if (!closing) {

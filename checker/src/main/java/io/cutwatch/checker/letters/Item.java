@@ -25,6 +25,9 @@ public enum Item {
   /** From a lane: send the outlines whose counts have changed. */
   RECOUNT,
 
+  /** From either: a time of the lane's, which the indexer sends back as news. */
+  PING,
+
   /** From a lane: the run has finished, so from now on tell of every change. */
   CLOSING,
 

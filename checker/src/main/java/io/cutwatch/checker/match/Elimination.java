@@ -112,11 +112,7 @@ final class Elimination {
 
   /** Also makes the head's start one of the {@link #starts}. */
   boolean findHead(Intervals part) {
-    boolean found = part.findHead();
-    if (!found) {
-      starved = part;
-    }
-    paused |= part.isPaused();
+    boolean found = seekHead(part);
     // With no head yet, any that comes will start after all that has been searched.
     long start = found ? part.start() : part.through();
     starts.add(part.timeline(), start);
@@ -125,7 +121,19 @@ final class Elimination {
     return found;
   }
 
-  /** Oldest end first: that one is the likeliest to go, and a yes costs far less than a no. */
+  private boolean seekHead(Intervals part) {
+    boolean found = part.findHead();
+    if (!found) {
+      starved = part;
+    }
+    paused |= part.isPaused();
+    return found;
+  }
+
+  /**
+   * Oldest end first: that one is the likeliest to go, and a yes costs far less than a no. After a
+   * no, new starts wait for the next pass, since each would make the next no search again.
+   */
   private void dropEnded(List<? extends Intervals> parts, long keepUpThrough) {
     closed.clear();
     for (Intervals part : parts) {
@@ -133,6 +141,7 @@ final class Elimination {
         closed.add(part);
       }
     }
+    boolean anyKept = false;
     for (Intervals part = closed.poll(); part != null; part = closed.poll()) {
       if (starved != null && part.end() > keepUpThrough) {
         return;
@@ -141,9 +150,11 @@ final class Elimination {
         effort.spend(DROP_EFFORT);
         part.drop();
         changed = true;
-        if (findHead(part) && !part.isOpen() && !effort.exhausted()) {
+        if ((anyKept ? seekHead(part) : findHead(part)) && !part.isOpen() && !effort.exhausted()) {
           closed.add(part);
         }
+      } else {
+        anyKept = true;
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.RunIndex;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -18,11 +19,12 @@ final class Holdback {
   /** A batch shares its round trips. */
   static final int BATCH = 4096;
 
-  private static final long LEAST_NANOS = 4_000_000;
-  private static final long MOST_NANOS = 8_000_000;
+  /** About how far apart the nodes hear of what hosts shipped at the same moment. */
+  private static final long WAIT_NANOS = 4_000_000;
 
   private record Held(Change change, long sinceNanos) {}
 
+  private final RunIndex run;
   private final Comparator<Held> order;
   private final Set<Key> keysDue = new HashSet<>();
   private final BitSet processesDue = new BitSet();
@@ -30,7 +32,8 @@ final class Holdback {
   private long oldestNanos;
   private boolean restored;
 
-  Holdback(boolean byWall) {
+  Holdback(RunIndex run, boolean byWall) {
+    this.run = run;
     order = Comparator.comparingLong(each -> byWall ? each.change.wall() : each.change.time());
   }
 
@@ -49,8 +52,12 @@ final class Holdback {
     add(changes, nowNanos);
     boolean all = hurry || restored || held.size() >= BATCH;
     restored = false;
-    if (!held.isEmpty() && (all || nowNanos - oldestNanos >= MOST_NANOS)) {
-      release(changes, nowNanos, all);
+    if (!held.isEmpty()) {
+      long dueNanos = all ? nowNanos : run.catchUp(oldestNanos + WAIT_NANOS) - WAIT_NANOS;
+      if (all || dueNanos - oldestNanos >= 0) {
+        oldestNanos = nowNanos;
+        release(changes, dueNanos, all);
+      }
     }
   }
 
@@ -61,17 +68,16 @@ final class Holdback {
   }
 
   /** A change that is due takes along the earlier ones of its process and of its key. */
-  private void release(List<Change> due, long nowNanos, boolean all) {
+  private void release(List<Change> due, long dueNanos, boolean all) {
     held.sort(order);
     keysDue.clear();
     processesDue.clear();
-    oldestNanos = nowNanos;
     List<Held> kept = new ArrayList<>();
     for (int i = held.size() - 1; i >= 0; i--) {
       Held each = held.get(i);
       int process = each.change.process().number();
       if (all
-          || nowNanos - each.sinceNanos >= LEAST_NANOS
+          || dueNanos - each.sinceNanos >= 0
           || processesDue.get(process)
           || keysDue.contains(each.change.key())) {
         processesDue.set(process);

@@ -3,6 +3,8 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
@@ -24,8 +26,12 @@ public final class Proof {
   private final List<Member> members = new ArrayList<>();
   private boolean bound;
 
-  Proof(Cones cones, List<? extends Intervals> heads) {
+  Proof(RunIndex run, Cones cones, List<? extends Intervals> heads) {
     this.cones = cones;
+    run.expectBlocks(
+        heads.stream()
+            .mapToLong(head -> Heard.of(head.timeline().number(), head.start()))
+            .toArray());
     List<Intervals> sorted = new ArrayList<>(heads);
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
     for (int i = 0; i < sorted.size(); i++) {
@@ -54,7 +60,30 @@ public final class Proof {
 
   /** Call after {@link #join}. */
   List<CutEntry> cut() {
+    if (members.size() <= Cones.KEPT) {
+      searchSideBySide();
+    }
     return members.stream().map(this::entry).toList();
+  }
+
+  /** Does ahead of time most of the searching that the clocks need. */
+  private void searchSideBySide() {
+    List<Cone> searching = new ArrayList<>();
+    do {
+      searching.clear();
+      for (Member start : members) {
+        Cone past = cones.of(start.head.timeline(), start.head.start());
+        long floor = Long.MAX_VALUE;
+        for (Member other : members) {
+          long seen = past.reached(other.head.timeline());
+          floor = seen < other.head.start() ? Math.min(floor, seen) : floor;
+        }
+        if (past.startSearch(floor)) {
+          searching.add(past);
+        }
+      }
+      searching.forEach(Cone::endSearch);
+    } while (!searching.isEmpty());
   }
 
   private CutEntry entry(Member member) {

@@ -49,7 +49,7 @@ final class VariableMatcher implements Matcher {
     var events = new MergedEvents(run, flags, share.interest(), byWall);
     changes =
         new ChangeQueue(
-            run, events, share, watch.handoffs().needsNotice() ? new Holdback(byWall) : null);
+            run, events, share, watch.handoffs().needsNotice() ? new Holdback(run, byWall) : null);
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
 

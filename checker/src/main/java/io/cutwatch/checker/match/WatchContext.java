@@ -107,7 +107,7 @@ final class WatchContext {
 
   void report(Instance instance, Map<String, String> bindings, List<? extends Intervals> heads) {
     run.effort().spend(DETECTION_EFFORT);
-    Proof proof = new Proof(handoffs.cones(), heads);
+    Proof proof = new Proof(run, handoffs.cones(), heads);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     detected.add(instance.idHigh(), instance.idLow());
