@@ -62,7 +62,7 @@ final class MergedEvents {
 
   /** Notices what has been read since the last call. */
   void poll(Ripeness ripeness) {
-    if (polledVersion != run.version()) {
+    if (polledVersion != run.version() || lackingAfter != Long.MAX_VALUE) {
       polledVersion = run.version();
       addFeeds(run.firstRaises().size());
       lackingAfter = Long.MAX_VALUE;
