@@ -8,6 +8,8 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
   /**
    * A member of the cluster. One that is not {@code up} has 0 for every figure.
    *
+   * @param diskUsedBytes by histories
+   * @param checkerDiskBytes by its checkers' scratch files and checkpoints
    * @param missingCopies histories of which it should hold more than it does
    * @param problems what is wrong with it, in plain words
    */
@@ -16,6 +18,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       boolean up,
       boolean leader,
       long diskUsedBytes,
+      long checkerDiskBytes,
       long diskFreeBytes,
       long heapUsedBytes,
       long missingCopies,

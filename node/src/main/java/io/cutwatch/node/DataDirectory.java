@@ -3,9 +3,11 @@ package io.cutwatch.node;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.os.OwnerOnly;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** A node's directory: private to its owner, and locked against a second node. */
 public final class DataDirectory implements AutoCloseable {
@@ -48,6 +50,18 @@ public final class DataDirectory implements AutoCloseable {
 
   Path checkers() {
     return privatePart("checkers");
+  }
+
+  long checkerBytes() {
+    return bytesUnder(root.resolve("checkers").toFile());
+  }
+
+  /** A file that goes meanwhile counts as empty. */
+  private static long bytesUnder(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Stream.of(children).mapToLong(DataDirectory::bytesUnder).sum();
   }
 
   /**

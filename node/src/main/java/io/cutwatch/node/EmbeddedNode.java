@@ -137,7 +137,7 @@ public final class EmbeddedNode extends LocalDebugger {
     ledger.addListener(changes);
     var local =
         new LocalPeer(
-            data.root(),
+            data,
             histories,
             checkers,
             new Insights(ledger, checkers, data.checkers()),

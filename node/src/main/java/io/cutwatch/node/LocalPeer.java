@@ -13,8 +13,6 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
-import io.cutwatch.store.StoreStatus;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -22,7 +20,7 @@ import java.util.function.Supplier;
 
 /** This node's own answers. */
 final class LocalPeer implements Peer {
-  private final Path directory;
+  private final DataDirectory data;
   private final Histories histories;
   private final Checkers checkers;
   private final Insights insights;
@@ -31,7 +29,7 @@ final class LocalPeer implements Peer {
   private final Supplier<NodeHealth.Quorum> quorum;
 
   LocalPeer(
-      Path directory,
+      DataDirectory data,
       Histories histories,
       Checkers checkers,
       Insights insights,
@@ -40,7 +38,7 @@ final class LocalPeer implements Peer {
       Supplier<NodeHealth.Quorum> quorum) {
     this.holds = holds;
     this.insights = insights;
-    this.directory = directory;
+    this.data = data;
     this.histories = histories;
     names = new ProcessNames(histories, ledger);
     this.checkers = checkers;
@@ -52,15 +50,15 @@ final class LocalPeer implements Peer {
     Runtime jvm = Runtime.getRuntime();
     return new NodeHealth(
         quorum.get(),
-        directory.toFile().getUsableSpace(),
+        data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
         NodeHealth.Store.of(histories.status()),
         checkers.health());
   }
 
   @Override
-  public List<StoreStatus.Host> hosts() {
-    return histories.status().hosts();
+  public Inventory inventory() {
+    return new Inventory(histories.status().hosts(), data.checkerBytes());
   }
 
   @Override

@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
     var insights = new Insights(ledger, checkers, data.checkers());
     var local =
         new LocalPeer(
-            data.root(),
+            data,
             store,
             checkers,
             insights,

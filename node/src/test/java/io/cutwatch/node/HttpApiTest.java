@@ -103,7 +103,42 @@ class HttpApiTest {
             "cutwatch_node_up{node=\"" + node + "\"} 1.0",
             "cutwatch_watch_detections{run=\"r\",watch=\"held\"} 3.0",
             "cutwatch_host_connected{host=\"host\"} 1.0",
+            "cutwatch_host_spool_bytes{",
+            "cutwatch_node_disk_used_bytes{",
+            "cutwatch_node_missing_copies{",
+            "cutwatch_watch_lag_bytes{",
             "cutwatch_process_confirmed_bytes{");
+  }
+
+  @Test
+  void aLiveProcessHasALag() throws IOException {
+    cluster.client.startRun("live", RunStart.watching(List.of()));
+    try (Probe probe = cluster.probe("live", "b")) {
+      probe.flag("up").set(true);
+      TestCluster.eventually(
+          "it is seen alive",
+          () ->
+              cluster.client.status().runs().stream()
+                  .flatMap(run -> run.processes().stream())
+                  .anyMatch(p -> p.name().equals("b") && p.lagMillis() != null));
+      assertThat(ask("GET /metrics", ""))
+          .containsPattern("cutwatch_process_lag_seconds.*process=\"b\"");
+    }
+  }
+
+  @Test
+  void statusCountsTheCheckersFiles() throws IOException {
+    Files.write(cluster.directory(0).resolve("checkers/filler"), new byte[1 << 20]);
+    assertThat(cluster.client.status().nodes().get(0).checkerDiskBytes())
+        .isGreaterThanOrEqualTo(1 << 20);
+  }
+
+  @Test
+  void aReportCanLeaveOutGaps() throws IOException {
+    assertThat(ask("GET /api/report?run=r", "")).contains("run not finished");
+    assertThat(ask("GET /api/report?run=r&gaps=0", ""))
+        .contains("\"held\"")
+        .doesNotContain("run not finished");
   }
 
   @Test

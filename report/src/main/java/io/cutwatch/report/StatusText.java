@@ -31,12 +31,21 @@ public final class StatusText {
 
   private static String nodes(List<Status.Node> nodes) {
     Table table =
-        new Table("node", "state", "disk used", "disk free", "heap", "missing copies", "problems");
+        new Table(
+            "node",
+            "state",
+            "histories",
+            "checkers' files",
+            "disk free",
+            "heap",
+            "missing copies",
+            "problems");
     for (Status.Node node : nodes) {
       table.add(
           node.address(),
           !node.up() ? "DOWN" : node.leader() ? "up, leader" : "up",
           Units.bytes(node.diskUsedBytes()),
+          Units.bytes(node.checkerDiskBytes()),
           Units.bytes(node.diskFreeBytes()),
           Units.bytes(node.heapUsedBytes()),
           Units.number(node.missingCopies()),

@@ -41,6 +41,8 @@ public final class Metrics implements Routes {
         gauges.add("node_problems", "Problems that status names", labels, node.problems().size());
         gauges.add(
             "node_disk_used_bytes", "Disk that histories take", labels, node.diskUsedBytes());
+        gauges.add(
+            "node_checker_disk_bytes", "Disk that checkers take", labels, node.checkerDiskBytes());
         gauges.add("node_disk_free_bytes", "Disk that is left", labels, node.diskFreeBytes());
         gauges.add("node_heap_used_bytes", "Heap in use", labels, node.heapUsedBytes());
         gauges.add("node_missing_copies", "Histories that it lacks", labels, node.missingCopies());

@@ -20,7 +20,7 @@ public final class PeerRoutes implements Routes {
   @Override
   public void addTo(RoutesConfig routes) {
     routes.get("/peer/health", request -> answer(request, local.health()));
-    routes.get("/peer/hosts", request -> answer(request, local.hosts()));
+    routes.get("/peer/inventory", request -> answer(request, local.inventory()));
     routes.get("/peer/index", request -> answer(request, local.index(job(request))));
     routes.get(
         "/peer/explain",

@@ -12,6 +12,14 @@ public interface Peer {
   /** A history as far as this node has it. */
   record Held(long history, String process, long length, long aliveMicros) {}
 
+  /**
+   * What only a status needs, and costs too much for {@link #health}.
+   *
+   * @param hosts the shippers that are connected to it
+   * @param checkerDiskBytes its checkers' scratch files and checkpoints
+   */
+  record Inventory(List<StoreStatus.Host> hosts, long checkerDiskBytes) {}
+
   /** What it has of a job's checker, from the most to the least ready for a question. */
   enum Index {
     OPEN,
@@ -23,8 +31,7 @@ public interface Peer {
   /** Small, whatever the cluster's size, since nodes keep asking each other for it. */
   NodeHealth health();
 
-  /** The shippers that are connected to it. */
-  List<StoreStatus.Host> hosts();
+  Inventory inventory();
 
   Index index(Job job);
 

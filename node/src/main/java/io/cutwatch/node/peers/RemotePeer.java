@@ -7,7 +7,6 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.Lender;
 import io.cutwatch.node.checkpoints.Loan;
-import io.cutwatch.store.StoreStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -29,8 +28,8 @@ public final class RemotePeer implements Peer {
   }
 
   @Override
-  public List<StoreStatus.Host> hosts() {
-    return List.of(get(StoreStatus.Host[].class, "/peer/hosts"));
+  public Inventory inventory() {
+    return get(Inventory.class, "/peer/inventory");
   }
 
   @Override

@@ -31,11 +31,13 @@ final class StatusSurvey {
   private final LedgerView ledger;
   private final Peers peers;
   private final Map<Address, NodeHealth> health;
+  private final Map<Address, Peer.Inventory> inventories;
 
   private StatusSurvey(LedgerView ledger, Peers peers) {
     this.ledger = ledger;
     this.peers = peers;
     health = peers.ask(peers.addresses(), Peer::health);
+    inventories = peers.ask(health.keySet(), Peer::inventory);
   }
 
   static Status take(LedgerView ledger, Peers peers) {
@@ -53,7 +55,7 @@ final class StatusSurvey {
     NodeHealth node = health.get(address);
     if (node == null) {
       return new Status.Node(
-          address.toString(), false, false, 0, 0, 0, 0, List.of(), List.of("no answer"));
+          address.toString(), false, false, 0, 0, 0, 0, 0, List.of(), List.of("no answer"));
     }
     List<String> problems = new ArrayList<>();
     if (!node.quorum().inTouch()) {
@@ -70,11 +72,13 @@ final class StatusSurvey {
         problems.add(checker.job().describe() + ": " + checker.problem());
       }
     }
+    Peer.Inventory inventory = inventories.get(address);
     return new Status.Node(
         address.toString(),
         true,
         node.quorum().leader(),
         node.store().diskBytes(),
+        inventory == null ? 0 : inventory.checkerDiskBytes(),
         node.diskFreeBytes(),
         node.heapUsedBytes(),
         node.store().missingCopies(),
@@ -89,8 +93,8 @@ final class StatusSurvey {
   private List<Status.Host> hosts() {
     Map<String, Status.Host> hosts = new TreeMap<>();
     ledger.hosts().forEach(host -> hosts.put(host, new Status.Host(host, false, 0)));
-    for (List<StoreStatus.Host> connected : peers.ask(health.keySet(), Peer::hosts).values()) {
-      for (StoreStatus.Host host : connected) {
+    for (Peer.Inventory inventory : inventories.values()) {
+      for (StoreStatus.Host host : inventory.hosts()) {
         hosts.put(host.host(), new Status.Host(host.host(), true, host.unconfirmedBytes()));
       }
     }

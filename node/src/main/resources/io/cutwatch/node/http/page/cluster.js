@@ -32,7 +32,7 @@ export function showCluster({ nodes, hosts, runs }, here) {
 }
 
 function nodeRow(node) {
-  const sizes = [node.disk_used_bytes, node.disk_free_bytes];
+  const sizes = [node.disk_used_bytes + node.checker_disk_bytes, node.disk_free_bytes];
   return [
     node.address,
     badge(health(node), health(node) === "up" && node.leader ? "leader" : health(node)),
