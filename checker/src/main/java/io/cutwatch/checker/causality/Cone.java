@@ -33,9 +33,14 @@ public interface Cone {
     return false;
   }
 
+  /** Whether it has a use for {@link #startSearch}. */
+  default boolean searchesInRounds() {
+    return false;
+  }
+
   /**
    * Starts a little searching above this time, which other cones can do meanwhile too. False if
-   * nothing is left there, or if this kind of cone gains nothing by that.
+   * nothing is left there.
    */
   default boolean startSearch(long floor) {
     return false;

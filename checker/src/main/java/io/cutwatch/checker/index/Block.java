@@ -148,7 +148,7 @@ public final class Block {
     return usedWords() > WORDS - EVENT_WORDS && nextNote == null;
   }
 
-  long bytes() {
+  public long bytes() {
     return OWN_BYTES + (long) words.length * Long.BYTES + textBytes;
   }
 

@@ -23,12 +23,13 @@ public final class BlockCodec {
     time = after;
   }
 
-  public static void write(Block block, Saver out) {
+  public static void write(Block block, boolean withHeard, Saver out) {
+    int heardCount = withHeard ? block.heardCount() : 0;
     Block.Start start = block.start;
     out.put(block.number).put(start.time()).put(start.position()).put(start.wall());
-    out.put(start.summary()).put(block.endTime).put(block.heardCount());
+    out.put(start.summary()).put(block.endTime).put(heardCount);
     long at = start.time();
-    for (int i = 0; i < block.heardCount(); i++) {
+    for (int i = 0; i < heardCount; i++) {
       out.put(block.heardAt(i) - at);
       at = block.heardAt(i);
       Translation.writeHeard(out, block.heard(i), at);

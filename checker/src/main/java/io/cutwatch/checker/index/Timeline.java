@@ -136,13 +136,18 @@ public abstract class Timeline {
 
   public abstract Blocks blocks();
 
+  /** The same blocks, though perhaps without what they heard. */
+  protected Blocks events() {
+    return blocks();
+  }
+
   public Breaks breaks() {
     return breaks;
   }
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */
   public long positionAt(long time) {
-    Block block = blocks().at(time + 1);
+    Block block = events().at(time + 1);
     return block.start.position() + block.eventsThrough(time);
   }
 
@@ -152,7 +157,7 @@ public abstract class Timeline {
 
   /** The time of the event after so many; if that is lost or unread, the least possible. */
   public long timeAfter(long passed) {
-    Block block = blocks().after(passed);
+    Block block = events().after(passed);
     long event = passed - block.start.position();
     if (event < block.eventCount()) {
       return block.time((int) event);
@@ -162,20 +167,20 @@ public abstract class Timeline {
 
   /** The wall time of the last event at or before this time, or a later one that it had reached. */
   public long wallAt(long time) {
-    Block block = blocks().at(time);
+    Block block = events().at(time);
     int count = block.eventsThrough(time);
     return count == 0 ? block.start.wall() : block.wall(count - 1);
   }
 
   /** The last moment at which what the event at this time ends is known to have held. */
   public long lastAliveBefore(long eventTime) {
-    Block block = blocks().at(eventTime);
+    Block block = events().at(eventTime);
     int count = block.eventsThrough(eventTime);
     return count == 0 ? block.start.wall() : block.lastAlive(count - 1);
   }
 
   public @Nullable String noteAt(long eventTime) {
-    Block block = blocks().at(eventTime);
+    Block block = events().at(eventTime);
     return block.note(block.eventsThrough(eventTime) - 1);
   }
 

@@ -89,8 +89,8 @@ final class Answerer {
     Translation.writeHeard(out, heard, at);
   }
 
-  private static void writeBlock(Timeline timeline, Block block, Saver out) {
-    BlockCodec.write(block, out.put(timeline.known()));
+  private void writeBlock(Timeline timeline, Block block, Saver out) {
+    BlockCodec.write(block, arguments[1] != 0, out.put(timeline.known()));
   }
 
   private static void writeHeard(LatestHeard heard, long base, Saver out) {

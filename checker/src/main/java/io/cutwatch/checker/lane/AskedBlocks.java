@@ -5,56 +5,25 @@ import io.cutwatch.checker.index.BlockCodec;
 import io.cutwatch.checker.index.Blocks;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.letters.Topic;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks of a history that another node holds. Proofs and explanations need a few of them. */
 final class AskedBlocks implements Blocks {
-  /** A block, and how far its history had been read when it was sent. */
-  private record Copy(Block block, long readThrough) {}
-
-  /** The last few blocks of the histories that were last asked about. */
-  static final class Cache {
-    private static final int COPIES_PER_TIMELINE = 3;
-    private static final int BYTES_PER_TIMELINE = 32 << 10;
-
-    private final Map<Timeline, Deque<Copy>> copies = new LinkedHashMap<>(16, 0.75f, true);
-    private final long mostTimelines;
-
-    Cache(long bytes) {
-      mostTimelines = 1 + bytes / BYTES_PER_TIMELINE;
-    }
-
-    long capacity() {
-      return mostTimelines;
-    }
-
-    private Deque<Copy> of(Timeline timeline) {
-      Deque<Copy> own = copies.computeIfAbsent(timeline, any -> new ArrayDeque<>());
-      if (copies.size() > mostTimelines) {
-        copies.remove(copies.keySet().iterator().next());
-      }
-      if (own.size() > COPIES_PER_TIMELINE) {
-        own.removeLast();
-      }
-      return own;
-    }
-  }
-
   private final Timeline timeline;
   private final Asker asker;
-  private final Cache cache;
+  private final BlockCopies copies;
+  private final boolean withHeard;
 
-  AskedBlocks(Timeline timeline, Asker asker, Cache cache) {
+  AskedBlocks(Timeline timeline, Asker asker, BlockCopies copies, boolean withHeard) {
     this.timeline = timeline;
     this.asker = asker;
-    this.cache = cache;
+    this.copies = copies;
+    this.withHeard = withHeard;
   }
 
   @Override
@@ -62,11 +31,9 @@ final class AskedBlocks implements Blocks {
     return find(Topic.BLOCK_AT, time, time, holding(time));
   }
 
-  /** Sends for the block, without waiting. */
-  void expect(long time) {
-    if (cached(time, holding(time)) == null) {
-      send(Topic.BLOCK_AT, time, time);
-    }
+  /** What to ask, under {@link Topic#BLOCK_AT}, to have that block at hand; null if it is. */
+  @Nullable Question lacking(long time) {
+    return cached(time, holding(time)) == null ? question(time, time, block -> {}) : null;
   }
 
   private static Predicate<Block> holding(long time) {
@@ -109,31 +76,33 @@ final class AskedBlocks implements Blocks {
     if (block != null) {
       return block;
     }
-    Deque<Copy> copies = send(topic, argument, matters);
+    List<Block> answer = new ArrayList<>();
+    asker.send(topic, 0, List.of(question(argument, matters, answer::add)));
     asker.await();
-    return copies.getFirst().block;
+    return answer.get(0);
   }
 
   /** The last block will do only if it was read through the time that matters. */
   private @Nullable Block cached(long matters, Predicate<Block> fits) {
-    for (Copy copy : cache.of(timeline)) {
-      if (fits.test(copy.block)
-          && (!copy.block.isLast() || copy.readThrough >= Math.min(matters, timeline.known()))) {
-        return copy.block;
+    for (BlockCopies.Copy copy : copies.of(timeline)) {
+      if (fits.test(copy.block())
+          && (copy.withHeard() || !withHeard)
+          && (!copy.block().isLast()
+              || copy.readThrough() >= Math.min(matters, timeline.known()))) {
+        return copy.block();
       }
     }
     return null;
   }
 
-  /** Returns where the block will be put, at the front. */
-  private Deque<Copy> send(Topic topic, long argument, long matters) {
-    Deque<Copy> copies = cache.of(timeline);
+  private Question question(long argument, long matters, Consumer<Block> action) {
     Question.Reader reader =
         (in, translation) -> {
           long readThrough = in.nextLong();
-          copies.addFirst(new Copy(BlockCodec.read(in, translation), readThrough));
+          Block block = BlockCodec.read(in, translation);
+          copies.add(timeline, new BlockCopies.Copy(block, withHeard, readThrough));
+          action.accept(block);
         };
-    asker.send(topic, 0, List.of(new Question(timeline, matters, reader, argument)));
-    return copies;
+    return new Question(timeline, matters, reader, argument, withHeard ? 1 : 0);
   }
 }

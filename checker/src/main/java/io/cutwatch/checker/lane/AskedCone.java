@@ -179,6 +179,11 @@ final class AskedCone implements Cone {
   }
 
   @Override
+  public boolean searchesInRounds() {
+    return true;
+  }
+
+  @Override
   public boolean startSearch(long floor) {
     resumeShortfalls();
     boolean any = unscanned.topNewest() > floor;

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.lane;
 
+import io.cutwatch.checker.index.Blocks;
 import io.cutwatch.checker.index.Outline;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -13,7 +14,7 @@ final class AskedTimeline extends Timeline {
   private static final int RECENT = 4;
 
   private final Asker asker;
-  private final AskedBlocks.Cache cache;
+  private final BlockCopies copies;
 
   /** The time and wall time of the last few events that a cursor passed. WITHIN needs no more. */
   private long[] recent = {};
@@ -29,15 +30,20 @@ final class AskedTimeline extends Timeline {
   /** Waits for any progress, when no cursor does. */
   @Nullable Subscription lookout;
 
-  AskedTimeline(RunIndex run, long history, int number, Asker asker, AskedBlocks.Cache cache) {
+  AskedTimeline(RunIndex run, long history, int number, Asker asker, BlockCopies copies) {
     super(run, history, number);
     this.asker = asker;
-    this.cache = cache;
+    this.copies = copies;
   }
 
   @Override
-  public AskedBlocks blocks() {
-    return new AskedBlocks(this, asker, cache);
+  public Blocks blocks() {
+    return new AskedBlocks(this, asker, copies, true);
+  }
+
+  @Override
+  protected AskedBlocks events() {
+    return new AskedBlocks(this, asker, copies, false);
   }
 
   void passed(long time, long wall) {

@@ -11,9 +11,13 @@ import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.letters.Item;
+import io.cutwatch.checker.letters.Topic;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.RunFacts;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 public final class LaneIndex extends RunIndex {
   private static final long RECOUNT_NANOS = 2_000_000_000;
 
+  /** Their events fit in one letter, unless keys and notes are very long. */
+  private static final int BLOCKS_AT_ONCE = 256;
+
   private final Switchboard switchboard;
   private final Asker asker;
   private final Subscriptions subscriptions;
-  private final AskedBlocks.Cache blocks;
+  private final BlockCopies blocks;
   private final Ripeness ripeness = new AsFetched();
   private @Nullable RunFacts comingFacts;
   private long recountNanos;
@@ -36,7 +43,7 @@ public final class LaneIndex extends RunIndex {
     switchboard = new Switchboard(this, post);
     asker = new Asker(switchboard, effort());
     subscriptions = new Subscriptions(switchboard, cacheBytes);
-    blocks = new AskedBlocks.Cache(cacheBytes);
+    blocks = new BlockCopies(cacheBytes);
     recountNanos = post.nanos() - RECOUNT_NANOS;
   }
 
@@ -171,10 +178,21 @@ public final class LaneIndex extends RunIndex {
 
   @Override
   public void expectBlocks(long[] points) {
-    for (int i = 0; i < Math.min(points.length, blocks.capacity()); i++) {
-      ((AskedTimeline) numbered(Heard.timeline(points[i]))).blocks().expect(Heard.time(points[i]));
+    for (int from = 0; from < points.length; from += BLOCKS_AT_ONCE) {
+      List<Question> questions =
+          Arrays.stream(points, from, Math.min(points.length, from + BLOCKS_AT_ONCE))
+              .mapToObj(this::questionFor)
+              .filter(Objects::nonNull)
+              .toList();
+      if (!questions.isEmpty()) {
+        asker.send(Topic.BLOCK_AT, 0, questions);
+        asker.await();
+      }
     }
-    asker.await();
+  }
+
+  private @Nullable Question questionFor(long point) {
+    return ((AskedTimeline) numbered(Heard.timeline(point))).events().lacking(Heard.time(point));
   }
 
   @Override

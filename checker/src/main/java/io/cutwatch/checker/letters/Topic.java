@@ -19,7 +19,10 @@ public enum Topic {
   /** Time, target history, how far back, window: one hop of a chain. */
   HOP,
 
-  /** A block by time. Each block comes with how far its history has been read. */
+  /**
+   * A block by time. For any block, the second argument says whether to send what it heard. Each
+   * comes with how far its history has been read.
+   */
   BLOCK_AT,
 
   /** A block by position. */

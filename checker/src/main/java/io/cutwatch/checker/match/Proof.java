@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes out matching heads with their vector clocks, in positions instead of Lamport times. */
@@ -20,18 +21,20 @@ public final class Proof {
   /** A wider cut gets the join of its clocks, since the clocks grow with the square. */
   private static final int MAX_FULL_CLOCKS = 1000;
 
+  private static final int CLOCKS_AT_ONCE = 32;
+
   private record Member(Intervals head, String label, long until) {}
 
+  private final RunIndex run;
   private final Cones cones;
   private final List<Member> members = new ArrayList<>();
   private boolean bound;
 
   Proof(RunIndex run, Cones cones, List<? extends Intervals> heads) {
     this.cones = cones;
-    run.expectBlocks(
-        heads.stream()
-            .mapToLong(head -> Heard.of(head.timeline().number(), head.start()))
-            .toArray());
+    this.run = run;
+    expectBlocks(heads, Intervals::start);
+    expectBlocks(heads, Intervals::end);
     List<Intervals> sorted = new ArrayList<>(heads);
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
     for (int i = 0; i < sorted.size(); i++) {
@@ -45,6 +48,13 @@ public final class Proof {
     }
   }
 
+  private void expectBlocks(List<? extends Intervals> heads, ToLongFunction<Intervals> time) {
+    run.expectBlocks(
+        heads.stream()
+            .mapToLong(head -> Heard.of(head.timeline().number(), time.applyAsLong(head)))
+            .toArray());
+  }
+
   private static boolean hasName(List<Intervals> heads, int index, String name) {
     return index >= 0 && index < heads.size() && heads.get(index).timeline().process().equals(name);
   }
@@ -55,44 +65,68 @@ public final class Proof {
     }
     Cone past = cones.create();
     members.forEach(member -> past.add(member.head.timeline(), member.head.start()));
+    searchSideBySide(List.of(past));
     return clockOf(members, past);
   }
 
   /** Call after {@link #join}. */
   List<CutEntry> cut() {
-    if (members.size() <= Cones.KEPT) {
-      searchSideBySide();
+    if (members.size() > MAX_FULL_CLOCKS) {
+      return members.stream().map(member -> entry(member, Map.of())).toList();
     }
-    return members.stream().map(this::entry).toList();
+    List<CutEntry> cut = new ArrayList<>();
+    for (int from = 0; from < members.size(); from += CLOCKS_AT_ONCE) {
+      List<Member> some = members.subList(from, Math.min(members.size(), from + CLOCKS_AT_ONCE));
+      List<Cone> pasts = some.stream().map(this::pastOf).toList();
+      searchSideBySide(pasts);
+      for (int i = 0; i < some.size(); i++) {
+        cut.add(entry(some.get(i), clockOf(List.of(some.get(i)), pasts.get(i))));
+      }
+    }
+    return cut;
   }
 
-  /** Does ahead of time most of the searching that the clocks need. */
-  private void searchSideBySide() {
-    List<Cone> searching = new ArrayList<>();
-    do {
-      searching.clear();
-      for (Member start : members) {
-        Cone past = cones.of(start.head.timeline(), start.head.start());
-        long floor = Long.MAX_VALUE;
-        for (Member other : members) {
-          long seen = past.reached(other.head.timeline());
-          floor = seen < other.head.start() ? Math.min(floor, seen) : floor;
-        }
-        if (past.startSearch(floor)) {
-          searching.add(past);
+  private Cone pastOf(Member member) {
+    if (members.size() <= Cones.KEPT) {
+      return cones.of(member.head.timeline(), member.head.start());
+    }
+    Cone past = cones.create();
+    past.add(member.head.timeline(), member.head.start());
+    return past;
+  }
+
+  /** In a lane, does most of the searching that the clocks need in a few round trips. */
+  private void searchSideBySide(List<Cone> pasts) {
+    List<Cone> searching = pasts.stream().filter(Cone::searchesInRounds).toList();
+    List<Cone> searched = searching;
+    while (!searching.isEmpty()) {
+      List<Cone> started = new ArrayList<>();
+      for (Cone past : searching) {
+        if (past.startSearch(floorOf(past))) {
+          started.add(past);
         }
       }
-      searching.forEach(Cone::endSearch);
-    } while (!searching.isEmpty());
+      started.forEach(Cone::endSearch);
+      searching = started;
+    }
+    List<Intervals> heads = members.stream().map(Member::head).toList();
+    searched.forEach(past -> expectBlocks(heads, head -> past.reached(head.timeline())));
   }
 
-  private CutEntry entry(Member member) {
+  /** The oldest time at which a member may yet be found to have been heard from again. */
+  private long floorOf(Cone past) {
+    long floor = Long.MAX_VALUE;
+    for (Member member : members) {
+      long seen = past.reached(member.head.timeline());
+      boolean unsure = seen < member.head.start() || members.size() > MAX_FULL_CLOCKS;
+      floor = unsure ? Math.min(floor, seen) : floor;
+    }
+    return floor;
+  }
+
+  private CutEntry entry(Member member, Map<String, Long> clock) {
     Intervals head = member.head;
     Timeline timeline = head.timeline();
-    Map<String, Long> clock =
-        members.size() > MAX_FULL_CLOCKS
-            ? Map.of()
-            : clockOf(List.of(member), cones.of(timeline, head.start()));
     boolean started = head.start() > 0;
     return new CutEntry(
         member.label,
