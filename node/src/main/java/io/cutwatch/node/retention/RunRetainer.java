@@ -10,9 +10,14 @@ import io.cutwatch.node.checking.Footing;
 import io.cutwatch.node.checking.RunChecker;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,8 @@ final class RunRetainer {
   /** So long may a watch that was added late be checked nowhere, before this node goes back too. */
   private static final long UNCHECKED_MICROS = 3_000_000;
 
+  private static final long ASK_AGAIN_MICROS = 400_000;
+
   private final Retainer.Parts parts;
   private final Job job;
 
@@ -36,6 +43,7 @@ final class RunRetainer {
   private long trimmedTo;
   private long notBeforeMicros;
   private long contentMicros;
+  private long askedMicros;
   private @Nullable Future<?> making;
   private volatile Held held = new Held(0, 0, List.of());
 
@@ -95,8 +103,10 @@ final class RunRetainer {
       due = true;
     } else if (run.facts().finished()) {
       due = !left.isEmpty();
-    } else if (left.isEmpty() || waitMicros == 0) {
-      due = nowMicros - contentMicros >= waitMicros;
+    } else if (left.isEmpty()) {
+      due = nowMicros - contentMicros >= waitMicros && isCovered(nowMicros);
+    } else if (waitMicros == 0) {
+      due = true;
     } else {
       // Going back would leave the other watches with no checker that keeps up.
       contentMicros = areCheckedElsewhere(left) ? nowMicros : contentMicros;
@@ -105,6 +115,24 @@ final class RunRetainer {
     if (due) {
       footing.leave(base);
     }
+  }
+
+  /** Whether another checker of the run keeps up, or there is none to wait for. */
+  private boolean isCovered(long nowMicros) {
+    if (Math.abs(nowMicros - askedMicros) < ASK_AGAIN_MICROS) {
+      return false;
+    }
+    askedMicros = nowMicros;
+    Peers peers = parts.peers();
+    List<Address> others =
+        peers.addresses().stream().filter(node -> !node.equals(peers.self())).toList();
+    List<NodeHealth.Checking> checkers =
+        peers.ask(others, Peer::health).values().stream()
+            .map(node -> node.checking(job))
+            .filter(Objects::nonNull)
+            .toList();
+    return checkers.isEmpty()
+        || checkers.stream().anyMatch(other -> !other.behind() && other.problem() == null);
   }
 
   private boolean areCheckedElsewhere(List<Watch> watches) {
