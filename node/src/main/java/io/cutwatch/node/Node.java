@@ -78,7 +78,7 @@ public final class Node implements AutoCloseable {
         new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
-    post = resources.add(new PostOffice(self, config.credential()));
+    post = new PostOffice(self, config.credential());
     store.divertCorrespondents(post::admit);
     var insights = new Insights(ledger, checkers, data.checkers());
     var local =

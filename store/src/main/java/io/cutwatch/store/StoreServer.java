@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ public final class StoreServer implements AutoCloseable {
   private final Store store;
   private final Address address;
   private volatile @Nullable Throwable failure;
-  private volatile Consumer<Link> correspondents = Link::close;
+  private volatile @Nullable BiFunction<Link, Message.Correspond, Link.Handler> correspondents;
 
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
       throws IOException {
@@ -59,29 +59,31 @@ public final class StoreServer implements AutoCloseable {
   }
 
   /** Links that open with {@link Message.Correspond} only share the store's port. */
-  public void divertCorrespondents(Consumer<Link> to) {
+  public void divertCorrespondents(BiFunction<Link, Message.Correspond, Link.Handler> to) {
     correspondents = to;
   }
 
   private Link.Handler accept(Link link) {
-    Link.Handler own = store.accept(link);
     return new Link.Handler() {
-      private boolean opened;
+      private Link.@Nullable Handler taker;
 
       @Override
       public void received(Message message) {
-        if (!opened && message instanceof Message.Correspond) {
-          correspondents.accept(link);
+        var diversion = correspondents;
+        if (taker != null) {
+          taker.received(message);
+        } else if (diversion != null && message instanceof Message.Correspond opening) {
+          taker = diversion.apply(link, opening);
         } else {
-          opened = true;
-          own.received(message);
+          taker = store.accept(link);
+          taker.received(message);
         }
       }
 
       @Override
       public void closed() {
-        if (opened) {
-          own.closed();
+        if (taker != null) {
+          taker.closed();
         }
       }
     };

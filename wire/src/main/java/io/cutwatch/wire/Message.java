@@ -11,8 +11,8 @@ import java.util.List;
  *   store:  Welcome, then View, Mirroring, Holdings, Reply
  * follower: Follow, then Follow, Fetch
  *   store:  Welcome, then Declare, Holdings, Fetched
- * lanes:    Correspond, then OpenBox, Letters, CloseBox
- *   node:   Welcome, then Letters
+ * lane:     Correspond, then Letter
+ *   node:   Welcome, then Letter
  * </pre>
  *
  * <p>A link names a history by its <em>slot</em>: the number of histories declared on it before.
@@ -71,20 +71,11 @@ public sealed interface Message {
   /** A shipper's account of its spools. */
   record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes) implements Message {}
 
-  /** Opens a link for letters. Nothing more may be sent until the {@link Welcome} has come. */
-  record Correspond() implements Message {}
+  /** Opens a lane's link to a run's indexer. Nothing more is sent until the {@link Welcome}. */
+  record Correspond(String run) implements Message {}
 
-  /** Letters from this box are for the indexer of this run. */
-  record OpenBox(long box, String run) implements Message {}
-
-  /** The lane behind this box has ended. */
-  record CloseBox(long box) implements Message {}
-
-  /** Questions of lanes, or the indexers' replies. */
-  record Letters(List<Letter> letters) implements Message {}
-
-  /** A letter from or to a lane's box. Only the checker knows what it means. */
-  record Letter(long box, byte[] bytes) {}
+  /** From a lane to an indexer, or back. Only the checker knows what it means. */
+  record Letter(byte[] bytes) implements Message {}
 
   /**
    * Bytes of a history, perhaps none.

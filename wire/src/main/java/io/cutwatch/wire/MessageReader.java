@@ -57,14 +57,8 @@ public final class MessageReader {
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case REPLY -> new Message.Reply(in.number(), in.text());
-      case CORRESPOND -> {
-        versioned();
-        yield new Message.Correspond();
-      }
-      case OPEN_BOX -> new Message.OpenBox(in.number(), in.text());
-      case CLOSE_BOX -> new Message.CloseBox(in.number());
-      case LETTERS ->
-          new Message.Letters(in.list(() -> new Message.Letter(in.number(), in.bytes())));
+      case CORRESPOND -> new Message.Correspond(versioned().text());
+      case LETTER -> new Message.Letter(in.bytes());
       case SPOOL_USE -> new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length());
     };
   }

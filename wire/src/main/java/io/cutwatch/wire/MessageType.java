@@ -18,8 +18,6 @@ enum MessageType {
   REPLY,
   SPOOL_USE,
   CORRESPOND,
-  OPEN_BOX,
-  CLOSE_BOX,
-  LETTERS,
+  LETTER,
   MIRRORING
 }

@@ -27,14 +27,10 @@ public final class MessageWriter {
   private void message(Message message) {
     if (message instanceof Message.Append m) {
       pieces(MessageType.APPEND, m.pieces());
-    } else if (message instanceof Message.Letters m) {
-      type(MessageType.LETTERS).list(m.letters(), l -> out.number(l.box()).bytes(l.bytes()));
-    } else if (message instanceof Message.Correspond) {
-      type(MessageType.CORRESPOND).number(VERSION);
-    } else if (message instanceof Message.OpenBox m) {
-      type(MessageType.OPEN_BOX).number(m.box()).text(m.run());
-    } else if (message instanceof Message.CloseBox m) {
-      type(MessageType.CLOSE_BOX).number(m.box());
+    } else if (message instanceof Message.Letter m) {
+      type(MessageType.LETTER).bytes(m.bytes());
+    } else if (message instanceof Message.Correspond m) {
+      type(MessageType.CORRESPOND).number(VERSION).text(m.run());
     } else if (message instanceof Message.Holdings m) {
       type(MessageType.HOLDINGS).list(m.holdings(), this::holding);
     } else if (message instanceof Message.Fetch m) {

@@ -60,10 +60,16 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private int handshakes;
 
   public Transport(String threadName, @Nullable Credential credential) {
-    this.credential = credential;
-    group =
+    this(
+        threadName,
+        credential,
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory()));
+  }
+
+  Transport(String threadName, @Nullable Credential credential, EventLoopGroup group) {
+    this.credential = credential;
+    this.group = group;
     loop = group.next();
     lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-lookup", true));
     handshakeWork =
@@ -103,12 +109,15 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
 
   /**
    * Takes over a link that another transport has accepted, while the far end waits for an answer.
-   * Call it on that transport's thread. The link is then of no use, and {@code accept} gets a new
-   * one.
+   * Any thread may call it. The link is then of no use, and {@code accept} gets a new one. If it
+   * has closed, nothing happens.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // A channel that cannot be registered is closed.
   public void adopt(Link accepted, Function<Link, Link.Handler> accept) {
     TcpLink old = (TcpLink) accepted;
+    old.onItsThread(() -> move(old, accept));
+  }
+
+  private void move(TcpLink old, Function<Link, Link.Handler> accept) {
     Channel channel = old.release();
     // Its timers belong to the old thread.
     channel.pipeline().remove(IdleStateHandler.class);

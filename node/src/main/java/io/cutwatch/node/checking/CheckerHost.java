@@ -53,7 +53,7 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
     setting.ledger().addListener(this);
     checkers.whenAsked(this::clusterChanged);
     if (setting.post() != null) {
-      setting.post().desks().whenAsked(this::clusterChanged);
+      setting.post().whenAsked(this::clusterChanged);
     }
     thread.scheduleWithFixedDelay(this::reconcile, 0, RECONCILE_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -110,7 +110,7 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
       wanted.addAll(checkers.jobs());
     }
     if (setting.post() != null) {
-      setting.post().desks().askedRuns().forEach(run -> wanted.add(Job.indexing(run)));
+      setting.post().askedRuns().forEach(run -> wanted.add(Job.indexing(run)));
     }
     for (Run run : runs.stream().filter(Placement::needsChecking).toList()) {
       wanted.addAll(placedHere.apply(run));

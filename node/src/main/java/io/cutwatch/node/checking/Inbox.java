@@ -19,6 +19,7 @@ final class Inbox implements GrowthListener {
   private long lastInputNanos = System.nanoTime();
   private @Nullable Run run;
   private boolean runChanged;
+  private @Nullable Runnable bell;
 
   /** Takes the news of a history. */
   interface Reader {
@@ -53,18 +54,33 @@ final class Inbox implements GrowthListener {
     wake();
   }
 
+  /** For a thread that waits for its links instead of here. The bell must not block. */
+  synchronized void ringAlso(@Nullable Runnable bell) {
+    this.bell = bell;
+  }
+
+  synchronized boolean isWoken() {
+    return woken;
+  }
+
   synchronized void wake() {
     if (!called) {
       called = true;
-      woken = true;
-      notifyAll();
+      ring();
     }
   }
 
   private void rouse() {
     if (!woken) {
-      woken = true;
-      notifyAll();
+      ring();
+    }
+  }
+
+  private void ring() {
+    woken = true;
+    notifyAll();
+    if (bell != null) {
+      bell.run();
     }
   }
 

@@ -21,6 +21,7 @@ final class PostFeed implements Feed {
   PostFeed(Mailbox mailbox, Inbox inbox) {
     this.mailbox = mailbox;
     this.inbox = inbox;
+    inbox.ringAlso(mailbox::wake);
   }
 
   @Override
@@ -40,14 +41,12 @@ final class PostFeed implements Feed {
   }
 
   @Override
-  public void await() throws InterruptedException {
+  public void await() {
     // One that is behind fetches its backlog as fast as round trips go.
     if (lane != null && lane.isLevel()) {
       LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
     }
-    if (!mailbox.hasLetters()) {
-      inbox.await(Worker.IDLE_STEP_MILLIS);
-    }
+    mailbox.poll(Worker.IDLE_STEP.toNanos(), inbox::isWoken);
     roundNanos = System.nanoTime();
   }
 
@@ -59,6 +58,7 @@ final class PostFeed implements Feed {
 
   @Override
   public void close() {
+    inbox.ringAlso(null);
     mailbox.close();
   }
 }

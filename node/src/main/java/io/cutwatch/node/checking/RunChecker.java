@@ -101,8 +101,7 @@ public final class RunChecker extends Worker {
     if (job.isWhole()) {
       return new StoreFeed(job.run(), chooseBase(), setting.histories(), inbox);
     }
-    Mailbox mailbox =
-        Objects.requireNonNull(setting.post()).mailbox(job.run(), inbox::wake, this::isCalledOff);
+    Mailbox mailbox = Objects.requireNonNull(setting.post()).mailbox(job.run(), this::isCalledOff);
     return new PostFeed(mailbox, inbox);
   }
 

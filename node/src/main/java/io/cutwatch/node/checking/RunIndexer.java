@@ -5,7 +5,7 @@ import io.cutwatch.checker.Indexer;
 import io.cutwatch.node.checkpoints.CheckpointWriter;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.post.Desk;
+import io.cutwatch.node.post.Counter;
 import io.cutwatch.node.post.PostOffice;
 import java.io.IOException;
 import java.util.List;
@@ -22,29 +22,29 @@ final class RunIndexer extends Worker {
   }
 
   @Override
-  void work(long memoryBytes, boolean mayBorrow) throws IOException, InterruptedException {
-    Desk desk = post.desks().attend(job.run(), inbox::wake);
-    try (DiskPageFile pages = workspace.pages();
+  void work(long memoryBytes, boolean mayBorrow) throws IOException {
+    try (Counter counter = post.counter(job.run());
+        DiskPageFile pages = workspace.pages();
         var writer = new CheckpointWriter(workspace, pages, inbox::wake)) {
+      inbox.ringAlso(counter::wake);
       HistorySource source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
       Indexer indexer =
           new Resumption(job, cluster(), 0, workspace, pages)
               .restoreOrStart(
-                  saved -> Indexer.restore(saved.state(), source, pages, memoryBytes, desk),
-                  () -> new Indexer(source, pages, memoryBytes, desk));
-      serve(indexer, desk, writer);
+                  saved -> Indexer.restore(saved.state(), source, pages, memoryBytes, counter),
+                  () -> new Indexer(source, pages, memoryBytes, counter));
+      serve(indexer, counter, writer);
       if (wantsLastCheckpoint()) {
         writer.finish();
         checkpoint(indexer, writer);
         writer.finish();
       }
     } finally {
-      desk.leave();
+      inbox.ringAlso(null);
     }
   }
 
-  private void serve(Indexer indexer, Desk desk, CheckpointWriter writer)
-      throws InterruptedException {
+  private void serve(Indexer indexer, Counter counter, CheckpointWriter writer) {
     // The store may also mirror the whole run, for a checker that has yet to hand over.
     Inbox.Reader ownHistories =
         (history, length, aliveMicros) -> {
@@ -61,7 +61,7 @@ final class RunIndexer extends Worker {
         setting.histories().list(job.run(), inbox);
       }
       inbox.drainInto(ownHistories);
-      desk.drainInto(indexer::asked, indexer::askerGone);
+      counter.drainInto(indexer::asked, indexer::askerGone);
       boolean more = indexer.step(System.nanoTime());
       if (System.nanoTime() - checkpointNanos >= 0) {
         checkpoint(indexer, writer);
@@ -70,8 +70,8 @@ final class RunIndexer extends Worker {
       more |= writer.step();
       if (!more) {
         caughtUp();
-        inbox.await(IDLE_STEP_MILLIS);
       }
+      counter.poll(more ? 0 : IDLE_STEP.toNanos(), inbox::isWoken);
     }
   }
 

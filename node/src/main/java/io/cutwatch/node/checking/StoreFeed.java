@@ -49,7 +49,7 @@ final class StoreFeed implements Feed {
   @Override
   public void await() throws InterruptedException {
     LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
-    inbox.await(Worker.IDLE_STEP_MILLIS);
+    inbox.await(Worker.IDLE_STEP.toMillis());
     if (inbox.hasInput()) {
       roundNanos = System.nanoTime();
       LockSupport.parkNanos(GATHER_NANOS);

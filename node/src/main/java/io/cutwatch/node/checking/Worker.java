@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class Worker implements GrowthListener {
   private static final System.Logger LOG = System.getLogger(Worker.class.getName());
 
-  static final long IDLE_STEP_MILLIS = 10;
+  static final Duration IDLE_STEP = Duration.ofMillis(10);
 
   private static final long CHECKPOINT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long BEHIND_NANOS = Duration.ofSeconds(2).toNanos();

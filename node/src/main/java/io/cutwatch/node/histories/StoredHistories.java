@@ -13,12 +13,13 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ public final class StoredHistories implements Histories, LedgerListener {
   }
 
   /** Hands over the links on the store's port that are for letters. */
-  public void divertCorrespondents(Consumer<Link> to) {
+  public void divertCorrespondents(BiFunction<Link, Message.Correspond, Link.Handler> to) {
     store.divertCorrespondents(to);
   }
 

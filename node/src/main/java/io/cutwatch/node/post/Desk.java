@@ -1,61 +1,86 @@
 package io.cutwatch.node.post;
 
-import io.cutwatch.checker.Indexer;
+import io.cutwatch.wire.PolledTransport;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Where the letters for one run's indexer wait, even before it has started. Thread-safe. */
-public final class Desk implements Indexer.Replies {
+/** Where lanes and their letters wait for one run's indexer, even before it starts. Thread-safe. */
+final class Desk {
   /** With no letter, it says that the asker has gone. */
   @SuppressWarnings("ArrayRecordComponent") // Handed on, never compared.
   record Arrival(long asker, byte @Nullable [] letter) {}
 
-  /** Takes a lane's letter. */
-  public interface Reader {
-    void read(long asker, byte[] letter);
-  }
+  final Tray<Arrival> arrivals;
 
-  private final Tray<Arrival> arrivals;
+  private final AtomicLong lastAsker = new AtomicLong();
   private final Map<Long, Consumer<byte[]>> askers = new ConcurrentHashMap<>();
-  private volatile @Nullable Runnable bell;
+  private final Set<Visit> visits = new HashSet<>();
+  private volatile @Nullable PolledTransport attendant;
 
   Desk(Tray<Arrival> arrivals) {
     this.arrivals = arrivals;
   }
 
-  /** The bell is rung, on any thread, whenever there is something to pass on. */
-  void attend(Runnable bell) {
-    this.bell = bell;
-  }
-
-  public void leave() {
-    bell = null;
-  }
-
-  void admit(long asker, Consumer<byte[]> replies) {
+  /** Returns the new asker's number. {@code replies} is called on the indexer's thread. */
+  long admit(Consumer<byte[]> replies) {
+    long asker = lastAsker.incrementAndGet();
     askers.put(asker, replies);
+    return asker;
   }
 
   void put(long asker, byte[] letter) {
-    if (arrivals.offer(new Arrival(asker, letter), letter.length)) {
-      ring();
+    arrivals.offer(new Arrival(asker, letter), letter.length);
+    ring();
+  }
+
+  void reply(long asker, byte[] letter) {
+    Consumer<byte[]> replies = askers.get(asker);
+    if (replies != null) {
+      replies.accept(letter);
     }
   }
 
   void dismiss(long asker) {
-    askers.remove(asker);
-    arrivals.add(new Arrival(asker, null));
-    ring();
+    if (askers.remove(asker) != null) {
+      arrivals.add(new Arrival(asker, null));
+      ring();
+    }
   }
 
   private void ring() {
-    Runnable attendant = bell;
-    if (attendant != null) {
-      attendant.run();
+    PolledTransport present = attendant;
+    if (present != null) {
+      present.wake();
     }
+  }
+
+  synchronized void seat(Visit visit) {
+    visits.add(visit);
+    PolledTransport present = attendant;
+    if (present != null) {
+      visit.moveTo(present.transport());
+    }
+  }
+
+  synchronized void forget(Visit visit) {
+    visits.remove(visit);
+  }
+
+  synchronized void attend(PolledTransport indexers) {
+    attendant = indexers;
+    visits.forEach(visit -> visit.moveTo(indexers.transport()));
+  }
+
+  /** The links end with the attendant's transport, and their lanes dial again. */
+  synchronized void leave() {
+    attendant = null;
+    List.copyOf(visits).forEach(Visit::closed);
   }
 
   boolean hasAskers() {
@@ -64,30 +89,10 @@ public final class Desk implements Indexer.Replies {
 
   /** Closes the desk for good, if nobody is on either side of it. */
   boolean closeIfDeserted() {
-    boolean deserted = askers.isEmpty() && bell == null;
+    boolean deserted = askers.isEmpty() && attendant == null;
     if (deserted) {
       arrivals.close();
     }
     return deserted;
-  }
-
-  /** Passes on what has come by now, and no more. For the indexer's thread alone. */
-  public void drainInto(Reader asked, LongConsumer askerGone) {
-    Arrival next;
-    for (int left = arrivals.size(); left > 0 && (next = arrivals.poll()) != null; left--) {
-      if (next.letter() == null) {
-        askerGone.accept(next.asker());
-      } else {
-        asked.read(next.asker(), next.letter());
-      }
-    }
-  }
-
-  @Override
-  public void send(long asker, byte[] letter) {
-    Consumer<byte[]> replies = askers.get(asker);
-    if (replies != null) {
-      replies.accept(PostOffice.checkLength(letter));
-    }
   }
 }

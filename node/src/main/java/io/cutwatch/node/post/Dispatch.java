@@ -3,87 +3,54 @@ package io.cutwatch.node.post;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Loop;
 import io.cutwatch.wire.Message;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The sending half of a link. Any thread may post, and the link's thread sends all that has
- * gathered by its next turn as one frame.
- */
+/** Sends letters on a link, at once if it can, or else keeps them in a tray. For one thread. */
 final class Dispatch {
-  /** With the longest letter on top, this still fits into a frame. */
-  private static final int BATCH_BYTES = 128 << 10;
+  private static final long RETRY_MILLIS = 1;
 
-  private static final int HEADER_BYTES = 16;
+  private final Tray<byte[]> waiting;
+  private @Nullable Open open;
+  private boolean retrying;
 
-  private final Tray<Record> waiting;
-  private final Loop loop;
-  private final AtomicBoolean due = new AtomicBoolean();
-  private final Runnable flush = this::flush;
-  private @Nullable Link link;
+  private record Open(Link link, Loop loop) {}
 
-  Dispatch(Tray<Record> waiting, Loop loop) {
+  Dispatch(Tray<byte[]> waiting) {
     this.waiting = waiting;
-    this.loop = loop;
   }
 
-  void post(long box, byte[] letter) {
-    if (waiting.offer(new Message.Letter(box, letter), letter.length)) {
-      flushSoon();
-    }
-  }
-
-  <T extends Record & Message> void announce(T notice) {
-    if (waiting.add(notice)) {
-      flushSoon();
-    }
-  }
-
-  /** Until this is called, on the link's thread, everything waits. */
-  void open(Link opened) {
-    link = opened;
+  void send(byte[] letter) {
+    waiting.offer(letter, letter.length);
     flush();
   }
 
+  /** Until this is called, everything waits. */
+  void open(Link link, Loop loop) {
+    open = new Open(link, loop);
+    flush();
+  }
+
+  /** Any thread may call this. */
   void close() {
     waiting.close();
   }
 
-  private void flushSoon() {
-    if (!due.getAndSet(true)) {
-      loop.execute(flush);
-    }
-  }
-
   private void flush() {
-    if (link == null) {
-      return;
+    while (open != null && open.link().isWritable()) {
+      byte[] letter = waiting.poll();
+      if (letter == null) {
+        return;
+      }
+      open.link().send(new Message.Letter(letter));
     }
-    due.set(false);
-    while (waiting.size() > 0 && link.isWritable()) {
-      sendBatch(link);
-    }
-    if (waiting.size() > 0 && !due.getAndSet(true)) {
-      loop.after(1, flush);
+    if (open != null && !retrying && !waiting.isEmpty()) {
+      retrying = true;
+      open.loop().after(RETRY_MILLIS, this::retry);
     }
   }
 
-  private void sendBatch(Link to) {
-    List<Message.Letter> batch = new ArrayList<>();
-    int bytes = 0;
-    Record next = waiting.poll();
-    while (next instanceof Message.Letter letter) {
-      batch.add(letter);
-      bytes += HEADER_BYTES + letter.bytes().length;
-      next = bytes < BATCH_BYTES ? waiting.poll() : null;
-    }
-    if (!batch.isEmpty()) {
-      to.send(new Message.Letters(batch));
-    }
-    if (next instanceof Message notice) {
-      to.send(notice);
-    }
+  private void retry() {
+    retrying = false;
+    flush();
   }
 }

@@ -59,6 +59,10 @@ final class Tray<T> {
     return item.value();
   }
 
+  synchronized boolean isEmpty() {
+    return items.isEmpty();
+  }
+
   synchronized int size() {
     return items.size();
   }

@@ -14,12 +14,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,10 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class PostOfficeTest {
-  private static final long MOMENT_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long MOMENT_NANOS = Duration.ofMillis(1).toNanos();
 
   private final List<Address> addresses = FreePorts.forNodes(2);
   private final List<Office> offices = new ArrayList<>();
+  private final List<Mailbox> lanes = new ArrayList<>();
   private final AtomicBoolean calledOff = new AtomicBoolean();
   private Path root;
   private Credential credential;
@@ -41,8 +44,9 @@ class PostOfficeTest {
     final String name;
     final PostOffice post;
     final StoreServer store;
-    final Desk desk;
+    @Nullable Counter counter;
     final List<Long> gone = new ArrayList<>();
+    int letters;
 
     Office(int node, String cluster) {
       Address address = addresses.get(node);
@@ -57,17 +61,43 @@ class PostOfficeTest {
           StoreServer.start(
               config, (run, id, length, alive) -> {}, request -> new CompletableFuture<>());
       store.divertCorrespondents(post::admit);
-      desk = post.desks().attend("r", () -> {});
       offices.add(this);
     }
 
+    Office startIndexer() {
+      counter = post.counter("r");
+      return this;
+    }
+
+    void echo() {
+      Counter open = counter;
+      if (open != null) {
+        open.poll(0, () -> false);
+        open.drainInto(
+            (asker, letter) -> {
+              letters++;
+              open.send(asker, letter);
+            },
+            gone::add);
+      }
+    }
+
+    void stopIndexer() {
+      if (counter != null) {
+        counter.close();
+        counter = null;
+      }
+    }
+
     Mailbox mailbox() {
-      return post.mailbox("r", () -> {}, calledOff::get);
+      Mailbox opened = post.mailbox("r", calledOff::get);
+      lanes.add(opened);
+      return opened;
     }
 
     @Override
     public void close() {
-      post.close();
+      stopIndexer();
       store.close();
     }
   }
@@ -80,66 +110,80 @@ class PostOfficeTest {
 
   @AfterEach
   void closeOffices() {
+    lanes.forEach(Mailbox::close);
     offices.forEach(Office::close);
   }
 
   @Test
   void lettersOfAnySizeComeBackInOrderToTheLaneThatAsked() {
+    var here = new Office(0, "c").startIndexer();
+    var there = new Office(1, "c").startIndexer();
+    var random = new Random(1);
+    Mailbox lane = here.mailbox();
+    Mailbox other = here.mailbox();
+    for (Office to : List.of(here, there)) {
+      List<byte[]> sent = new ArrayList<>();
+      for (int i = 0; i < 500; i++) {
+        byte[] letter = new byte[i == 250 ? PostOffice.MAX_LETTER_BYTES : random.nextInt(2_000)];
+        random.nextBytes(letter);
+        sent.add(letter);
+        lane.send(to.name, letter);
+        other.send(to.name, new byte[] {(byte) i});
+      }
+      for (int i = 0; i < sent.size(); i++) {
+        Post.Letter echo = next(lane);
+        assertThat(echo.node()).isEqualTo(to.name);
+        assertThat(echo.bytes()).isEqualTo(sent.get(i));
+        assertThat(next(other).bytes()).containsExactly(i);
+      }
+    }
+    lanes.forEach(Mailbox::close);
+    lanes.clear();
+    until(() -> here.gone.size() == 2 && there.gone.size() == 2);
+    assertThat(there.post.askedRuns()).isEmpty();
+  }
+
+  @Test
+  void aLetterWaitsForAnIndexerThatHasYetToStart() {
     var here = new Office(0, "c");
     var there = new Office(1, "c");
-    var random = new Random(1);
+    Mailbox lane = here.mailbox();
     for (Office to : List.of(here, there)) {
-      try (Mailbox lane = here.mailbox();
-          Mailbox other = here.mailbox()) {
-        List<byte[]> sent = new ArrayList<>();
-        for (int i = 0; i < 500; i++) {
-          byte[] letter = new byte[i == 250 ? PostOffice.MAX_LETTER_BYTES : random.nextInt(2_000)];
-          random.nextBytes(letter);
-          sent.add(letter);
-          lane.send(to.name, letter);
-          other.send(to.name, new byte[] {(byte) i});
-        }
-        for (int i = 0; i < sent.size(); i++) {
-          Post.Letter echo = next(lane);
-          assertThat(echo.node()).isEqualTo(to.name);
-          assertThat(echo.bytes()).isEqualTo(sent.get(i));
-          assertThat(next(other).bytes()).containsExactly(i);
-        }
-      }
-      while (to.gone.size() < 2) {
-        echo();
-      }
-      assertThat(to.post.desks().askedRuns()).isEmpty();
+      lane.send(to.name, new byte[] {1});
+      until(() -> to.post.askedRuns().contains("r"));
+      to.startIndexer();
+      assertThat(next(lane).node()).isEqualTo(to.name);
     }
   }
 
   @Test
-  void aLaneGetsThroughAgainToANodeThatHasRestarted() {
+  void aLaneGetsThroughAgainOnceAnIndexerOrItsNodeHasRestarted() {
     Mailbox lane = new Office(0, "c").mailbox();
-    var there = new Office(1, "c");
-    lane.send(there.name, new byte[] {1});
-    assertThat(next(lane).bytes()).containsExactly(1);
+    var there = new Office(1, "c").startIndexer();
+    sendUntilEchoed(lane, there, 1);
+    there.stopIndexer();
+    sendUntilEchoed(lane, there.startIndexer(), 2);
     offices.remove(there);
     there.close();
-    var again = new Office(1, "c");
-    while (!lane.hasLetters()) {
-      lane.send(again.name, new byte[] {2});
-      pause(again);
-    }
-    assertThat(next(lane).bytes()).containsExactly(2);
+    sendUntilEchoed(lane, new Office(1, "c").startIndexer(), 3);
+  }
+
+  private void sendUntilEchoed(Mailbox lane, Office to, int mark) {
+    until(
+        () -> {
+          lane.send(to.name, new byte[] {(byte) mark});
+          Post.Letter echo = lane.receive(MOMENT_NANOS);
+          return echo != null && echo.bytes()[0] == mark;
+        });
   }
 
   @Test
   void aNodeOfAnotherClusterIsSentNothing() {
-    var here = new Office(0, "c");
-    var stranger = new Office(1, "other");
-    Route.Line line = here.post.routeTo(stranger.name).open("r", reply -> {});
-    line.send(new byte[] {1});
-    while (!line.isBroken()) {
-      pause(here);
-      assertThat(stranger.post.desks().askedRuns()).isEmpty();
-    }
-    assertThat(stranger.gone).isEmpty();
+    Mailbox lane = new Office(0, "c").mailbox();
+    var stranger = new Office(1, "other").startIndexer();
+    lane.send(stranger.name, new byte[] {1});
+    until(() -> !stranger.gone.isEmpty());
+    assertThat(stranger.letters).isZero();
   }
 
   @Test
@@ -170,24 +214,18 @@ class PostOfficeTest {
     assertThat(bytesOfAll).hasValue(0);
   }
 
-  private void echo() {
-    assertThat(Thread.currentThread().isInterrupted()).isFalse();
-    offices.forEach(office -> office.desk.drainInto(office.desk::send, office.gone::add));
-  }
-
-  private void pause(Office office) {
-    echo();
-    try (Mailbox idle = office.mailbox()) {
-      idle.receive(MOMENT_NANOS);
+  /** The test's thread is that of every lane and indexer. */
+  private void until(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+      offices.forEach(Office::echo);
+      lanes.forEach(lane -> lane.poll(MOMENT_NANOS, () -> false));
     }
   }
 
   private Post.Letter next(Mailbox lane) {
-    Post.Letter letter = null;
-    while (letter == null) {
-      echo();
-      letter = lane.receive(MOMENT_NANOS);
-    }
-    return Objects.requireNonNull(letter);
+    var letter = new AtomicReference<Post.Letter>();
+    until(() -> letter.updateAndGet(none -> lane.receive(0)) != null);
+    return letter.get();
   }
 }
