@@ -103,7 +103,7 @@ public final class Node implements AutoCloseable {
             plans::holdBack,
             new Borrower(plans::likelyLenders, peers),
             true,
-            post);
+            new Worker.Cluster(post, peers));
     host = resources.add(new CheckerHost(checkers, setting, oversight::jobs));
 
     retainer =

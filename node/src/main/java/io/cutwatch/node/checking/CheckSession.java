@@ -57,7 +57,7 @@ final class CheckSession implements AutoCloseable {
     workspace = job.workspace(setting.directory());
     pages = workspace.pages();
     writer = new CheckpointWriter(workspace, pages, inbox::wake);
-    outbox = new Outbox(ledger, job.run(), setting.holdBack().apply(job), inbox::wake);
+    outbox = new Outbox(ledger, job.run(), () -> setting.holdBack().apply(job), inbox::wake);
     archive = new Archive(setting, workspace, outbox);
     checker =
         new Resumption(job, ledger.view().clusterId(), baseNumber(base), workspace, pages)

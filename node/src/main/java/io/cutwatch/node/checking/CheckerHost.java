@@ -52,8 +52,8 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
   public void start() {
     setting.ledger().addListener(this);
     checkers.whenAsked(this::clusterChanged);
-    if (setting.post() != null) {
-      setting.post().whenAsked(this::clusterChanged);
+    if (setting.cluster() != null) {
+      setting.cluster().post().whenAsked(this::clusterChanged);
     }
     thread.scheduleWithFixedDelay(this::reconcile, 0, RECONCILE_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -109,8 +109,8 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
       // With no checkpoint to open again, explaining the run later would mean reading all of it.
       wanted.addAll(checkers.jobs());
     }
-    if (setting.post() != null) {
-      setting.post().askedRuns().forEach(run -> wanted.add(Job.indexing(run)));
+    if (setting.cluster() != null) {
+      setting.cluster().post().askedRuns().forEach(run -> wanted.add(Job.indexing(run)));
     }
     for (Run run : runs.stream().filter(Placement::needsChecking).toList()) {
       wanted.addAll(placedHere.apply(run));

@@ -13,8 +13,8 @@ interface Feed extends AutoCloseable {
   /** Tells the checker what has come since the last call. */
   void drainInto(Checker checker);
 
-  /** Waits until the next step is due. */
-  void await() throws InterruptedException;
+  /** Waits until the next step is due, which for an understudy is less soon. */
+  void await(boolean understudy) throws InterruptedException;
 
   /** Nothing has come for long, and the checker would be woken if something did. */
   boolean isLongQuiet();

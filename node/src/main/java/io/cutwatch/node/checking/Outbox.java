@@ -18,6 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +40,16 @@ final class Outbox implements Findings, AutoCloseable {
 
   private static final long UNDERSTUDY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Which checker goes first changes as nodes join and leave. */
+  private static final long RANK_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Ledger ledger;
   private final String run;
-  private final long holdBackNanos;
+  private final Supplier<Duration> holdBack;
   private final Runnable wake;
-  private final Map<String, Lane> lanes = new HashMap<>();
+  private final Map<String, Waiting> byWatch = new HashMap<>();
+  private long holdBackNanos;
+  private long rankedNanos = System.nanoTime();
   private long totalWeight;
   private long sentNanos = System.nanoTime() - UNDERSTUDY_NANOS;
 
@@ -54,28 +60,29 @@ final class Outbox implements Findings, AutoCloseable {
    *     second commit
    * @param wake called, on any thread, when a batch has been committed or has failed
    */
-  Outbox(Ledger ledger, String run, Duration holdBack, Runnable wake) {
-    holdBackNanos = holdBack.toNanos();
+  Outbox(Ledger ledger, String run, Supplier<Duration> holdBack, Runnable wake) {
+    this.holdBack = holdBack;
+    holdBackNanos = holdBack.get().toNanos();
     this.ledger = ledger;
     this.run = run;
     this.wake = wake;
   }
 
   void open(String watch, long watchId) {
-    lanes.put(watch, new Lane(watchId));
+    byWatch.put(watch, new Waiting(watchId));
   }
 
   /** Drops what waits for a watch that the ledger no longer has. */
   void discard(String watch) {
-    Lane lane = lanes.remove(watch);
-    if (lane != null) {
-      lane.discard();
+    Waiting waiting = byWatch.remove(watch);
+    if (waiting != null) {
+      waiting.discard();
     }
   }
 
   Map<String, Long> watchIds() {
     Map<String, Long> ids = new HashMap<>();
-    lanes.forEach((watch, lane) -> ids.put(watch, lane.watchId));
+    byWatch.forEach((watch, waiting) -> ids.put(watch, waiting.watchId));
     return ids;
   }
 
@@ -86,33 +93,37 @@ final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public boolean hasRoom(String watch) {
-    long weight = lane(watch).weight;
+    long weight = waiting(watch).weight;
     return weight == 0 || (weight < WATCH_LIMIT && hasRoom());
   }
 
   @Override
   public boolean isCommitted(String watch, String instance) {
-    Lane lane = lanes.get(watch);
-    return lane != null && ledger.view().isSettled(run, lane.watchId, instance);
+    Waiting waiting = byWatch.get(watch);
+    return waiting != null && ledger.view().isSettled(run, waiting.watchId, instance);
   }
 
   @Override
   public void detected(Detection detection) {
-    lane(detection.watch()).add(detection);
+    waiting(detection.watch()).add(detection);
   }
 
   @Override
   public void concluded(Conclusion conclusion) {
-    lane(conclusion.watch()).add(conclusion);
+    waiting(conclusion.watch()).add(conclusion);
   }
 
   /** Sends what can be sent. Returns whether something was found committed, which makes room. */
   boolean pump(long nowNanos) {
+    if (nowNanos - rankedNanos >= RANK_NANOS) {
+      rankedNanos = nowNanos;
+      holdBackNanos = holdBack.get().toNanos();
+    }
     boolean committed = false;
-    for (Lane lane : lanes.values()) {
-      committed |= lane.collect(nowNanos);
-      committed |= lane.dropWhatOthersCommitted(nowNanos);
-      lane.send(nowNanos);
+    for (Waiting waiting : byWatch.values()) {
+      committed |= waiting.collect(nowNanos);
+      committed |= waiting.dropWhatOthersCommitted(nowNanos);
+      waiting.send(nowNanos);
     }
     return committed;
   }
@@ -128,20 +139,20 @@ final class Outbox implements Findings, AutoCloseable {
 
   /** A test of whether all that has been handed over by now is committed. */
   BooleanSupplier mark() {
-    List<Map.Entry<Lane, Long>> marks =
-        lanes.values().stream()
-            .map(lane -> Map.entry(lane, lane.done + lane.queue.size()))
+    List<Map.Entry<Waiting, Long>> marks =
+        byWatch.values().stream()
+            .map(waiting -> Map.entry(waiting, waiting.done + waiting.queue.size()))
             .toList();
     return () -> marks.stream().allMatch(mark -> mark.getKey().done >= mark.getValue());
   }
 
   @Override
   public void close() {
-    lanes.values().forEach(Lane::discard);
+    byWatch.values().forEach(Waiting::discard);
   }
 
-  private Lane lane(String watch) {
-    return Objects.requireNonNull(lanes.get(watch), watch);
+  private Waiting waiting(String watch) {
+    return Objects.requireNonNull(byWatch.get(watch), watch);
   }
 
   private static int weigh(Record finding) {
@@ -154,7 +165,7 @@ final class Outbox implements Findings, AutoCloseable {
     return weight;
   }
 
-  private final class Lane {
+  private final class Waiting {
     private final long watchId;
 
     /** Detections and conclusions. The first {@code sent} of them are on their way. */
@@ -167,7 +178,7 @@ final class Outbox implements Findings, AutoCloseable {
     private boolean held;
     private long notBeforeNanos = System.nanoTime();
 
-    Lane(long watchId) {
+    Waiting(long watchId) {
       this.watchId = watchId;
     }
 
@@ -207,11 +218,11 @@ final class Outbox implements Findings, AutoCloseable {
         drop(1);
       }
       boolean dropped = done > doneBefore;
-      boolean waiting = queue.peek() instanceof Detection;
-      if (waiting && (dropped || !held)) {
+      boolean pending = queue.peek() instanceof Detection;
+      if (pending && (dropped || !held)) {
         notBeforeNanos = nowNanos + holdBackNanos * (weight > FLOOD_WEIGHT ? FLOOD_PATIENCE : 1);
       }
-      held = waiting;
+      held = pending;
       return dropped;
     }
 

@@ -13,6 +13,9 @@ final class PostFeed implements Feed {
   /** News comes from every indexer at every tick, and a step for each letter would not scale. */
   private static final long MIN_ROUND_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** Fewer and fuller letters. A detection may take several rounds, so it is still short. */
+  private static final Duration UNDERSTUDY_ROUND = Duration.ofMillis(40);
+
   private final Mailbox mailbox;
   private final Inbox inbox;
   private @Nullable Checker lane;
@@ -41,9 +44,12 @@ final class PostFeed implements Feed {
   }
 
   @Override
-  public void await() {
+  public void await(boolean understudy) throws InterruptedException {
     // One that is behind fetches its backlog as fast as round trips go.
     if (lane != null && lane.isLevel()) {
+      if (understudy) {
+        inbox.doze(UNDERSTUDY_ROUND);
+      }
       LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
     }
     mailbox.poll(Worker.IDLE_STEP.toNanos(), inbox::isWoken);

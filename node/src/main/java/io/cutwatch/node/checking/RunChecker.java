@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a whole run, or one lane of it. Thread-safe. */
 public final class RunChecker extends Worker {
-  /** Much of a round's cost is for each history, however little it has grown. */
-  private static final Duration UNDERSTUDY_ROUND = Duration.ofMillis(100);
-
   private final Lender lender;
   private final Footing footing = new Footing(this::wake);
   private final Questions questions = new Questions();
@@ -101,7 +98,8 @@ public final class RunChecker extends Worker {
     if (job.isWhole()) {
       return new StoreFeed(job.run(), chooseBase(), setting.histories(), inbox);
     }
-    Mailbox mailbox = Objects.requireNonNull(setting.post()).mailbox(job.run(), this::isCalledOff);
+    Mailbox mailbox =
+        Objects.requireNonNull(setting.cluster()).post().mailbox(job.run(), this::isCalledOff);
     return new PostFeed(mailbox, inbox);
   }
 
@@ -143,10 +141,7 @@ public final class RunChecker extends Worker {
           break;
         }
       }
-      if (job.isWhole() && session.isUnderstudy() && !questions.hasAny()) {
-        inbox.doze(UNDERSTUDY_ROUND);
-      }
-      feed.await();
+      feed.await(session.isUnderstudy() && !questions.hasAny());
     }
     lastProgress = session.progress();
     if (wantsLastCheckpoint()) {

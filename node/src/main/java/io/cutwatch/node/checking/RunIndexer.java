@@ -15,10 +15,15 @@ import java.util.Objects;
 /** Indexes this node's histories of a spread run, and answers the lanes' letters about them. */
 final class RunIndexer extends Worker {
   private final PostOffice post;
+  private final HistorySource source;
 
   RunIndexer(Job job, Setting setting) {
     super(job, setting);
-    post = Objects.requireNonNull(setting.post());
+    Cluster cluster = Objects.requireNonNull(setting.cluster());
+    source =
+        new HeldHistories(
+            job.run(), HistoryUnreadable.thrownBy(setting.histories(), job.run()), cluster);
+    post = cluster.post();
   }
 
   @Override
@@ -27,7 +32,6 @@ final class RunIndexer extends Worker {
         DiskPageFile pages = workspace.pages();
         var writer = new CheckpointWriter(workspace, pages, inbox::wake)) {
       inbox.ringAlso(counter::wake);
-      HistorySource source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
       Indexer indexer =
           new Resumption(job, cluster(), 0, workspace, pages)
               .restoreOrStart(

@@ -17,6 +17,9 @@ final class StoreFeed implements Feed {
   /** The store tells of a sync history by history. The first news wakes us, and the rest follow. */
   private static final long GATHER_NANOS = 300_000;
 
+  /** Much of a round's cost is for each history, however little it has grown. */
+  private static final Duration UNDERSTUDY_ROUND = Duration.ofMillis(100);
+
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Base base;
@@ -47,7 +50,10 @@ final class StoreFeed implements Feed {
   }
 
   @Override
-  public void await() throws InterruptedException {
+  public void await(boolean understudy) throws InterruptedException {
+    if (understudy) {
+      inbox.doze(UNDERSTUDY_ROUND);
+    }
     LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
     inbox.await(Worker.IDLE_STEP.toMillis());
     if (inbox.hasInput()) {

@@ -6,6 +6,7 @@ import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.post.PostOffice;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.store.GrowthListener;
@@ -48,7 +49,7 @@ public abstract class Worker implements GrowthListener {
    * @param holdBack how long to leave a detection for another checker to commit
    * @param borrow may put another node's checkpoint of a job into its workspace
    * @param checkpoints false on a node that never restarts
-   * @param post null on a node that spreads no run
+   * @param cluster null on a node that spreads no run
    */
   public record Setting(
       Ledger ledger,
@@ -58,7 +59,10 @@ public abstract class Worker implements GrowthListener {
       Function<Job, Duration> holdBack,
       BiConsumer<Job, Workspace> borrow,
       boolean checkpoints,
-      @Nullable PostOffice post) {}
+      @Nullable Cluster cluster) {}
+
+  /** The ways to the other nodes. */
+  public record Cluster(PostOffice post, Peers peers) {}
 
   final Job job;
   final Setting setting;

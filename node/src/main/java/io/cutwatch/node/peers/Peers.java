@@ -109,8 +109,14 @@ public final class Peers implements AutoCloseable {
 
   /** Reads from this node's copy, or else from any other. */
   public byte[] read(String run, long history, long offset, int length) {
-    for (Address node :
-        Stream.concat(Stream.of(self), members.get().stream()).distinct().toList()) {
+    List<Address> nodes =
+        Stream.concat(Stream.of(self), members.get().stream()).distinct().toList();
+    return read(nodes, run, history, offset, length);
+  }
+
+  /** Reads from the first of these nodes that can serve. */
+  public byte[] read(List<Address> nodes, String run, long history, long offset, int length) {
+    for (Address node : nodes) {
       try {
         return at(node).read(run, history, offset, length);
       } catch (RuntimeException e) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
   private final HeldLedger ledger = new HeldLedger();
-  private final Outbox outbox = new Outbox(ledger, "r", Duration.ZERO, () -> {});
+  private final Outbox outbox = new Outbox(ledger, "r", () -> Duration.ZERO, () -> {});
   private long nowNanos = System.nanoTime();
 
   @BeforeEach
@@ -84,7 +84,7 @@ class OutboxTest {
   @Test
   void aSecondRacerCommitsOnlyWhatTheFirstHasLeftForTooLong() {
     long id = ledger.view().run("r").watch("loud").id();
-    var second = new Outbox(ledger, "r", Duration.ofNanos(100), () -> {});
+    var second = new Outbox(ledger, "r", () -> Duration.ofNanos(100), () -> {});
     second.open("loud", id);
     second.detected(detection("loud", 1));
     second.detected(detection("loud", 2));
