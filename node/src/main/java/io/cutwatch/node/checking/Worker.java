@@ -150,7 +150,7 @@ public abstract class Worker implements GrowthListener {
 
   private synchronized void startThread() {
     if (thread == null && !stopped()) {
-      String name = job.isLane() ? "lane" : job.isWhole() ? "checker" : "indexer";
+      String name = job.isLane() ? "lane-" + job.lane() : job.isWhole() ? "checker" : "indexer";
       Thread started = Daemons.named(name).newThread(this::runThread);
       thread = started;
       started.start();
