@@ -35,8 +35,8 @@ be listed. Three designs were weighed before any code:
 - `busy@$a AND busy@$b` on a trace of 600 processes found all 179,700 pairs in its first tenth, and
   then proposed them again on every rise: 54 s of CPU. A bit set of finished partners fixed it.
 - `lock[$k]@$a AND lock[$k]@$b AND busy@$c` went through all keys on every rise of `busy`, and had
-  not finished after 60 s. `Gate` skips that until the locks have overlapped once. After that it is
-  slow again; joining only the known overlaps would fix it.
+  not finished after 60 s. `Gate` skips that until the locks have overlapped once. After that it was
+  slow again, until it [joined only the known overlaps](checker-cost.md#keys).
 - The just-in-time compiler took 49% of all CPU in a 20 s replay (about 17 s), because each scratch
   access inlined its page fault. Lower inlining limits cut that to under 3 s, with the same thread
   time (14.3 s against 14.9 s, on a busy machine).

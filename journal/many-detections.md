@@ -53,7 +53,7 @@ first, the checker now has twice the samples of the ledger and the report togeth
 
 ## What is left
 
-**The other watch's p99 misses its 100 ms**, and in a sudden flood it is no better than before. It comes
+**The other watch's p99 missed its 100 ms** ([since mended](checker-cost.md#pauses)), and in a sudden flood it is no better than before. It comes
 from two kinds of spike, whose causes are not confirmed:
 
 - 400 to 500 ms in the first three seconds, while four million events arrive. A paced flood has none. The
