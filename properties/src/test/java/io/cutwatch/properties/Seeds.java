@@ -44,6 +44,8 @@ final class Seeds {
             .toArray();
     for (long seed : failed) {
       Scenario scenario = generator.apply(seed);
+      // Shrinking can take minutes, and must not hide the failure if the test times out.
+      System.err.println("seed " + seed + " fails: " + failure(property, scenario, seed));
       Scenario smallest =
           Shrinker.shrink(
               scenario,
