@@ -59,6 +59,11 @@ public final class Starts {
     return !separate && joined.reaches(timeline, end);
   }
 
+  /** As {@link Cone#reached}, for a long elimination. */
+  public long reached(Timeline timeline) {
+    return joined.reached(timeline);
+  }
+
   /** As {@link Cone#explore}, for a long elimination. */
   public boolean explore(LongConsumer found) {
     return joined.explore(found);

@@ -24,6 +24,9 @@ final class Chase {
   /** It gives up after so many turns of scanning, for each part, with no later start. */
   private static final int PATIENCE = 2;
 
+  /** It sweeps after so much effort, for each part, with no later start. */
+  private static final int SWEEP_EFFORT = 8;
+
   private static final int DROP_EFFORT = 4;
 
   private final List<StreamedIntervals> parts;
@@ -38,6 +41,7 @@ final class Chase {
   private final LongConsumer meet = this::meet;
   private int turnsLeft;
   private long latestStart;
+  private long sweepAt;
   private @Nullable StreamedIntervals starved;
 
   Chase(RunIndex run, List<StreamedIntervals> parts, Elimination elimination) {
@@ -61,19 +65,40 @@ final class Chase {
   @Nullable Intervals run() {
     Starts starts = elimination.starts();
     starved = null;
-    while (starved == null && !effort.exhausted() && !starts.isCluttered()) {
+    while (starved == null && !effort.exhausted()) {
+      if (starts.isCluttered()) {
+        elimination.keepOnlyLatestStart(parts.size());
+      }
       if (elimination.latestStart() > latestStart) {
         latestStart = elimination.latestStart();
         turnsLeft = PATIENCE * parts.size();
+        sweepAt = sweepAt == 0 ? 0 : effort.total() + (long) SWEEP_EFFORT * parts.size();
       }
-      if (turnsLeft == 0 || !starts.explore(meet)) {
+      if (effort.total() >= sweepAt) {
+        sweep(starts);
+      } else if (turnsLeft > 0 && starts.explore(meet)) {
+        turnsLeft--;
+      } else {
         break;
       }
-      turnsLeft--;
       met.forEachOrderedLong(this::dropThrough);
       met.clear();
     }
     return starved;
+  }
+
+  /** Others have searched the same cone, and it was not told whom they met. */
+  void lostTrack() {
+    sweepAt = 0;
+  }
+
+  /** Meets again whoever is in the cone. A head's end may have been read only since. */
+  private void sweep(Starts starts) {
+    for (StreamedIntervals part : parts) {
+      meet(Heard.of(part.timeline().number(), starts.reached(part.timeline())));
+    }
+    effort.spend(parts.size());
+    sweepAt = effort.total() + (long) SWEEP_EFFORT * parts.size();
   }
 
   private void meet(long point) {

@@ -38,6 +38,7 @@ final class Elimination {
       new PriorityQueue<>(Comparator.comparingLong(Intervals::end));
   private long latestStartWall = HistoryFormat.NO_WALL;
   private long latestStart;
+  private @Nullable Timeline latestStarter;
   private boolean paused;
   private boolean changed;
   private @Nullable Intervals starved;
@@ -96,6 +97,14 @@ final class Elimination {
     return starts;
   }
 
+  /** Frees memory. The next {@link #resume} adds the other starts again. */
+  void keepOnlyLatestStart(int parts) {
+    starts.clear(false, parts);
+    if (latestStarter != null) {
+      starts.add(latestStarter, latestStart);
+    }
+  }
+
   long latestStart() {
     return latestStart;
   }
@@ -116,7 +125,10 @@ final class Elimination {
     // With no head yet, any that comes will start after all that has been searched.
     long start = found ? part.start() : part.through();
     starts.add(part.timeline(), start);
-    latestStart = Math.max(latestStart, start);
+    if (start > latestStart) {
+      latestStart = start;
+      latestStarter = part.timeline();
+    }
     latestStartWall = Math.max(latestStartWall, limits.wallAt(part.timeline(), start));
     return found;
   }

@@ -77,6 +77,9 @@ final class FixedMatcher implements Matcher {
     }
     Outcome reached = elimination.resume(parts, keepUp.through());
     starved = elimination.starved();
+    if (chase != null) {
+      chase.lostTrack();
+    }
     if (reached != Outcome.INTERRUPTED || starved == null) {
       keepUp.done();
     }
@@ -94,6 +97,9 @@ final class FixedMatcher implements Matcher {
       // Dropping is put off while a part has no interval. The next step looks at the outcome.
       elimination.resume(parts, Long.MAX_VALUE);
       starved = elimination.starved();
+    if (chase != null) {
+      chase.lostTrack();
+    }
       checkedVersion = -1;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       spare.keepHeads(parts, StreamedIntervals::hasHead, watch.limits(), other);
