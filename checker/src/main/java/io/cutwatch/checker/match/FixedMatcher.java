@@ -51,7 +51,7 @@ final class FixedMatcher implements Matcher {
     }
     checkedVersion = run.version();
     keepUp.tick(nowNanos, elimination.latestStart());
-    outcome = !keepUp.isDue() && isStarvedAtOnce() ? Outcome.STARVED : eliminate();
+    outcome = isStarvedAtOnce() && !keepUp.isDue() ? Outcome.STARVED : eliminate();
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       watch.report(instance, Map.of(), parts);
       done = true;

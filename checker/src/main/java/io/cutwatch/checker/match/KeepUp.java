@@ -6,7 +6,7 @@ package io.cutwatch.checker.match;
  * drop only heads that ended a while ago, when that is cheap to show.
  */
 final class KeepUp {
-  private static final long WHILE_NANOS = 100_000_000;
+  private static final long WHILE_NANOS = 400_000_000;
 
   /** It takes a search that reaches every part. Watches differ in it, so as not to go together. */
   private static final long LEAST_REST_NANOS = 600_000_000;
