@@ -181,7 +181,11 @@ final class TrimmingHost implements Findings {
       var out = new ByteArrayOutputStream();
       maker.write(ids, out::writeBytes);
       byte[] bytes = out.toByteArray();
+      Map<Long, Long> before = base.offsets();
       base = Base.read((at, n) -> Arrays.copyOfRange(bytes, (int) at, (int) at + n), bytes.length);
+      before.forEach(
+          (id, offset) ->
+              assertThat(base.cutoff(id).offset()).as("a cut").isGreaterThanOrEqualTo(offset));
       startAtBase();
     }
     if (random.nextInt(4) == 0) {

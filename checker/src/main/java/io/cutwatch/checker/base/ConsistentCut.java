@@ -63,7 +63,8 @@ final class ConsistentCut {
     lengths.forEach(
         (history, length) -> {
           long limit = Math.max(spare.applyAsLong(history), parent.cutoff(history).time());
-          edges.put(history, new Edge(history, length, bufferBytes, limit));
+          edges.put(
+              history, new Edge(history, length, bufferBytes, limit, parent.length(history, 0)));
         });
     List<Edge> moving = new ArrayList<>(edges.values());
     for (boolean moved = true; moved; moving.removeIf(edge -> edge.stopped)) {
@@ -116,7 +117,7 @@ final class ConsistentCut {
 
   private Edge edgeOf(long history) {
     Edge edge = edges.get(history);
-    return edge != null ? edge : absent.computeIfAbsent(history, id -> new Edge(id, 0, 0, 0));
+    return edge != null ? edge : absent.computeIfAbsent(history, id -> new Edge(id, 0, 0, 0, 0));
   }
 
   /** The cut's place in one history, and the record after it. */
@@ -124,6 +125,7 @@ final class ConsistentCut {
     final Replay replay;
     final List<Edge> peers = new ArrayList<>();
     final long limit;
+    final long preludeBytes;
     String name;
     long bytes;
     long time;
@@ -140,8 +142,9 @@ final class ConsistentCut {
     boolean inHole;
     boolean ended;
 
-    Edge(long history, long length, int bufferBytes, long limit) {
+    Edge(long history, long length, int bufferBytes, long limit, long preludeBytes) {
       this.limit = limit;
+      this.preludeBytes = preludeBytes;
       replay = new Replay(source, history, length, bufferBytes);
       name = "history " + HistoryIds.format(history);
       isLost = lost.contains(history);
@@ -191,7 +194,8 @@ final class ConsistentCut {
     private boolean isSent() {
       Edge sender = sender();
       long sentAt = replay.record.sentAt();
-      if (sentAt <= sender.time) {
+      // A cut never goes back, even for a sender that was lost and has since turned up.
+      if (sentAt <= sender.time || replay.offset() <= preludeBytes) {
         return true;
       }
       if (sender.isLost && sender.exhausted) {

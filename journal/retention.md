@@ -1,0 +1,55 @@
+# Trimming history
+
+## The problem
+
+The standard load writes 4.3 MB a second to each node's store, and about half as much again to a checker's scratch file.
+A weekend is over a terabyte a node. But every answer was a pure function of whole histories, and checkpoints were only caches.
+Trimming takes that away, and must not change a match or cost a `never-held` when a node is lost.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Make checkpoints durable, and trim behind the oldest | Not built. A checkpoint is the matcher's private layout, hundreds of MB, and changes with most tunings: an upgrade would become a gap. The scratch file would also need a collector for each of its structures |
+| Cut every history at one Lamport time | Not built. It is consistent for free, but groups that never talk have clocks that drift apart, and the slowest would hold the rest back for ever |
+| Drop receives, and keep all flag changes | Not built. Simple and exact, but the standard load's locks alone change 100,000 times a second |
+| **A base: a consistent cut, a prelude for each history, and counts** | Chosen |
+
+A prelude is in the history's own format, so the index, the matchers and the verifier read it with no new code. Passing over
+the intervals that end in the cut is what re-arming a watch already did. A base depends on no checker's layout, and the scratch
+file is bounded by throwing it away: a checker starts again at each base.
+
+**Where bases live.** In the ledger's table, not beside the histories. That way copying, repair of a wiped node and the order
+"base first, then trim" all come from Raft. The price is that each base goes through the log, to every node.
+
+**Two ages.** With one base at the trim point, each checker would recheck a whole retention every time it started again. So a base is
+made close behind the live edge, and history is trimmed only when that base has grown old.
+
+**Interval numbers.** A part's number counts from the run's start, for any keys. A base stores, for each shape of part and each
+binding, the true count less what the prelude shows. A key that occurs only under `NOT` has endless values, so they share one
+count, and a key that was ever up stores its difference, by inclusion and exclusion.
+
+**Freeing the bytes.** Java cannot punch a hole. A store copies what is kept to the same offsets of a new, sparse file. That writes each
+kept byte two or three times more, and leaves the format, the checksums and repair as they were. Segment files would have changed all three.
+
+## What cannot be had
+
+A process that starts with an empty clock and raises a watched flag at once is concurrent with the whole run, and its earliest
+match is with someone's first interval. No trim is safe against that. So such a stranger is checked afterwards, and gives a gap
+unless it had heard of all that was trimmed. Holding history for every process that might yet appear would never trim at all.
+
+## Wrong guesses
+
+- **A prelude is safe to match against as it is read.** It is true only at its end. The property test found a false alarm from a checker
+  that had seen a flag's rise but not yet the records after it.
+- **A lost history stays lost.** Its bytes may turn up after the receive that referred to them was trimmed. That was a false alarm too.
+  Later, such a receive in a prelude stopped the next cut in the middle of that prelude. Only a run of eight times the usual seeds showed it.
+- **A matcher that has caught up has dropped all it can.** While one part has no interval, dropping is put off for speed. A flag that was
+  never true held everything, until the survey made the matcher drop first.
+- **Only one base is made at a time.** The ledger first kept one draft, and a new maker displaced it. Twelve minutes into a soak on an
+  overloaded machine, the second checker found the first overdue and began too. They displaced each other from then on, and a store grew from
+  49 to 256 MiB in six minutes, with no word in `status`. Drafts now race, and `status` shows a failed try. No test of short runs had shown it.
+- **Starting again at different times is enough.** At scale 1, on a machine loaded six times over, detections came up to 78 s late. The run
+  was not repeated without a retention, so the cause is not proved; but a checker now starts again only while another keeps up.
+- **A receive is in the history when it happens.** With `vector` stamps it is written at the next event, so a process whose flags never
+  change holds back the watches that name it.
