@@ -65,7 +65,8 @@ Both suspects of [the flood](many-detections.md) were removed together, so their
   are written between steps, or just before they change again. Another thread syncs, every 8 MiB.
 - Any backlog held back all events for up to 500 ms. Now it holds back only those that refer to it.
 
-A match of `ALL` over 600 processes still stops its checker for about 0.4 s, to work out 600 clocks.
+A match of `ALL` over 600 processes takes about 0.4 s, to work out 600 clocks. Other watches now get a turn
+after every 32.
 
 ## What did not help
 

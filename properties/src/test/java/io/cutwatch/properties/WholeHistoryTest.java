@@ -62,6 +62,15 @@ class WholeHistoryTest {
     agreesWithOracle(scenario, kind, 1);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aCutWhoseClocksTakeSeveralSteps(StampKind kind) {
+    Seeds.check(
+        4,
+        seed -> everyoneWaits(300, Seeds.random(seed)),
+        (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
   /** Enough processes for the checker to chase the latest start, and a match only far in. */
   @ParameterizedTest
   @EnumSource

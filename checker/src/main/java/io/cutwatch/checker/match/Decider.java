@@ -135,7 +135,7 @@ final class Decider {
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       prospects.close(known);
-      watch.report(instance, LeastBinding.of(pattern, instance, binding), parts);
+      watch.report(instance, LeastBinding.of(pattern, instance, binding), watch.startProof(parts));
       return;
     }
     long prospect = known != NULL ? known : prospects.create(instance, binding, parts.size());

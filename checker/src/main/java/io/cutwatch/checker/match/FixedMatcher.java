@@ -24,6 +24,7 @@ final class FixedMatcher implements Matcher {
   private final @Nullable Chase chase;
   private final KeepUp keepUp;
   private @Nullable Intervals starved;
+  private @Nullable Proof proof;
   private boolean done;
   private Outcome outcome = Outcome.INTERRUPTED;
   private long checkedVersion = -1;
@@ -49,14 +50,27 @@ final class FixedMatcher implements Matcher {
     if (isSettled() || !watch.hasRoom()) {
       return false;
     }
+    if (proof != null && !watch.shouldAwaitEnds(parts)) {
+      return prove(proof);
+    }
+    proof = null;
     checkedVersion = run.version();
     keepUp.tick(nowNanos, elimination.latestStart());
     outcome = isStarvedAtOnce() && !keepUp.isDue() ? Outcome.STARVED : eliminate();
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
-      watch.report(instance, Map.of(), parts);
-      done = true;
+      return prove(watch.startProof(parts));
     }
     return outcome == Outcome.INTERRUPTED;
+  }
+
+  /** Hundreds of clocks take long enough to hold up the other watches. */
+  private boolean prove(Proof begun) {
+    proof = begun.prepare() ? begun : null;
+    if (proof == null) {
+      watch.report(instance, Map.of(), begun);
+      done = true;
+    }
+    return !done;
   }
 
   /** Looks for a part with no interval, without going through them all. */
@@ -88,7 +102,8 @@ final class FixedMatcher implements Matcher {
 
   @Override
   public boolean isSettled() {
-    return done || (checkedVersion == run.version() && outcome != Outcome.INTERRUPTED);
+    return done
+        || (proof == null && checkedVersion == run.version() && outcome != Outcome.INTERRUPTED);
   }
 
   @Override
@@ -101,6 +116,7 @@ final class FixedMatcher implements Matcher {
       chase.lostTrack();
     }
       checkedVersion = -1;
+      proof = null;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       spare.keepHeads(parts, StreamedIntervals::hasHead, watch.limits(), other);
     }

@@ -27,12 +27,15 @@ public final class Proof {
 
   private final RunIndex run;
   private final Cones cones;
+  private final List<? extends Intervals> heads;
   private final List<Member> members = new ArrayList<>();
+  private final List<CutEntry> cut = new ArrayList<>();
   private boolean bound;
 
   Proof(RunIndex run, Cones cones, List<? extends Intervals> heads) {
     this.cones = cones;
     this.run = run;
+    this.heads = heads;
     expectBlocks(heads, Intervals::start);
     expectBlocks(heads, Intervals::end);
     List<Intervals> sorted = new ArrayList<>(heads);
@@ -59,6 +62,10 @@ public final class Proof {
     return index >= 0 && index < heads.size() && heads.get(index).timeline().process().equals(name);
   }
 
+  List<? extends Intervals> heads() {
+    return heads;
+  }
+
   @Nullable Map<String, Long> join() {
     if (members.size() <= MAX_FULL_CLOCKS) {
       return null;
@@ -74,16 +81,35 @@ public final class Proof {
     if (members.size() > MAX_FULL_CLOCKS) {
       return members.stream().map(member -> entry(member, Map.of())).toList();
     }
-    List<CutEntry> cut = new ArrayList<>();
-    for (int from = 0; from < members.size(); from += CLOCKS_AT_ONCE) {
-      List<Member> some = members.subList(from, Math.min(members.size(), from + CLOCKS_AT_ONCE));
-      List<Cone> pasts = some.stream().map(this::pastOf).toList();
-      searchSideBySide(pasts);
-      for (int i = 0; i < some.size(); i++) {
-        cut.add(entry(some.get(i), clockOf(List.of(some.get(i)), pasts.get(i))));
-      }
+    while (hasClocksLeft()) {
+      addClocks();
     }
     return cut;
+  }
+
+  /** Works out clocks ahead of {@link #cut}, and returns whether the effort ran out first. */
+  boolean prepare() {
+    while (hasClocksLeft()) {
+      addClocks();
+      if (run.effort().exhausted()) {
+        return hasClocksLeft();
+      }
+    }
+    return false;
+  }
+
+  private boolean hasClocksLeft() {
+    return members.size() <= MAX_FULL_CLOCKS && cut.size() < members.size();
+  }
+
+  private void addClocks() {
+    List<Member> some =
+        members.subList(cut.size(), Math.min(members.size(), cut.size() + CLOCKS_AT_ONCE));
+    List<Cone> pasts = some.stream().map(this::pastOf).toList();
+    searchSideBySide(pasts);
+    for (int i = 0; i < some.size(); i++) {
+      cut.add(entry(some.get(i), clockOf(List.of(some.get(i)), pasts.get(i))));
+    }
   }
 
   private Cone pastOf(Member member) {

@@ -105,9 +105,13 @@ final class WatchContext {
         && (!head.isSearchedWhole() || supply.unreadBytes() > 0 || supply.isAwaited());
   }
 
-  void report(Instance instance, Map<String, String> bindings, List<? extends Intervals> heads) {
+  /** The heads must stay as they are until it is reported. */
+  Proof startProof(List<? extends Intervals> heads) {
+    return new Proof(run, handoffs.cones(), heads);
+  }
+
+  void report(Instance instance, Map<String, String> bindings, Proof proof) {
     run.effort().spend(DETECTION_EFFORT);
-    Proof proof = new Proof(run, handoffs.cones(), heads);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     detected.add(instance.idHigh(), instance.idLow());
@@ -119,7 +123,7 @@ final class WatchContext {
             cut,
             join,
             Proof.overlapOnWallClock(cut),
-            gapsBefore(heads));
+            gapsBefore(proof.heads()));
     findings.detected(origin().amend(found, instance));
   }
 
