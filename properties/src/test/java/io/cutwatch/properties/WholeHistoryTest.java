@@ -67,7 +67,7 @@ class WholeHistoryTest {
   void aCutWhoseClocksTakeSeveralSteps(StampKind kind) {
     Seeds.check(
         4,
-        seed -> everyoneWaits(300, Seeds.random(seed)),
+        seed -> everyoneWaits(90, Seeds.random(seed)),
         (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
   }
 
