@@ -1,7 +1,8 @@
 # The ledger: Ratis, and what had to be built around it
 
 All figures are from one 32-core machine that was busy with other work, so they are noisy.
-`LedgerMeasurement` in the ledger's tests gives those that name no other source.
+`LedgerMeasurement` in the ledger's tests gives those that name no other source. gRPC has since been
+[replaced](ledger-transport.md).
 
 ## Lost disks
 
@@ -31,7 +32,7 @@ on an old address would answer the lost member's appends, and be counted twice.
   and change time of an empty file, which no copy reproduces. A copy waits for all voters.
 - What remains is that case with a rollback below the file system. `docs/ledger.md` states it.
 - Founding needs every founder, since a majority of empty disks is exactly the trial above.
-- `RecipientCheck` refuses Raft messages for another identity.
+- `RaftAnswers` refuses Raft messages for another identity.
 
 **Wrong guess.** A node whose Raft server stopped three times running gave up its identity. On a full disk
 (a small tmpfs) that threw away a good copy. Failures now count only while the disk has room.
