@@ -10,6 +10,7 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.post.PostOffice;
+import io.cutwatch.store.StoreStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,7 +39,7 @@ public final class Oversight {
     int cores = Runtime.getRuntime().availableProcessors();
     spreader =
         new Spreader(
-            ledger, plans, new Spreader.Gauges(cores, this::histories, checkers::lagBytes));
+            ledger, plans, new Spreader.Gauges(cores, this::histories, this::backlogBytes));
   }
 
   /** The checking that this node should be doing for a run. Any thread may ask. */
@@ -56,6 +57,13 @@ public final class Oversight {
             .map(NodeHealth.Checking::job)
             .toList();
     spreader.review(behind, survey, nowNanos);
+  }
+
+  /** After an outage a checker's own lag rises, though it is gaining, as the rest comes in. */
+  private long backlogBytes(Job job) {
+    StoreStatus store = histories.status();
+    long spooled = store.hosts().stream().mapToLong(StoreStatus.Host::unconfirmedBytes).sum();
+    return checkers.lagBytes(job) + store.missingBytes() + spooled;
   }
 
   /** The racer of a whole run has them all. Otherwise this node's part is scaled up. */

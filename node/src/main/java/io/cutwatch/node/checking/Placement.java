@@ -54,9 +54,11 @@ public final class Placement {
     return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
-  /** Whether a node must check a run, given how the nodes ahead of it are doing. */
-  static boolean mustCheck(List<Standing> ahead) {
-    return Collections.frequency(ahead, Standing.KEEPING_UP) < RACERS
-        && ahead.size() - Collections.frequency(ahead, Standing.DOWN) < MAX_CHECKERS;
+  /** Whether a node must do a job, given how the nodes ahead of it are doing. */
+  static boolean mustCheck(Job job, List<Standing> ahead) {
+    int keepingUp = Collections.frequency(ahead, Standing.KEEPING_UP);
+    // Lanes that are all behind wait for the same indexers, which one more would slow further.
+    int most = job.isLane() && keepingUp == 0 ? RACERS : MAX_CHECKERS;
+    return keepingUp < RACERS && ahead.size() - Collections.frequency(ahead, Standing.DOWN) < most;
   }
 }

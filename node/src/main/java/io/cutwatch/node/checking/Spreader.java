@@ -29,28 +29,32 @@ final class Spreader {
   /** A keyed lane has two racers, and stores, indexers and other lanes need as much again. */
   private static final int CORES_PER_LANE = 4;
 
-  /** A lag that does not shrink in this time is not that of a cold start or a fault. */
-  private static final long LOSING_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long READING_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** A backlog that rises so often in a row is not that of a cold start or a fault. */
+  private static final int LOSING_RISES = 2;
 
   /** While processes are still starting, one raise would soon be followed by the next. */
   private static final long SETTLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private record Reading(long value, long nanos) {}
 
+  private record Trend(Reading last, int rises) {}
+
   /**
    * What this node knows by itself.
    *
    * @param cores its own; other nodes are taken to have as many
    * @param histories by run, about how many there are in the whole cluster
-   * @param lagBytes of one of its checkers
+   * @param backlogBytes what one of its checkers has yet to check, wherever that is
    */
-  record Gauges(int cores, ToIntFunction<Run> histories, ToLongFunction<Job> lagBytes) {}
+  record Gauges(int cores, ToIntFunction<Run> histories, ToLongFunction<Job> backlogBytes) {}
 
   private final Ledger ledger;
   private final Plans plans;
   private final Gauges gauges;
   private Map<String, Reading> sizes = Map.of();
-  private Map<Job, Reading> lags = Map.of();
+  private Map<Job, Trend> lags = Map.of();
 
   Spreader(Ledger ledger, Plans plans, Gauges gauges) {
     this.ledger = ledger;
@@ -61,7 +65,7 @@ final class Spreader {
   /** {@code behind} are this node's checkers that are behind. */
   void review(List<Job> behind, Survey survey, long nowNanos) {
     Map<String, Reading> newSizes = new HashMap<>();
-    Map<Job, Reading> newLags = new HashMap<>();
+    Map<Job, Trend> newLags = new HashMap<>();
     int most =
         Math.min(Run.MAX_SPREAD, Math.max(2, plans.nodes() * gauges.cores() / CORES_PER_LANE));
     for (Run run : ledger.view().runs()) {
@@ -121,15 +125,15 @@ final class Spreader {
         && survey.standings(job, racers).stream().allMatch(Placement.Standing.BEHIND::equals);
   }
 
-  private boolean isLosing(Job job, Map<Job, Reading> newLags, long nowNanos) {
-    Reading last = lags.get(job);
-    if (last != null && nowNanos - last.nanos() < LOSING_NANOS) {
-      newLags.put(job, last);
-      return false;
+  private boolean isLosing(Job job, Map<Job, Trend> newLags, long nowNanos) {
+    Trend trend = lags.get(job);
+    if (trend == null || nowNanos - trend.last().nanos() >= READING_NANOS) {
+      var reading = new Reading(gauges.backlogBytes().applyAsLong(job), nowNanos);
+      int rises = trend != null && reading.value() > trend.last().value() ? trend.rises() + 1 : 0;
+      trend = new Trend(reading, rises);
     }
-    long lagBytes = gauges.lagBytes().applyAsLong(job);
-    newLags.put(job, new Reading(lagBytes, nowNanos));
-    return last != null && last.value() > 0 && lagBytes > last.value();
+    newLags.put(job, trend);
+    return trend.rises() >= LOSING_RISES;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it fails, a later review asks again.

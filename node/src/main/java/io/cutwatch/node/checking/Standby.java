@@ -127,7 +127,7 @@ final class Standby {
     if (Collections.frequency(standings, Standing.KEEPING_UP) < Placement.RACERS) {
       standings = survey.standings(job, ahead);
     }
-    boolean needed = Placement.mustCheck(standings);
+    boolean needed = Placement.mustCheck(job, standings);
     boolean covered = Collections.frequency(standings, Standing.KEEPING_UP) >= Placement.RACERS;
     long stepInNanos = standings.contains(Standing.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
     return switch (last.role()) {
@@ -150,14 +150,19 @@ final class Standby {
         .toList();
   }
 
-  /** One that cannot keep up itself would only take the processor from its heirs. */
+  /**
+   * Its heirs start from nothing, so it is the best there is even while it is behind. But one that
+   * has been outgrown several times over would then only take the processor from them.
+   */
   private Decision judgeOutdated(
       Job job, Decision last, List<Job> heirs, Plan plan, Survey survey, long nowNanos) {
     boolean covered =
         heirs.stream()
             .allMatch(
                 heir -> survey.standings(heir, plan.racers(heir)).contains(Standing.KEEPING_UP));
-    boolean useful = survey.standings(job, List.of(self)).contains(Standing.KEEPING_UP);
+    boolean useful =
+        plan.split().spread() <= 2 * job.spread()
+            || survey.standings(job, List.of(self)).contains(Standing.KEEPING_UP);
     long delayNanos = covered ? HAND_OVER_NANOS : STEP_OUT_NANOS;
     return move(last, Role.HANDING_OVER, covered || !useful, Role.WATCHING, delayNanos, nowNanos);
   }

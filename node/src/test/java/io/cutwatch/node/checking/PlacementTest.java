@@ -127,11 +127,26 @@ class PlacementTest {
   }
 
   @Test
-  void anOldSplitThatCannotKeepUpMakesWay() {
+  void anOldSplitThatCannotKeepUpMakesWayOnlyOnceItIsFarOutgrown() {
     pass(1);
-    raise(3);
+    raise(2);
     behind = (node, job) -> true;
+    assertThat(checkersAfter(600)).containsExactly(0, 1);
+    raise(4);
     assertThat(checkersAfter(20)).isEmpty();
+  }
+
+  @Test
+  void aLaneThatIsBehindEverywhereGetsNoThirdRacerUnlessOneIsDown() {
+    raise(2);
+    Job lane = plan().split().jobs().get(0);
+    List<Address> ranking = plan().ranking(lane);
+    behind = (node, job) -> true;
+    pass(60);
+    assertThat(jobs(ranking.get(2))).doesNotContain(lane);
+    down.add(ranking.get(0));
+    pass(2);
+    assertThat(jobs(ranking.get(2))).contains(lane);
   }
 
   @Test
@@ -166,6 +181,8 @@ class PlacementTest {
     assertThat(run().spread()).isEqualTo(1);
     behind = (node, job) -> true;
     pass(25);
+    assertThat(run().spread()).isEqualTo(1);
+    pass(20);
     assertThat(run().spread()).isEqualTo(2);
     pass(300);
     assertThat(run().spread()).isEqualTo(8);
