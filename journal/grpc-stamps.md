@@ -36,5 +36,16 @@ Measured with `adapters/benchmark grpc` on a shared, overloaded machine (µs, th
 | gRPC, whole stream of one message and echo | 312, 432, 432 | 1504, 1465, 1688 | 1615, 1409, 1367 |
 
 Envelopes are lost in the noise. Notices are not: a stream that carries one message makes three calls
-in place of one. Long streams pay that once. Not tried: remembering a server's agreement for each
-connection, which would save the first notice, and leaving out the second when the stamp is unchanged.
+in place of one. Long streams pay that once.
+
+## Short streams
+
+| Option | Outcome |
+| --- | --- |
+| Remember a server's agreement for each connection | Dropped on paper: behind a proxy, one connection reaches servers that cannot open envelopes. |
+| Send bare whatever has the last stamp, and skip that notice | Dropped on paper: the server could not tell it from a step whose notice was refused, and must count those. |
+| **Hold a new stream for 100 µs. If it is half-closed by then with equal stamps, its headers say that they cover all of it** | Chosen. Servers of 0.1.0 already understand that header. |
+
+The stamps must be equal, or the server would hear of a later step too early and miss an overlap. On a quiet machine, a stream
+that is half-closed at once takes 428, 495 and 481 µs with `direct`, against 350, 375 and 400 without the adapter. One that waits for its
+echo still needs both notices: 1,472, 1,454 and 1,538 µs, against 559, 541 and 534.

@@ -3,8 +3,8 @@
 ## Problem
 
 JMH put a send and a receive at about 7 and 25 ns. Yet on the standard load the probe raised the service's CPU by 1.7 to 2.1
-cores, 1.1 µs a message, and the whole debugger may use two. The aim was 0.4 core. **It was not reached:** the probe's own
-share fell by a third, to what would be about 0.6 core at scale 1, and the rise has other parts besides.
+cores, 1.1 µs a message, and the whole debugger may use two. The aim was 0.4 core. **It was not reached.** The library costs about 0.5
+core once it is compiled. `soak` on one machine shows two or three times that, for reasons under [the rest of the rise](#the-rest-of-the-rise).
 
 ## Where it went
 
@@ -57,15 +57,80 @@ Wrong guesses:
 
 ## The rest of the rise
 
-`soak`'s own figure could not show the gain on that machine. At scale 0.2, over three pairs, it was 0.20 core before (0.16 to 0.27),
-and 0.07 (0.06 to 0.37) and 0.32 (0.16 to 0.57) after. It also holds two things that are not the cost of a call:
+After those changes `soak` still gave 0.8 to 1.7 cores, and runs that follow each other differ by too much to say why. Two measurements did.
 
-- The quick compiler is still at work 8 s after the start, on paths as rare as a block's end. In the window its thread had 1.3 to 2.7%
-  of the service thread's samples more with the library. A longer `--warm-up` should remove that.
-- The nodes are busy only in the runs with the library, and share the machine's caches. In one pair the samples grew by 16% in all, but
-  by only 6% against unchanged code. Other work on the machine may explain that as well.
+**Copies of the service at the same time** (`experiments/side-by-side`, scale 0.1, one run on a shared machine). Each figure is the difference
+from a copy with no library, in cores at scale 1, with the compiler thread's CPU in brackets. The last row has the changes of the next section.
 
-A worker's first answer to `sample` loads and compiles code, and that fell inside both windows. It now comes in the warm-up.
+| copy | 8 to 13 s | 13 to 28 s | 28 to 68 s | 68 to 128 s |
+| --- | --- | --- | --- | --- |
+| no library again | 0.12 (0.02) | 0.06 (0.03) | 0.07 (0.02) | 0.00 (0.00) |
+| a probe that only leaves room for 16 bytes | 0.22 (0.02) | 0.11 (0.02) | 0.05 (0.02) | 0.11 (0.01) |
+| the probe of 0.1.0 | 1.13 (0.32) | 0.71 (0.23) | 0.51 (0.07) | 0.47 (0.03) |
+| the present probe | 0.95 (0.20) | 0.66 (0.16) | 0.57 (0.09) | 0.51 (0.03) |
+
+`soak` measured from 8 to 13 s. A method that runs once or thrice a second is compiled after its 30th call, and waking the compiler for even
+14 bytes took about 0.7 ms. Lower thresholds only moved the peak: at 7, 11 and 15 calls that window held 0.37, 0.31 and 0.39 core of
+compiling, against 0.15 at 30, and even at 2 it held 0.2 (with the older probe), as a quiet process ends its first blocks only then. So the thresholds
+stay, and a long soak measures longer pairs. The compiler's time is still counted.
+
+**A control beside `soak`.** Thirty workers with no library ran throughout six soaks at scale 1 on an otherwise quiet machine. In the
+eight pairs in which the machine did not wait for its host, they needed 2 to 9% more CPU (median 7%) while the soak ran with the library. The service
+takes about 12 cores, so that is about 0.8 of those pairs' rise of 1.1 to 1.7. It is the price of sharing the machine with busy nodes and a shipper,
+which took 2.5 to 2.7 cores. The guess was that they share physical cores. But three busy `sha256sum`s, switched on and off every 3 s beside the service alone, moved it only
+from 11.2 to 11.3 cores (means of five windows each, which ranged from 10.7 to 12.0). What the nodes take from it (caches, wake-ups, the host's time for their syncs) was not found.
+
+That is a real cost of running everything on one machine, so it stays in the figure. Pinning the service to fewer cores might shrink the
+difference, but by slowing the run without the library, so it was not tried.
+
+Those six soaks (`--seconds 12 --pairs 2`) alternated the code before and after this work, and do not tell them apart: the rise was 1.61, 1.71 and 1.28 before, and 1.39, 1.66 and 1.52 after.
+
+The service's own loop also stayed in the interpreter for minutes, with or without the library. Its body is now a method that is compiled at once.
+
+## A second attempt at the calls
+
+By instruction, the largest single costs were the first store to the spool's page (about 0.03 core) and the peer table's length and slot (0.02 each). Each design
+ran beside the probe of 0.1.0. The first column is the samples in the receive's methods, in cores at scale 1, where 0.1.0 had 0.29 to 0.32.
+
+| design | receive's samples | the whole process | kept |
+| --- | --- | --- | --- |
+| the spool's stores inlined through a `VarHandle` | 0.28 | no change beyond noise | yes |
+| the whole receive in one method, and the lock in the probe's object | 0.25 | the same | no |
+| a channel that remembers its peer, to skip the table | 0.27, and 0.03 more in sends | the same | no |
+| reading every object and both pages first, so that misses overlap | 0.31 | the same | no |
+| a short record that may cross a block's end, so that the long way is not compiled | | 0.1 to 0.15 less from 8 to 13 s | yes |
+
+The wrong guess was that some of these misses could be hidden: the samples only moved. A tick runs about 16,000 of the quick compiler's instructions in the probe by
+a rough count, and touches two spool pages whatever the design.
+
+For hot loops, versions were loaded side by side in one JVM and timed in turns of 2,048 calls. Medians, in ns, of three copies each:
+
+| a receive, in order of change | before | after | kept |
+| --- | --- | --- | --- |
+| a repeat of the last stamp skips the hash and the lock | 26.4-26.7 | 27.8-29.1 | yes, for the closed loop |
+| the check under the lock, to overlap its latency | 21.8-22.7 | 22.5-22.9 | no |
+| `xchg` in place of `cmpxchg` | 25.1-27.5 | 23.3-23.9 | yes |
+| that, and both varints encoded in one word at once | 24.5-25.1 | 22.5-22.9 | yes |
+
+Leaving out the lock, the hash, the commit or the varints altogether saved about 2 ns each, so there is no one cost left to remove.
+
+In the closed loop with eight requests in a write, 16 more bytes alone lose 0.1 to 1.0%. Messages made back to back have equal stamps. Finding a repeat in the peer table without
+the lock lost 2.6 to 3.5%, against 2.4 to 3.8% before. Remembering the last stamp at both ends, so that neither hashes it again, lost 1.8 to 2.3% against 3.0 to 4.0%.
+
+Those were all on the shared machine. A quiet one, with the versions in turn, three runs each, confirmed less, and showed a loss that the shared one could not:
+
+| | before | after |
+| --- | --- | --- |
+| send, ns | 7.8, 8.4, 7.6 | 4.8, 4.9, 5.7 |
+| receive | 32.3, 31.3, 29.5 | 28.7, 24.5, 26.7 |
+| flag change | 52.4, 51.4, 49.2 | 58.7, 57.1, 58.3 |
+| keyed change | 63.1, 67.2, 62.8 | 66.1, 67.5, 66.9 |
+| closed loop, eight in a write, no shipper | 3.5, 4.1, 3.9% | 3.0, 3.8, 2.9% |
+| the same with a shipper and a node | 3.5, 3.9, 3.9% | 2.5, 3.8, 3.5% |
+| 25 cold receives, µs (one run) | 4.4 | 5.4 |
+
+Messages outnumber flag changes twelve to one in the standard load, so the change stays. The cause of the slower flag change was not found: undoing `xchg`, the `VarHandle` or the paired
+varints made no difference that the shared machine could show. Nor did it show the slower cold receives, either in that benchmark or in the service.
 
 ## Memory
 

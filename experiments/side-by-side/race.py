@@ -5,7 +5,7 @@ usage: race.py SCALE SECONDS,SECONDS,... NAME=none|PROBE_CLASS_PATH ...
 
 For each window between two of the given times, it prints the first copy's CPU and each other's
 difference from it, in cores at scale 1, with the compilers' part in brackets. Whatever else the
-machine does falls on all copies alike, so equal ones differ by less than 0.1 core.
+machine does falls on all copies alike, so equal ones differ by about 0.1 core at most.
 Build with ./cutwatch first. No node runs: a loop reads and releases the spools every 10 ms.
 """
 
