@@ -28,7 +28,7 @@ late in the run. Then `LedgerMeasurement latency`, in turn.
 | first commit after the leader is paused: p50; worst | 0.4 s; 0.58 s in 72 trials, and 0.96 s in 45 others | 0.35 s; 0.99 s in 186 trials |
 | the same after it is killed: p50; worst, in 45 trials | 0.46 to 0.59 s; 6.9 s, once | 0.40 to 0.50 s; 0.84 s |
 
-The price is about 700 lines of our own, and a thread for each connection. In return, three workarounds went:
+The price is about 900 lines of our own, and a thread for each connection. In return, three workarounds went:
 resetting gRPC's back-off, handing the port between two servers, and an interceptor. A follower now takes one
 batch at a time under a lock, which also covers a batch that is sent again while the first is being synced.
 

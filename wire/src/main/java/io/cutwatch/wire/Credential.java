@@ -12,7 +12,6 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -33,7 +32,6 @@ public final class Credential {
 
   static final String ALIAS = "cutwatch";
 
-  private final KeyManager keyManager;
   private final X509ExtendedTrustManager trustManager;
   private final SSLContext sslContext;
 
@@ -41,7 +39,6 @@ public final class Credential {
       throws GeneralSecurityException, IOException {
     KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
     keyManagers.init(keys, PASSWORD.toCharArray());
-    keyManager = keyManagers.getKeyManagers()[0];
 
     KeyStore anchors = KeyStore.getInstance("PKCS12");
     anchors.load(null, null);
@@ -51,7 +48,7 @@ public final class Credential {
     trustManager = new AnyHostName((X509TrustManager) trustManagers.getTrustManagers()[0]);
 
     sslContext = SSLContext.getInstance("TLSv1.3");
-    sslContext.init(new KeyManager[] {keyManager}, new TrustManager[] {trustManager}, null);
+    sslContext.init(keyManagers.getKeyManagers(), new TrustManager[] {trustManager}, null);
   }
 
   /** Writes a new credential that only its owner can read. Refuses to replace a file. */
@@ -85,10 +82,6 @@ public final class Credential {
 
   public SSLContext sslContext() {
     return sslContext;
-  }
-
-  public KeyManager keyManager() {
-    return keyManager;
   }
 
   public X509ExtendedTrustManager trustManager() {
