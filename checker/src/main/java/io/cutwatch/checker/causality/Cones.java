@@ -2,7 +2,13 @@ package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The cones of the last few points asked about. Proposing, deciding and proving a match all ask
@@ -10,6 +16,7 @@ import java.util.function.Supplier;
  */
 public final class Cones {
   public static final int KEPT = 6;
+  public static final int PREPARED = 256;
 
   private final Supplier<Cone> maker;
 
@@ -17,6 +24,9 @@ public final class Cones {
   private final Cone[] cones = new Cone[KEPT];
 
   private final long[] points = new long[KEPT];
+
+  /** The last used last. */
+  private final Map<Long, Cone> prepared = new LinkedHashMap<>(16, 0.75f, true);
 
   public Cones(Supplier<Cone> maker) {
     this.maker = maker;
@@ -27,9 +37,42 @@ public final class Cones {
     return maker.get();
   }
 
+  /** As {@link #of}, but it is kept until {@link #PREPARED} others have been prepared. */
+  public Cone prepare(Timeline timeline, long time) {
+    long point = Heard.of(timeline.number(), time);
+    Cone cone = prepared.get(point);
+    if (cone == null) {
+      cone = create();
+      cone.add(timeline, time);
+      prepared.put(point, cone);
+      if (prepared.size() > PREPARED) {
+        prepared.remove(prepared.keySet().iterator().next());
+      }
+    }
+    return cone;
+  }
+
+  /** Searches each cone above its floor, which may rise meanwhile, in the same round trips. */
+  public static void searchSideBySide(Collection<Cone> cones, ToLongFunction<Cone> floor) {
+    Collection<Cone> searching = cones;
+    while (!searching.isEmpty()) {
+      List<Cone> started = new ArrayList<>();
+      for (Cone cone : searching) {
+        if (cone.startSearch(floor.applyAsLong(cone))) {
+          started.add(cone);
+        }
+      }
+      started.forEach(Cone::endSearch);
+      searching = started;
+    }
+  }
+
   /** Good until a few other points have been asked for. Add nothing to it. */
   public Cone of(Timeline timeline, long time) {
     long point = Heard.of(timeline.number(), time);
+    if (!prepared.isEmpty() && prepared.containsKey(point)) {
+      return prepared.get(point);
+    }
     int at = 0;
     while (at < KEPT - 1 && cones[at] != null && points[at] != point) {
       at++;

@@ -9,11 +9,11 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.letters.Topic;
 import io.cutwatch.checker.scratch.Loader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +34,12 @@ final class AskedCone implements Cone {
   private final Asker asker;
   private final Stretches unscanned = new Stretches();
   private final List<Shortfall> shortfalls = new ArrayList<>();
-  private final IntArrayList touched = new IntArrayList();
   private final IntArrayList further = new IntArrayList();
 
   /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
-  private long[] reached = {};
+  private final Long2LongHashMap reached = new Long2LongHashMap(0);
 
-  private long[] queued = {};
+  private final Long2LongHashMap queued = new Long2LongHashMap(0);
   private final BitSet pointsOn = new BitSet();
   private long newestPoint;
   private int roundSize = FIRST_ROUND;
@@ -57,11 +56,8 @@ final class AskedCone implements Cone {
 
   @Override
   public void clear() {
-    for (int i = 0; i < touched.size(); i++) {
-      reached[touched.getInt(i)] = 0;
-      queued[touched.getInt(i)] = 0;
-    }
-    touched.clear();
+    reached.clear();
+    queued.clear();
     pointsOn.clear();
     unscanned.clear();
     shortfalls.clear();
@@ -129,7 +125,7 @@ final class AskedCone implements Cone {
 
   @Override
   public long reached(Timeline timeline) {
-    return timeline.number() < reached.length ? reached[timeline.number()] : 0;
+    return reached.get(timeline.number());
   }
 
   @Override
@@ -138,7 +134,8 @@ final class AskedCone implements Cone {
     while (unscanned.topNewest() > 0) {
       scanRound(0, found -> {});
     }
-    List<Timeline> timelines = touched.stream().map(run::numbered).toList();
+    List<Timeline> timelines =
+        reached.keySet().stream().map(number -> run.numbered(number.intValue())).toList();
     // The caller goes by what the lane knows of them.
     timelines.stream().filter(each -> reached(each) > each.known()).forEach(run::await);
     return timelines;
@@ -157,24 +154,18 @@ final class AskedCone implements Cone {
   }
 
   private boolean reach(int timeline, long time) {
-    if (timeline >= reached.length) {
-      reached = Arrays.copyOf(reached, run.all().size());
-      queued = Arrays.copyOf(queued, reached.length);
+    boolean later = time > reached.get(timeline);
+    if (later) {
+      reached.put(timeline, time);
     }
-    if (time <= reached[timeline]) {
-      return false;
-    }
-    if (reached[timeline] == 0) {
-      touched.addInt(timeline);
-    }
-    reached[timeline] = time;
-    return true;
+    return later;
   }
 
   private void enqueue(int timeline, long time) {
-    if (time > queued[timeline]) {
-      unscanned.add(timeline, queued[timeline], time);
-      queued[timeline] = time;
+    long before = queued.get(timeline);
+    if (time > before) {
+      unscanned.add(timeline, before, time);
+      queued.put(timeline, time);
     }
   }
 
@@ -197,7 +188,7 @@ final class AskedCone implements Cone {
   public void endSearch() {
     asker.await();
     // Several nodes may have heard from one sender, and that makes one stretch.
-    further.forEachInt(timeline -> enqueue(timeline, reached[timeline]));
+    further.forEachInt(timeline -> enqueue(timeline, reached.get(timeline)));
     further.clear();
   }
 

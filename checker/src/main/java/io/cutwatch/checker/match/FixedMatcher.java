@@ -112,9 +112,9 @@ final class FixedMatcher implements Matcher {
       // Dropping is put off while a part has no interval. The next step looks at the outcome.
       elimination.resume(parts, Long.MAX_VALUE);
       starved = elimination.starved();
-    if (chase != null) {
-      chase.lostTrack();
-    }
+      if (chase != null) {
+        chase.lostTrack();
+      }
       checkedVersion = -1;
       proof = null;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();

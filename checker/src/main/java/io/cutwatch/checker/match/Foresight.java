@@ -2,34 +2,37 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Handoff;
 import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Key;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 
 /**
  * In a lane every question about causes is a round trip. So before a batch of changes is taken,
- * this guesses what each rise will be asked, which is whether it follows the latest ends on its
+ * this guesses what each rise will be asked, which is whether it follows the latest holders of its
  * key, and asks all of that together. A wrong guess only costs time.
  */
 final class Foresight {
-  /** Gives the {@link Heard points} at which a key's latest holders let go, as far as taken. */
-  interface Ends {
-    void forEach(int flag, Key key, LongConsumer action);
+  private static final int MAX_HOLDS = 4;
+
+  /** An interval of one flag and key. Its end is 0 while it is open. */
+  record Hold(Timeline holder, long start, long end) {}
+
+  /** A key's latest holds, as far as changes have been taken. */
+  interface Holds {
+    List<Hold> of(int flag, Key key);
   }
 
   private record FlagKey(int flag, Key key) {}
 
-  private final RunIndex run;
   private final Handoffs handoffs;
+  private final Suspects suspects;
+  private final Map<FlagKey, List<Hold>> holdsByKey = new HashMap<>();
   private final List<Handoff> coming = new ArrayList<>();
-  private final Map<FlagKey, Change> latest = new HashMap<>();
+  private final List<Hold> formerHolds = new ArrayList<>();
   private long[] found = {};
 
   /** The newcomer's questions. */
@@ -38,39 +41,65 @@ final class Foresight {
   private int end;
 
   Foresight(WatchContext watch) {
-    run = watch.run();
     handoffs = watch.handoffs();
+    suspects = new Suspects(watch.run(), handoffs.cones());
   }
 
   /** {@code contested} are the flags whose holders are looked up by key. */
-  void prepare(List<Change> changes, BitSet contested, Ends ends) {
+  void prepare(List<Change> changes, BitSet contested, Holds taken) {
     if (!handoffs.needsNotice()) {
       return;
     }
     coming.clear();
-    latest.clear();
+    formerHolds.clear();
+    holdsByKey.clear();
     int[] flags = contested.stream().toArray();
     for (Change change : changes) {
-      for (int i = 0; change.raises() && i < flags.length; i++) {
-        Change before = latest.get(new FlagKey(flags[i], change.key()));
-        if (before == null) {
-          ends.forEach(flags[i], change.key(), point -> expect(change, point));
-        } else if (!before.raises()) {
-          expect(change, Heard.of(before.process().number(), before.time()));
+      for (int flag : flags) {
+        if (change.raises() || flag == change.flag()) {
+          play(
+              change,
+              flag,
+              holdsByKey.computeIfAbsent(
+                  new FlagKey(flag, change.key()),
+                  key -> new ArrayList<>(taken.of(key.flag, key.key))));
         }
       }
-      latest.put(new FlagKey(change.flag(), change.key()), change);
     }
     found = handoffs.foresee(coming);
+    for (int i = 0; i < found.length; i++) {
+      if (found[i] == 0) {
+        suspects.add(coming.get(i).from(), coming.get(i).time(), formerHolds.get(i));
+      }
+    }
+    suspects.search();
     first = 0;
     end = 0;
   }
 
-  private void expect(Change rise, long point) {
-    Timeline holder = run.numbered(Heard.timeline(point));
-    long time = Heard.time(point);
-    if (holder != rise.process() && time > 0 && time < rise.time()) {
-      coming.add(new Handoff(rise.process(), rise.time(), holder, time));
+  private void play(Change change, int flag, List<Hold> holds) {
+    Timeline process = change.process();
+    if (!change.raises()) {
+      holds.replaceAll(
+          hold -> hold.holder == process ? new Hold(process, hold.start, change.time()) : hold);
+      return;
+    }
+    boolean overlaps = false;
+    for (Hold hold : holds) {
+      if (hold.holder != process && hold.end > 0 && hold.end < change.time()) {
+        coming.add(new Handoff(process, change.time(), hold.holder, hold.end));
+        formerHolds.add(hold);
+      } else if (hold.holder != process) {
+        overlaps = true;
+        suspects.add(process, change.time(), hold);
+      }
+    }
+    if (flag == change.flag()) {
+      if (!overlaps || holds.size() >= MAX_HOLDS) {
+        holds.clear();
+      }
+      holds.removeIf(hold -> hold.holder == process);
+      holds.add(new Hold(process, change.time(), 0));
     }
   }
 

@@ -61,14 +61,16 @@ final class KeyIndex {
     prefetch.follow(Turns.NOTES);
     prefetch.load(0);
     prefetch.load(Turns.CHUNK_WORDS - 1);
-    foresight.prepare(changes, contested, this::forEachLatestEnd);
+    foresight.prepare(changes, contested, this::latestHolds);
   }
 
-  private void forEachLatestEnd(int flag, Key key, LongConsumer action) {
+  private List<Foresight.Hold> latestHolds(int flag, Key key) {
     long group = groups.find(flag, key);
-    if (group != NULL && !turns.giveLatestEnd(group, action)) {
-      succession.forEachLatestEnd(group, action);
+    if (group == NULL) {
+      return List.of();
     }
+    Foresight.Hold turn = turns.latest(group);
+    return turn != null ? List.of(turn) : succession.latestHolds(group);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */

@@ -123,18 +123,8 @@ public final class Proof {
 
   /** In a lane, does most of the searching that the clocks need in a few round trips. */
   private void searchSideBySide(List<Cone> pasts) {
-    List<Cone> searching = pasts.stream().filter(Cone::searchesInRounds).toList();
-    List<Cone> searched = searching;
-    while (!searching.isEmpty()) {
-      List<Cone> started = new ArrayList<>();
-      for (Cone past : searching) {
-        if (past.startSearch(floorOf(past))) {
-          started.add(past);
-        }
-      }
-      started.forEach(Cone::endSearch);
-      searching = started;
-    }
+    List<Cone> searched = pasts.stream().filter(Cone::searchesInRounds).toList();
+    Cones.searchSideBySide(searched, this::floorOf);
     List<Intervals> heads = members.stream().map(Member::head).toList();
     searched.forEach(past -> expectBlocks(heads, head -> past.reached(head.timeline())));
   }

@@ -2,9 +2,10 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
@@ -94,13 +95,19 @@ final class Succession {
             && senseInWhichItIsOver(only) == BY_CAUSE);
   }
 
-  /** Gives the {@link Heard points} at which a few of the active tracks last changed. */
-  void forEachLatestEnd(long group, LongConsumer action) {
+  /** The last intervals of a few of the active tracks. */
+  List<Foresight.Hold> latestHolds(long group) {
+    List<Foresight.Hold> holds = new ArrayList<>(FEW);
     long active = groups.holders(group) == 0 ? NULL : scratch.get(word(group, FIRST_ACTIVE));
-    for (int left = FEW; left > 0 && active != NULL && active != END; left--) {
-      action.accept(Heard.of(tracks.timeline(active).number(), tracks.lastTime(active)));
-      active = scratch.get(active + Tracks.SUCCESSION);
+    for (;
+        holds.size() < FEW && active != NULL && active != END;
+        active = scratch.get(active + Tracks.SUCCESSION)) {
+      boolean up = tracks.isUp(active);
+      long start = tracks.time(active, tracks.count(active) - (up ? 1 : 2));
+      holds.add(
+          new Foresight.Hold(tracks.timeline(active), start, up ? 0 : tracks.lastTime(active)));
     }
+    return holds;
   }
 
   /** Every other holder of the track's key went down before this start of it. */

@@ -11,8 +11,8 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The intervals of a key whose holders are taking strict turns, before they go into tracks.
@@ -95,14 +95,15 @@ final class Turns {
     return true;
   }
 
-  /** Gives the {@link Heard point} at which the latest turn ended. False if there is no turn. */
-  boolean giveLatestEnd(long group, LongConsumer action) {
-    boolean any = scratch.get(group + COUNT) > 0;
-    if (any) {
-      int holder = Heard.timeline(scratch.get(group + LATEST));
-      action.accept(Heard.of(holder, scratch.get(group + LATEST_END)));
-    }
-    return any;
+  /** Null if the group has no turn. */
+  Foresight.@Nullable Hold latest(long group) {
+    long latest = scratch.get(group + LATEST);
+    return scratch.get(group + COUNT) == 0
+        ? null
+        : new Foresight.Hold(
+            run.numbered(Heard.timeline(latest)),
+            Heard.time(latest),
+            scratch.get(group + LATEST_END));
   }
 
   private boolean followsLatest(long group) {
