@@ -9,9 +9,6 @@ import java.util.List;
  * sender's last, and so on.
  */
 public interface Chains {
-  /** How many records to look through at each hop. The second is often a busy go-between. */
-  List<Integer> WINDOWS = List.of(8, 2048, 64, 64);
-
   /** A time of the target, at least {@code least}, that is in the past of the point; or else 0. */
   long follow(Timeline from, long time, Timeline target, long least);
 

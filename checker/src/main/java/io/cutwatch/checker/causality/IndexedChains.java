@@ -8,6 +8,9 @@ import io.cutwatch.checker.index.Timeline;
 
 /** Chains in an index that has every history. */
 public final class IndexedChains implements Chains {
+  /** How many records to look through at each hop. The second is often a busy go-between. */
+  private static final int[] WINDOWS = {8, 2048, 64, 64};
+
   private final RunIndex run;
 
   IndexedChains(RunIndex run) {
@@ -17,9 +20,9 @@ public final class IndexedChains implements Chains {
   @Override
   public long follow(Timeline from, long time, Timeline target, long least) {
     long heard = Heard.of(from.number(), time);
-    for (int i = 0; i < WINDOWS.size() && Heard.time(heard) > least; i++) {
+    for (int i = 0; i < WINDOWS.length && Heard.time(heard) > least; i++) {
       Timeline timeline = run.numbered(Heard.timeline(heard));
-      heard = hop(timeline, Heard.time(heard), target.number(), least, WINDOWS.get(i));
+      heard = hop(timeline, Heard.time(heard), target.number(), least, WINDOWS[i]);
       if (Chains.arrives(heard, target.number(), least)) {
         return Heard.time(heard);
       }

@@ -11,6 +11,11 @@ import java.util.List;
 
 /** Chains in a lane. Each hop is a round trip, which all the chains of a batch share. */
 final class AskedChains implements Chains {
+  private static final int MAX_HOPS = 3;
+
+  /** Looking through this many records costs less than a further question. */
+  private static final int WINDOW = 1024;
+
   private final RunIndex run;
   private final Asker asker;
 
@@ -40,11 +45,11 @@ final class AskedChains implements Chains {
       points[i] =
           found[i] == 0 && handoff.from().isDirect() ? Heard.of(handoff.from().number(), base) : 0;
     }
-    for (int window : WINDOWS) {
+    for (int hops = 0; hops < MAX_HOPS; hops++) {
       List<Question> round = new ArrayList<>();
       for (int i = 0; i < found.length; i++) {
         if (found[i] == 0 && Heard.time(points[i]) > handoffs.get(i).least()) {
-          round.add(hop(handoffs.get(i), i, points, found, base, window));
+          round.add(hop(handoffs.get(i), i, points, found, base));
         }
       }
       if (round.isEmpty()) {
@@ -55,7 +60,7 @@ final class AskedChains implements Chains {
     }
   }
 
-  private Question hop(Handoff handoff, int i, long[] points, long[] found, long base, int window) {
+  private Question hop(Handoff handoff, int i, long[] points, long[] found, long base) {
     long at = Heard.time(points[i]);
     Question.Reader reader =
         (in, translation) -> {
@@ -66,6 +71,6 @@ final class AskedChains implements Chains {
         };
     Timeline timeline = run.numbered(Heard.timeline(points[i]));
     long target = handoff.target().history();
-    return new Question(timeline, at, reader, at - base, target, at - handoff.least(), window);
+    return new Question(timeline, at, reader, at - base, target, at - handoff.least(), WINDOW);
   }
 }
