@@ -52,6 +52,44 @@ class LockTest {
             DamageTest.survives(scenario, kind, new RandomFaults(seed, faults, 300), seed));
   }
 
+  /** Some turns are taken with another flag, and the watches are for one against the other. */
+  @ParameterizedTest
+  @EnumSource
+  void turnsOfTwoFlags(StampKind kind) {
+    Watch.Term audit = term("audit", "$k", "$a");
+    Watch.Term lock = term("lock", "$k", "$b");
+    List<Watch> watches =
+        List.of(
+            new Watch("across", List.of(audit, lock), null, null),
+            new Watch("both", List.of(audit, lock, term("lock", "$k", "$c")), null, null),
+            new Watch("idle", List.of(audit, lock, not(BUSY_A)), null, null));
+    Seeds.check(
+        30,
+        seed -> withAudits(generate(seed, new Traffic(4, 2, 150, 30), watches), seed),
+        (scenario, seed) -> WholeHistoryTest.agreesWithOracle(scenario, kind, seed));
+  }
+
+  /** Some turns become audits, and some holders audit their own key. */
+  private static Scenario withAudits(Scenario scenario, long seed) {
+    Random random = Seeds.random(seed);
+    List<Step> steps = new ArrayList<>();
+    for (Step step : scenario.steps()) {
+      if (!(step.op() instanceof Step.SetFlag set) || !set.flag().name().equals("lock")) {
+        steps.add(step);
+        continue;
+      }
+      int kind = set.value() ? random.nextInt(8) : 0;
+      if (kind != 1 && kind != 2) {
+        steps.add(step);
+      }
+      if (kind <= 2) {
+        var audit = new Step.SetFlag(new FlagId("audit", set.flag().key()), set.value());
+        steps.add(new Step(step.process(), audit, null));
+      }
+    }
+    return new Scenario(steps, scenario.watches());
+  }
+
   /** A rise of the third flag is tried only with the locks that have overlapped. */
   @ParameterizedTest
   @EnumSource

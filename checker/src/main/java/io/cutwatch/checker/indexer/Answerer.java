@@ -16,9 +16,6 @@ import java.io.UncheckedIOException;
 
 /** Answers the questions that a lane waits for. */
 final class Answerer {
-  /** Enough for what a go-between heard lately. A lane that needs more asks again. */
-  private static final int RECORDS_PER_SCAN = 512;
-
   private final LocalIndex run;
   private final LatestHeard direct = new LatestHeard();
   private final LatestHeard vector = new LatestHeard();
@@ -75,7 +72,7 @@ final class Answerer {
     long rest =
         readThrough == after
             ? after
-            : timeline.blocks().scanBack(after, readThrough, floor, RECORDS_PER_SCAN, heard);
+            : timeline.blocks().scanBack(after, readThrough, floor, (int) arguments[2], heard);
     out.put(rest - after).put(through - readThrough).put(timeline.supply().unreadBytes() > 0);
     boolean scanned = readThrough > after && timeline.isDirect();
     out.put(scanned ? timeline.breaks().lastMissing(readThrough) : 0);

@@ -27,6 +27,11 @@ final class AskedCone implements Cone {
 
   private static final int LARGEST_ROUND = 1 << 14;
 
+  /** A few stretches are scanned far back, many only a little. The rest comes in later rounds. */
+  private static final int RECORDS_PER_ROUND = 4096;
+
+  private static final int LEAST_RECORDS = 128;
+
   /** A stretch in the cone whose records had not arrived. */
   private record Shortfall(Timeline timeline, long after, long through, boolean unread) {}
 
@@ -199,12 +204,14 @@ final class AskedCone implements Cone {
 
   private void startRound(long floor, LongConsumer found) {
     List<Question> round = new ArrayList<>();
+    int records =
+        Math.max(LEAST_RECORDS, RECORDS_PER_ROUND / (4 + Math.min(roundSize, unscanned.size())));
     for (; round.size() < roundSize && unscanned.topNewest() > floor; unscanned.removeTop()) {
       Timeline timeline = run.numbered(unscanned.topTimeline());
       long after = unscanned.topAfter();
       long through = unscanned.topNewest();
       Question.Reader reader = (in, translation) -> scanned(timeline, after, through, in);
-      round.add(new Question(timeline, through, reader, after - floor, through - floor));
+      round.add(new Question(timeline, through, reader, after - floor, through - floor, records));
     }
     roundSize = Math.min(LARGEST_ROUND, 4 * roundSize);
     asker.send(

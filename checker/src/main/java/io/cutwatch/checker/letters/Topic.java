@@ -10,9 +10,9 @@ import io.cutwatch.checker.scratch.Saver;
  */
 public enum Topic {
   /**
-   * After, through: what it heard in a stretch, down to the base time. The answer is the time up to
-   * which nothing was scanned, how far the stretch has been read, whether more is unread, and its
-   * last hole.
+   * After, through, most records: what it heard in a stretch, down to the base time. The answer is
+   * the time up to which nothing was scanned, how far the stretch has been read, whether more is
+   * unread, and its last hole.
    */
   SCAN,
 

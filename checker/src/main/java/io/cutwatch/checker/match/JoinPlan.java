@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -36,10 +37,23 @@ final class JoinPlan {
             .anyMatch(atom -> atom.flag() == flag && atom.processVariable() != NO_VARIABLE);
   }
 
-  /** Whether each trigger of this flag has a twin: the same key, on another process variable. */
-  boolean needsTwoHolders(int flag) {
-    List<Atom> atoms = triggers.stream().filter(atom -> atom.flag() == flag).toList();
-    return atoms.stream().allMatch(atom -> atoms.stream().anyMatch(other -> areTwins(atom, other)));
+  /**
+   * The flags of this flag's twins: triggers with the same key, on another process variable. None
+   * unless each trigger of this flag has a twin.
+   */
+  BitSet rivalsOf(int flag) {
+    BitSet rivals = new BitSet();
+    for (Atom atom : triggers.stream().filter(each -> each.flag() == flag).toList()) {
+      Optional<Atom> twin =
+          triggers.stream()
+              .filter(other -> other.flag() != Atom.EXISTS && areTwins(atom, other))
+              .min(Comparator.comparing(other -> other.flag() != flag));
+      if (twin.isEmpty()) {
+        return new BitSet();
+      }
+      rivals.set(twin.get().flag());
+    }
+    return rivals;
   }
 
   private static boolean areTwins(Atom one, Atom other) {

@@ -11,6 +11,7 @@ import io.cutwatch.checker.scratch.Saver;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
 final class KeyIndex {
@@ -27,8 +28,8 @@ final class KeyIndex {
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
 
-  /** The flags that are in no match unless two holders of one key overlap. */
-  private final BitSet exclusive = new BitSet();
+  /** A flag here is in no match unless it overlaps one of these, on its key and another process. */
+  private final Int2ObjectHashMap<BitSet> rivals = new Int2ObjectHashMap<>();
 
   /** {@code gated}: a {@link Gate} needs to see every rise. */
   KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, boolean gated) {
@@ -43,7 +44,8 @@ final class KeyIndex {
     turns = new Turns(run, tracks, succession, newcomer);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
     if (watch.limits().withinMicros() == null && !plan.choosesKeys() && !gated) {
-      contested.stream().filter(plan::needsTwoHolders).forEach(exclusive::set);
+      contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
+      rivals.values().removeIf(BitSet::isEmpty);
     }
   }
 
@@ -81,10 +83,15 @@ final class KeyIndex {
     newcomer.arrive(process, time);
     long group = groups.find(flag, rise.key());
     group = group == NULL ? groups.create(flag, rise.key()) : group;
-    if (exclusive.get(flag) && turns.begin(group, process, time)) {
+    BitSet against = rivals.get(flag);
+    if (against != null
+        && followsOtherRivals(rise, against)
+        && turns.begin(group, process, time, against.get(flag))) {
       return NULL;
     }
-    turns.enterInTracks(group);
+    if (turns.enterInTracks(group) && against != null && !against.get(flag)) {
+      succession.turnsInterrupted(group);
+    }
     long track = tracks.findOrCreate(group, process.number());
     if (tracks.isUp(track)) {
       return NULL;
@@ -94,6 +101,16 @@ final class KeyIndex {
       succession.admit(track);
     }
     return track;
+  }
+
+  private boolean followsOtherRivals(Change rise, BitSet against) {
+    for (int flag = against.nextSetBit(0); flag >= 0; flag = against.nextSetBit(flag + 1)) {
+      long group = flag == rise.flag() ? NULL : groups.find(flag, rise.key());
+      if (group != NULL && !turns.followsOthers(group, rise.process())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Tells {@code fell} of the track, if it was up. */

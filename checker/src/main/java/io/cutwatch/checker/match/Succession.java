@@ -23,7 +23,7 @@ final class Succession {
   private static final int BARRIER_TIME = 1;
   private static final int FIRST_ACTIVE = 2;
 
-  /** Set once a newcomer has visited a track in vain, so that a new barrier is worth making. */
+  /** How many new barriers are worth making: one, once a newcomer has visited a track in vain. */
   private static final int STALE = 3;
 
   private static final int BARRIER_WALL = 4;
@@ -59,6 +59,11 @@ final class Succession {
     scratch.set(word(tracks.group(track), STALE), 1);
   }
 
+  /** No rise of its own flag visits the group, so this has the next few try to restore order. */
+  void turnsInterrupted(long group) {
+    scratch.set(word(group, STALE), FEW);
+  }
+
   /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
   void advance(long track) {
     long group = tracks.group(track);
@@ -83,7 +88,7 @@ final class Succession {
     scratch.set(word(group, BARRIER_TRACK), track);
     scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
     scratch.set(word(group, BARRIER_WALL), newcomer.wall());
-    scratch.set(word(group, STALE), 0);
+    scratch.set(word(group, STALE), scratch.get(word(group, STALE)) - 1);
   }
 
   /** Whether it is plain that the newcomer follows the end of every holder. */

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The intervals of a key whose holders are taking strict turns, before they go into tracks.
  *
- * <p>A watch for two holders of one key cannot match such an interval yet. So the latest turn is
- * kept in the key's group, earlier ones take a word each in its notes, and full notes move to a
- * chunk that is written in order. Tracks, which lie all over the disk, are brought up to date in
- * batches, or when something needs them.
+ * <p>A watch for two holders of one key, by one flag or two, cannot match such an interval yet. So
+ * the latest turn is kept in the key's group, earlier ones take a word each in its notes, and full
+ * notes move to a chunk that is written in order. Tracks, which lie all over the disk, are brought
+ * up to date in batches, or when something needs them.
  *
  * <pre>
  * in the group:    turns so far, {@link Heard latest holder and start}, its end (0 if open), notes
@@ -65,10 +65,14 @@ final class Turns {
     scratch = run.scratch();
   }
 
-  /** Notes the newcomer, and returns true, if it follows the end of every earlier holder. */
-  boolean begin(long group, Timeline holder, long time) {
+  /**
+   * Notes the newcomer, and returns true, if it follows the end of every earlier holder.
+   *
+   * @param rivals whether an overlap with one of them could have been a match
+   */
+  boolean begin(long group, Timeline holder, long time, boolean rivals) {
     long count = scratch.get(group + COUNT);
-    boolean follows = count == 0 ? succession.followsAll(group) : followsLatest(group);
+    boolean follows = count == 0 ? succession.followsAll(group) : followsLatest(group, rivals);
     if (!follows || open.size() == MAX_OPEN) {
       return false;
     }
@@ -106,11 +110,20 @@ final class Turns {
             scratch.get(group + LATEST_END));
   }
 
-  private boolean followsLatest(long group) {
+  /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
+  boolean followsOthers(long group, Timeline process) {
+    if (scratch.get(group + COUNT) == 0) {
+      return succession.followsAll(group);
+    }
+    return Heard.timeline(scratch.get(group + LATEST)) == process.number()
+        || followsLatest(group, true);
+  }
+
+  private boolean followsLatest(long group, boolean rivals) {
     int holder = Heard.timeline(scratch.get(group + LATEST));
     long end = scratch.get(group + LATEST_END);
     boolean follows = end != 0 && newcomer.follows(run.numbered(holder), end);
-    if (follows) {
+    if (follows && rivals) {
       newcomer.missed(group, holder, end);
     }
     return follows;
@@ -146,11 +159,11 @@ final class Turns {
     scratch.set(notes, chunk);
   }
 
-  /** Brings the group's tracks up to date. */
-  void enterInTracks(long group) {
+  /** Brings the group's tracks up to date, and returns whether they were not. */
+  boolean enterInTracks(long group) {
     int count = group == NULL ? 0 : (int) scratch.get(group + COUNT);
     if (count == 0) {
-      return;
+      return false;
     }
     long[] starts = new long[count];
     long[] ends = new long[count];
@@ -166,6 +179,7 @@ final class Turns {
     succession.leaveOnly(track, Heard.time(starts[count - 1]));
     scratch.set(group + COUNT, 0);
     open.remove(group);
+    return true;
   }
 
   /** Each start is a {@link Heard} word, with its holder. */
