@@ -16,9 +16,9 @@ import java.util.Map;
 /** Asks each question of a node that holds its history, and waits until all are answered. */
 final class Asker {
   /** Makes a watch yield to the others after a few round trips. */
-  private static final int ROUND_EFFORT = 20_000;
+  private static final int ROUND_EFFORT = 8_000;
 
-  private static final int QUESTION_EFFORT = 20;
+  private static final int QUESTION_EFFORT = 10;
   private static final long WAIT_NANOS = 5_000_000;
 
   /** Takes the {@link Heard} words that come with answers. */
