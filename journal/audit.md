@@ -48,6 +48,9 @@ On separate machines, `soak --series` died when all nodes lost power, because it
   product was right. A new process's first intervals have Lamport times below those of the lost records, which
   might therefore have heard of their ends. The scenario now excuses its first half second.
 - The audit first ran `verify` on every detection. That rereads the histories for each, and 826 of them took 85 s on a
-  busy machine. It now verifies one watch; the oracle checks every clock anyway.
+  busy machine. For a while it verified one watch; since `verifying.md` it verifies all again.
 - In `flood`, the other watches' p99 delay was 1,033 ms once detections came at over 30,000 a second. The ledger was
   on time, and the streams were behind it. The recorder was rewriting each event under one lock; without that, the same seed gave 169 ms.
+- Waiting for a status with no problems, and not just for every copy, looked stricter. But two scenarios excuse delay until
+  that wait ends, so a node slow to clear a problem earned a longer excuse. They now end the excuse once the copies are
+  whole, and demand the clean status afterwards.
