@@ -3,7 +3,9 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Quick ways to show that one point follows another, for the commonest question: whether a key's
@@ -15,7 +17,8 @@ import java.util.List;
 public final class Handoffs {
   private static final int ANSWER_BITS = 14;
 
-  private final Chains chains;
+  private final @Nullable Chains chains;
+  private final @Nullable Consumer<Forecast> forecaster;
   private final Cones cones;
 
   /** The last point that needed a search. Going on with that is cheaper than guessing again. */
@@ -24,13 +27,18 @@ public final class Handoffs {
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
+  /** For an index that has every history. */
   public Handoffs(RunIndex run) {
-    this(new IndexedChains(run), new Cones(() -> new IndexedCone(run)));
+    chains = new Chains(run);
+    cones = new Cones(() -> new IndexedCone(run));
+    forecaster = null;
   }
 
-  public Handoffs(Chains chains, Cones cones) {
-    this.chains = chains;
+  /** For a lane, where a chain takes as many round trips as a search, unless it is foreseen. */
+  public Handoffs(Cones cones, Consumer<Forecast> forecaster) {
+    chains = null;
     this.cones = cones;
+    this.forecaster = forecaster;
   }
 
   /** Where it searches when the quick ways fail. A run's watches share these too. */
@@ -48,7 +56,7 @@ public final class Handoffs {
     }
     long point = Heard.of(from.number(), time);
     boolean guess = from.isDirect() && point != searched;
-    long found = guess ? chains.follow(from, time, target, least) : 0;
+    long found = guess && chains != null ? chains.follow(from, time, target, least) : 0;
     if (found == 0) {
       searched = point;
       Cone past = cones.of(from, time);
@@ -63,18 +71,15 @@ public final class Handoffs {
 
   /** Whether it pays to {@link #foresee} questions, many at a time. */
   public boolean needsNotice() {
-    return chains.needsNotice();
+    return forecaster != null;
   }
 
-  /** For each, a time of the target that shows the answer to be yes; or 0 if none was at hand. */
-  public long[] foresee(List<Handoff> coming) {
-    long[] found = new long[coming.size()];
-    for (int i = 0; i < found.length; i++) {
-      Handoff each = coming.get(i);
-      found[i] = earlierAnswer(each.from(), each.time(), each.target(), each.least());
+  /** Has it worked out by the next step. */
+  public void foresee(Forecast forecast) {
+    for (Forecast.Handoff each : forecast.handoffs()) {
+      each.show(earlierAnswer(each.riser(), each.rise(), each.holder(), each.end()));
     }
-    chains.followAll(coming, found);
-    return found;
+    Objects.requireNonNull(forecaster).accept(forecast);
   }
 
   /** The point has this time of the target in its past. */

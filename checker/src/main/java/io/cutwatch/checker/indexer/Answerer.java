@@ -1,6 +1,6 @@
 package io.cutwatch.checker.indexer;
 
-import io.cutwatch.checker.causality.IndexedChains;
+import io.cutwatch.checker.causality.Chains;
 import io.cutwatch.checker.index.Block;
 import io.cutwatch.checker.index.BlockCodec;
 import io.cutwatch.checker.index.Blocks;
@@ -82,7 +82,7 @@ final class Answerer {
     long at = base + arguments[0];
     long least = at - arguments[2];
     int target = run.timeline(arguments[1]).number();
-    long heard = IndexedChains.hop(timeline, at, target, least, (int) arguments[3]);
+    long heard = Chains.hop(timeline, at, target, least, (int) arguments[3]);
     Translation.writeHeard(out, heard, at);
   }
 

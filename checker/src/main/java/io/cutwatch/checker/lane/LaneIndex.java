@@ -32,11 +32,12 @@ public final class LaneIndex extends RunIndex {
   private final Asker asker;
   private final Subscriptions subscriptions;
   private final BlockCopies blocks;
+  private final Cones cones;
+  private final Forecaster forecaster;
+  private final Horizon horizon;
   private final Ripeness ripeness = new AsFetched();
   private @Nullable RunFacts comingFacts;
   private long recountNanos;
-  private long stepNanos;
-  private boolean pingWanted;
 
   public LaneIndex(Post post, Scratch scratch, long cacheBytes) {
     super(scratch);
@@ -44,11 +45,14 @@ public final class LaneIndex extends RunIndex {
     asker = new Asker(switchboard, effort());
     subscriptions = new Subscriptions(switchboard, cacheBytes);
     blocks = new BlockCopies(cacheBytes);
+    cones = new Cones(() -> new AskedCone(this, asker));
+    forecaster = new Forecaster(this, asker, cones);
+    horizon = new Horizon(switchboard);
     recountNanos = post.nanos() - RECOUNT_NANOS;
   }
 
   public Handoffs handoffs() {
-    return new Handoffs(new AskedChains(this, asker), new Cones(() -> new AskedCone(this, asker)));
+    return new Handoffs(cones, forecaster::order);
   }
 
   @Override
@@ -80,7 +84,6 @@ public final class LaneIndex extends RunIndex {
   @Override
   public boolean read(boolean busy, long nowNanos) {
     Queue<Switchboard.Mail> news = switchboard.news();
-    stepNanos = nowNanos;
     subscriptions.review(switchboard.nanos());
     for (Switchboard.Mail mail = news.poll(); mail != null; mail = news.poll()) {
       Loader in = mail.rest();
@@ -90,6 +93,7 @@ public final class LaneIndex extends RunIndex {
       }
       changed();
     }
+    horizon.beginStep(nowNanos);
     if (comingFacts != null && isReadyFor(comingFacts)) {
       super.setFacts(comingFacts);
       comingFacts = null;
@@ -120,20 +124,18 @@ public final class LaneIndex extends RunIndex {
 
   @Override
   public long catchUp(long nanos) {
-    long echoed = switchboard.echoed(stepNanos);
-    pingWanted |= echoed - nanos < 0 && stepNanos - nanos >= 0;
-    return echoed;
+    return horizon.reach(nanos);
   }
 
   @Override
   public boolean endStep() {
-    // It follows this step's requests, so whatever those find at once comes before its echo.
-    if (pingWanted) {
-      pingWanted = false;
-      switchboard.ping(stepNanos);
-    }
+    horizon.endStep();
     switchboard.flush();
-    return switchboard.hasNews();
+    boolean foresaw = forecaster.workOut();
+    if (foresaw) {
+      horizon.restart();
+    }
+    return foresaw || switchboard.hasNews();
   }
 
   @Override

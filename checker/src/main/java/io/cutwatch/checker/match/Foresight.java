@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.causality.Handoff;
+import io.cutwatch.checker.causality.Forecast;
+import io.cutwatch.checker.causality.Forecast.Handoff;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
@@ -29,11 +30,8 @@ final class Foresight {
   private record FlagKey(int flag, Key key) {}
 
   private final Handoffs handoffs;
-  private final Suspects suspects;
   private final Map<FlagKey, List<Hold>> holdsByKey = new HashMap<>();
-  private final List<Handoff> coming = new ArrayList<>();
-  private final List<Hold> formerHolds = new ArrayList<>();
-  private long[] found = {};
+  private Forecast forecast = Forecast.NONE;
 
   /** The newcomer's questions. */
   private int first;
@@ -42,7 +40,6 @@ final class Foresight {
 
   Foresight(WatchContext watch) {
     handoffs = watch.handoffs();
-    suspects = new Suspects(watch.run(), handoffs.cones());
   }
 
   /** {@code contested} are the flags whose holders are looked up by key. */
@@ -50,8 +47,7 @@ final class Foresight {
     if (!handoffs.needsNotice()) {
       return;
     }
-    coming.clear();
-    formerHolds.clear();
+    forecast = new Forecast();
     holdsByKey.clear();
     int[] flags = contested.stream().toArray();
     for (Change change : changes) {
@@ -66,13 +62,7 @@ final class Foresight {
         }
       }
     }
-    found = handoffs.foresee(coming);
-    for (int i = 0; i < found.length; i++) {
-      if (found[i] == 0) {
-        suspects.add(coming.get(i).from(), coming.get(i).time(), formerHolds.get(i));
-      }
-    }
-    suspects.search();
+    handoffs.foresee(forecast);
     first = 0;
     end = 0;
   }
@@ -86,12 +76,10 @@ final class Foresight {
     }
     boolean overlaps = false;
     for (Hold hold : holds) {
-      if (hold.holder != process && hold.end > 0 && hold.end < change.time()) {
-        coming.add(new Handoff(process, change.time(), hold.holder, hold.end));
-        formerHolds.add(hold);
-      } else if (hold.holder != process) {
-        overlaps = true;
-        suspects.add(process, change.time(), hold);
+      if (hold.holder != process) {
+        var handoff = new Handoff(process, change.time(), hold.holder, hold.start, hold.end);
+        forecast.handoffs().add(handoff);
+        overlaps |= handoff.overlaps();
       }
     }
     if (flag == change.flag()) {
@@ -103,15 +91,21 @@ final class Foresight {
     }
   }
 
+  /** Whether the batch's questions have been asked. */
+  boolean isReady() {
+    return forecast.isReady();
+  }
+
   /** Call for each rise, in the batch's order. */
   void arrive(Timeline process, long time) {
-    for (first = end; end < found.length; end++) {
-      Handoff next = coming.get(end);
-      if (next.from() != process || next.time() != time) {
+    List<Handoff> all = forecast.handoffs();
+    for (first = end; end < all.size(); end++) {
+      Handoff next = all.get(end);
+      if (next.riser() != process || next.rise() != time) {
         return;
       }
-      if (found[end] > 0) {
-        handoffs.learn(process, time, next.target(), found[end]);
+      if (next.heard() > 0) {
+        handoffs.learn(process, time, next.holder(), next.heard());
       }
     }
   }
@@ -119,7 +113,8 @@ final class Foresight {
   /** Whether the rise is already known to follow this time of the target. */
   boolean shows(Timeline target, long least) {
     for (int i = first; i < end; i++) {
-      if (found[i] >= least && coming.get(i).target() == target) {
+      Handoff handoff = forecast.handoffs().get(i);
+      if (handoff.heard() >= least && handoff.holder() == target) {
         return true;
       }
     }

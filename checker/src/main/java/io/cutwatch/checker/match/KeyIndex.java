@@ -66,6 +66,11 @@ final class KeyIndex {
     foresight.prepare(changes, contested, this::latestHolds);
   }
 
+  /** False while the questions that a lane has foreseen for the last batch wait to be asked. */
+  boolean isReady() {
+    return foresight.isReady();
+  }
+
   private List<Foresight.Hold> latestHolds(int flag, Key key) {
     long group = groups.find(flag, key);
     if (group == NULL) {

@@ -81,7 +81,7 @@ final class VariableMatcher implements Matcher {
   }
 
   private void takeChanges(Ripeness ripeness) {
-    while (!run.effort().exhausted() && watch.hasRoom()) {
+    while (!run.effort().exhausted() && watch.hasRoom() && index.isReady()) {
       if (changes.hasDrawn()) {
         take(changes.take());
       } else if (changes.draw(ripeness)) {

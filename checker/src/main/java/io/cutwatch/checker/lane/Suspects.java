@@ -1,0 +1,80 @@
+package io.cutwatch.checker.lane;
+
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Forecast.Handoff;
+import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.RunIndex;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * The rises that may overlap another holder's interval. It does for all of them at once the
+ * searching that deciding and proving would do for each.
+ */
+final class Suspects {
+  private record Pair(Handoff handoff, Cone riserPast, Cone holderPast) {
+    boolean isCleared() {
+      return handoff.end() > 0 && riserPast.reached(handoff.holder()) >= handoff.end();
+    }
+
+    /** A proof needs the last that each had heard from the other. */
+    long floor(Cone past) {
+      boolean ofRiser = past == riserPast;
+      long seen = past.reached(ofRiser ? handoff.holder() : handoff.riser());
+      if (isCleared()) {
+        return Long.MAX_VALUE;
+      }
+      if (seen < (ofRiser ? handoff.start() : handoff.rise())) {
+        return seen;
+      }
+      return ofRiser && handoff.end() > 0 ? handoff.end() : Long.MAX_VALUE;
+    }
+
+    LongStream points() {
+      int riser = handoff.riser().number();
+      int holder = handoff.holder().number();
+      return LongStream.of(
+          Heard.of(riser, handoff.rise()),
+          Heard.of(riser, holderPast.reached(handoff.riser())),
+          Heard.of(holder, handoff.start()),
+          Heard.of(holder, riserPast.reached(handoff.holder())));
+    }
+  }
+
+  private final RunIndex run;
+  private final Cones cones;
+  private final List<Pair> pairs = new ArrayList<>();
+  private final Map<Cone, List<Pair>> pairsByCone = new LinkedHashMap<>();
+
+  Suspects(RunIndex run, Cones cones) {
+    this.run = run;
+    this.cones = cones;
+  }
+
+  void add(Handoff handoff) {
+    if (2 * pairs.size() < Cones.PREPARED) {
+      Cone riserPast = cones.prepare(handoff.riser(), handoff.rise());
+      Pair pair = new Pair(handoff, riserPast, cones.prepare(handoff.holder(), handoff.start()));
+      pairs.add(pair);
+      pairsByCone.computeIfAbsent(pair.riserPast, any -> new ArrayList<>()).add(pair);
+      pairsByCone.computeIfAbsent(pair.holderPast, any -> new ArrayList<>()).add(pair);
+    }
+  }
+
+  void search() {
+    Cones.searchSideBySide(pairsByCone.keySet(), this::floor);
+    run.expectBlocks(
+        pairs.stream().filter(pair -> !pair.isCleared()).flatMapToLong(Pair::points).toArray());
+    pairs.clear();
+    pairsByCone.clear();
+  }
+
+  private long floor(Cone past) {
+    List<Pair> own = pairsByCone.getOrDefault(past, List.of());
+    return own.stream().mapToLong(pair -> pair.floor(past)).min().orElseThrow();
+  }
+}
