@@ -32,6 +32,19 @@ count, and a key that was ever up stores its difference, by inclusion and exclus
 **Freeing the bytes.** Java cannot punch a hole. A store copies what is kept to the same offsets of a new, sparse file. That writes each
 kept byte two or three times more, and leaves the format, the checksums and repair as they were. Segment files would have changed all three.
 
+## What it costs
+
+Scale 0.2 for 75 s, alternately without a retention and with one of 40 s, on 32 cores with a load average of 100 to 250:
+
+| pair | debugger cores, without and with | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| 1 | 0.78, 0.81 | 19, 28 | 72, 118 |
+| 2 | 0.56 (the service fell behind), 0.89 | 32, 21 | 49,752, 431 |
+| 3 | 0.76, 0.98 | 17, 78 | 121, 6,123 |
+
+The noise is larger than the effect, but the two undisturbed runs without a retention both beat their partners. Scale 1 with a retention of
+60 s gave right answers in 1.22 GiB resident on that machine, with a p99 of 26 s. It has not been run on a quiet one.
+
 ## What cannot be had
 
 A process that starts with an empty clock and raises a watched flag at once is concurrent with the whole run, and its earliest
