@@ -8,12 +8,12 @@ Figures are single runs on a quiet 32-core virtual machine, unless marked "share
 
 ## Doing less
 
-A profile showed about 20 passes over all histories at each tick, summed over three stores, and each
+The three stores made about 20 passes over all histories at each tick, and a profile showed each
 pass waiting on cache misses: 600 other JVMs run between two ticks.
 
 | option | outcome |
 | --- | --- |
-| Send the third copy at one tick in seven, and announce at once only to a store whose node reads | **Chosen.** The third store went from 0.25 to 0.08 cores. No timeout stands before it: a failure costs at most that interval |
+| Send the third copy at one tick in five (now seven), and announce at once only to a store whose node reads | **Chosen.** The third store went from 0.25 to 0.07 cores. No timeout stands before it: a failure costs at most that interval |
 | Ship at once only when a flag has changed | Not built. A detection needs its whole causal past, which runs through processes with no flags |
 | Treat a host's frame as one unit, with one claim for each frame | Not built. Both stores would need the same frames, so claims for each history would remain as a second path, for repair and slow links. The profile put its gain at about 0.12 cores |
 | Let one store forward to the next | Not built. It adds a hop, and a pause when the first fails |
