@@ -63,6 +63,8 @@ unless it had heard of all that was trimmed. Holding history for every process t
   overloaded machine, the second checker found the first overdue and began too. They displaced each other from then on, and a store grew from
   49 to 256 MiB in six minutes, with no word in `status`. Drafts now race, and `status` shows a failed try. No test of short runs had shown it.
 - **Starting again at different times is enough.** At scale 1, on a machine loaded six times over, detections came up to 78 s late. The run
-  was not repeated without a retention, so the cause is not proved; but a checker now starts again only while another keeps up.
+  was not repeated without a retention, so the cause is not proved; but on three machines of two cores, at 1.5M messages a second
+  with a retention of 60 s and nodes failing, nearly every base stalled detections for 2 to 8 s, and up to 25 s around a lost node (0.7 s
+  without a retention). Bases took about 5.8 MB/s of traffic there. A checker now starts again only while another keeps up; that run has not been repeated.
 - **A receive is in the history when it happens.** With `vector` stamps it is written at the next event, so a process whose flags never
   change holds back the watches that name it.

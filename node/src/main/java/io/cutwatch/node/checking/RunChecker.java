@@ -118,6 +118,7 @@ public final class RunChecker extends Worker {
     long checkpointNanos = nextCheckpoint();
     while (!stopped()) {
       if (footing.mustLeave()) {
+        fellBehind();
         return;
       }
       boolean more = session.work();

@@ -225,6 +225,11 @@ public abstract class Worker implements GrowthListener {
     return !job.isIndexing() && job.spread() < run.spread();
   }
 
+  /** Says so at once, so that no other checker leaves its base on the strength of this one. */
+  void fellBehind() {
+    caughtUpNanos = System.nanoTime() - BEHIND_NANOS;
+  }
+
   void caughtUp() {
     caughtUpNanos = System.nanoTime();
     problem = null;
