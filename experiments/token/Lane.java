@@ -37,6 +37,12 @@ final class Lane implements Post {
     }
   }
 
+  /** A lane of the race has a machine of its own. */
+  @Override
+  public String self() {
+    return "lane";
+  }
+
   @Override
   public List<String> nodes() {
     return names;

@@ -9,6 +9,9 @@ public interface Post {
   @SuppressWarnings("ArrayRecordComponent") // Letters are passed on, never compared.
   record Letter(String node, byte[] bytes) {}
 
+  /** The lane's own node, to which a letter crosses no network. */
+  String self();
+
   /** The cluster's present members. */
   List<String> nodes();
 

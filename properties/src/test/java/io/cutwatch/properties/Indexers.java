@@ -72,6 +72,11 @@ final class Indexers implements Post {
   }
 
   @Override
+  public String self() {
+    return nodes().get(0);
+  }
+
+  @Override
   public List<String> nodes() {
     return names;
   }

@@ -63,7 +63,7 @@ final class Asker {
   private void send(Errand errand) {
     Map<Line, List<Question>> byLine = new LinkedHashMap<>();
     for (Question question : errand.questions) {
-      Line line = switchboard.holder(question.timeline, question.attempt);
+      Line line = switchboard.nearestHolder(question.timeline, question.attempt);
       byLine.computeIfAbsent(line, any -> new ArrayList<>()).add(question);
     }
     byLine.forEach(

@@ -49,6 +49,12 @@ final class Switchboard {
     return lineTo(holders.get(attempt % holders.size()));
   }
 
+  /** As {@link #holder}, but the turn starts with the lane's own node, which answers soonest. */
+  Line nearestHolder(Timeline timeline, int attempt) {
+    return holder(
+        timeline, attempt + Math.max(0, post.holders(timeline.history()).indexOf(post.self())));
+  }
+
   /** Whether each holder of the history has had a try by this attempt. */
   boolean hasTriedAll(Timeline timeline, int attempt) {
     return attempt >= post.holders(timeline.history()).size();

@@ -85,6 +85,11 @@ public final class Mailbox implements Post, AutoCloseable {
   }
 
   @Override
+  public String self() {
+    return office.self();
+  }
+
+  @Override
   public List<String> nodes() {
     return office.nodes();
   }
