@@ -49,10 +49,11 @@ final class Switchboard {
     return lineTo(holders.get(attempt % holders.size()));
   }
 
-  /** As {@link #holder}, but the turn starts with the lane's own node, which answers soonest. */
+  /** As {@link #holder}, but starting with the lane's own node if its copy is a prompt one. */
   Line nearestHolder(Timeline timeline, int attempt) {
-    return holder(
-        timeline, attempt + Math.max(0, post.holders(timeline.history()).indexOf(post.self())));
+    boolean second = post.holders(timeline.history()).indexOf(post.self()) == 1;
+    // The first two change places, so that the late copy is still the last to be asked.
+    return holder(timeline, second && attempt < 2 ? 1 - attempt : attempt);
   }
 
   /** Whether each holder of the history has had a try by this attempt. */

@@ -165,6 +165,10 @@ final class CheckSession implements AutoCloseable {
     return outbox.isEmpty() && checker.isLevel();
   }
 
+  boolean isFlooded() {
+    return outbox.isFlooded();
+  }
+
   /** Whether it has only to be ready in case the first checker fails, and so need not hurry. */
   boolean isUnderstudy() {
     return !finished && outbox.isUnderstudy();

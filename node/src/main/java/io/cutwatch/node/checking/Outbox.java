@@ -133,6 +133,10 @@ final class Outbox implements Findings, AutoCloseable {
     return holdBackNanos > 0 && isEmpty() && System.nanoTime() - sentNanos >= UNDERSTUDY_NANOS;
   }
 
+  boolean isFlooded() {
+    return totalWeight > FLOOD_WEIGHT;
+  }
+
   boolean isEmpty() {
     return totalWeight == 0;
   }

@@ -14,6 +14,7 @@ import io.cutwatch.store.StoreStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster node's round of looking at how checking goes: who must step in, and what to spread. */
 public final class Oversight {
@@ -39,7 +40,9 @@ public final class Oversight {
     int cores = Runtime.getRuntime().availableProcessors();
     spreader =
         new Spreader(
-            ledger, plans, new Spreader.Gauges(cores, this::histories, this::backlogBytes));
+            ledger,
+            plans,
+            new Spreader.Gauges(cores, this::histories, this::backlogBytes, this::strain));
   }
 
   /** The checking that this node should be doing for a run. Any thread may ask. */
@@ -57,6 +60,11 @@ public final class Oversight {
             .map(NodeHealth.Checking::job)
             .toList();
     spreader.review(behind, survey, nowNanos);
+  }
+
+  private @Nullable Strain strain(Job job) {
+    RunChecker checker = checkers.find(job);
+    return checker == null ? null : checker.strain();
   }
 
   /** After an outage a checker's own lag rises, though it is gaining, as the rest comes in. */

@@ -124,6 +124,9 @@ public final class RunChecker extends Worker {
       boolean more = session.work();
       more |= session.answer(questions);
       answerProgress(session);
+      if (session.isFlooded()) {
+        floods.incrementAndGet();
+      }
       if (setting.checkpoints()
           && lender.wantsCheckpoint(System.nanoTime() - checkpointNanos >= 0)) {
         lender.checkpointTaken();

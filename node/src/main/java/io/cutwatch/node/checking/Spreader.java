@@ -1,5 +1,7 @@
 package io.cutwatch.node.checking;
 
+import static io.cutwatch.wire.Placement.COPIES;
+
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
@@ -11,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the spread of a run that has outgrown it. Only a run's racers look. A new split checks the
@@ -39,7 +43,7 @@ final class Spreader {
 
   private record Reading(long value, long nanos) {}
 
-  private record Trend(Reading last, int rises) {}
+  private record Trend(Reading last, @Nullable Strain strain, int rises) {}
 
   /**
    * What this node knows by itself.
@@ -48,7 +52,11 @@ final class Spreader {
    * @param histories by run, about how many there are in the whole cluster
    * @param backlogBytes what one of its checkers has yet to check, wherever that is
    */
-  record Gauges(int cores, ToIntFunction<Run> histories, ToLongFunction<Job> backlogBytes) {}
+  record Gauges(
+      int cores,
+      ToIntFunction<Run> histories,
+      ToLongFunction<Job> backlogBytes,
+      Function<Job, @Nullable Strain> strain) {}
 
   private final Ledger ledger;
   private final Plans plans;
@@ -66,8 +74,7 @@ final class Spreader {
   void review(List<Job> behind, Survey survey, long nowNanos) {
     Map<String, Reading> newSizes = new HashMap<>();
     Map<Job, Trend> newLags = new HashMap<>();
-    int most =
-        Math.min(Run.MAX_SPREAD, Math.max(2, plans.nodes() * gauges.cores() / CORES_PER_LANE));
+    int most = mostSpread();
     for (Run run : ledger.view().runs()) {
       if (!Placement.needsChecking(run) || run.retention() != null || 2 * run.spread() > most) {
         continue;
@@ -89,6 +96,12 @@ final class Spreader {
     }
     sizes = newSizes;
     lags = newLags;
+  }
+
+  /** With no more nodes than copies, each would still index every history. */
+  private int mostSpread() {
+    int byCores = Math.max(2, plans.nodes() * gauges.cores() / CORES_PER_LANE);
+    return plans.nodes() <= COPIES ? 1 : Math.min(Run.MAX_SPREAD, byCores);
   }
 
   private int spreadForSize(Run run, Map<String, Reading> newSizes, long nowNanos) {
@@ -129,11 +142,19 @@ final class Spreader {
     Trend trend = lags.get(job);
     if (trend == null || nowNanos - trend.last().nanos() >= READING_NANOS) {
       var reading = new Reading(gauges.backlogBytes().applyAsLong(job), nowNanos);
-      int rises = trend != null && reading.value() > trend.last().value() ? trend.rises() + 1 : 0;
-      trend = new Trend(reading, rises);
+      Strain strain = gauges.strain().apply(job);
+      int rises = trend != null && isWorse(job, trend, reading, strain) ? trend.rises() + 1 : 0;
+      trend = new Trend(reading, strain, rises);
     }
     newLags.put(job, trend);
     return trend.rises() >= LOSING_RISES;
+  }
+
+  private static boolean isWorse(Job job, Trend before, Reading backlog, @Nullable Strain strain) {
+    return backlog.value() > before.last().value()
+        && strain != null
+        && before.strain() != null
+        && strain.callsForMoreThreads(job, before.strain());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it fails, a later review asks again.

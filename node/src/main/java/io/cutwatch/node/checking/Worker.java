@@ -19,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public abstract class Worker implements GrowthListener {
   final Setting setting;
   final Workspace workspace;
   final Inbox inbox = new Inbox();
+  final AtomicLong floods = new AtomicLong();
 
   private final CountDownLatch stop = new CountDownLatch(1);
   private final AtomicInteger failures = new AtomicInteger();
@@ -117,6 +119,12 @@ public abstract class Worker implements GrowthListener {
     stoppedNanos = System.nanoTime();
     stop.countDown();
     inbox.wake();
+  }
+
+  /** Null while it has no thread. */
+  @Nullable Strain strain() {
+    Thread running = thread;
+    return running == null ? null : Strain.of(running, floods.get());
   }
 
   boolean isRunning() {

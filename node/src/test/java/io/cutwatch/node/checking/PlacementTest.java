@@ -36,6 +36,11 @@ class PlacementTest {
   private int histories;
   private long lagBytes;
   private long lagGrowth;
+  private long cpuNanos;
+  private double cpuShare = 1;
+  private long floods;
+  private long floodGrowth;
+  private double machineLoad;
   private int questions;
   private long nowNanos;
 
@@ -188,13 +193,47 @@ class PlacementTest {
     assertThat(run().spread()).isEqualTo(8);
   }
 
+  @Test
+  void aRunIsNotSpreadForAFloodOrForWantOfProcessors() {
+    behind = (node, job) -> true;
+    lagGrowth = 1;
+    floodGrowth = 1;
+    pass(100);
+    floodGrowth = 0;
+    cpuShare = 0.5;
+    pass(100);
+    assertThat(run().spread()).isEqualTo(1);
+    raise(2);
+    machineLoad = 0.95;
+    pass(100);
+    assertThat(run().spread()).isEqualTo(2);
+    machineLoad = 0.3;
+    pass(45);
+    assertThat(run().spread()).isEqualTo(4);
+  }
+
+  @Test
+  void threeNodesSpreadNoRunByThemselves() {
+    members.subList(3, members.size()).clear();
+    histories = 10_000;
+    behind = (node, job) -> true;
+    lagGrowth = 1;
+    pass(100);
+    assertThat(run().spread()).isEqualTo(1);
+  }
+
   private void join(int count) {
     for (int i = 0; i < count; i++) {
       var node = new Address(Address.LOOPBACK, 7000 + 3 * members.size());
       members.add(node);
       var plans = new Plans(node, ledger.view(), () -> List.copyOf(members));
       standbys.put(node, new Standby(ledger.view(), plans));
-      var gauges = new Spreader.Gauges(8, run -> histories, job -> lagBytes);
+      var gauges =
+          new Spreader.Gauges(
+              8,
+              run -> histories,
+              job -> lagBytes,
+              job -> new Strain(nowNanos, cpuNanos, floods, machineLoad));
       spreaders.put(node, new Spreader(ledger, plans, gauges));
     }
   }
@@ -219,6 +258,8 @@ class PlacementTest {
     for (int i = 0; i < seconds; i++) {
       nowNanos += Duration.ofSeconds(1).toNanos();
       lagBytes += lagGrowth;
+      floods += floodGrowth;
+      cpuNanos += (long) (cpuShare * Duration.ofSeconds(1).toNanos());
       Map<Address, NodeHealth> health = new HashMap<>();
       members.stream().filter(n -> !down.contains(n)).forEach(n -> health.put(n, health(n)));
       for (Address node : members) {
