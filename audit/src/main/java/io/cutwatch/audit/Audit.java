@@ -51,6 +51,8 @@ public final class Audit implements Callable<Integer> {
     for (Scenario scenario : names.stream().map(Scenario::named).toList()) {
       if (scenario.kind() == Kind.ISOLATED && !ISOLATED) {
         System.out.println("SKIP " + scenario.name() + ": it needs root");
+      } else if (scenario.kind() == Kind.UPGRADE && Upgrade.RELEASE == null) {
+        System.out.println("SKIP " + scenario.name() + ": it needs AUDIT_RELEASE");
       } else {
         stamps.forEach(kind -> plays.add(() -> playAndPrint(scenario, kind)));
       }
@@ -66,7 +68,8 @@ public final class Audit implements Callable<Integer> {
 
   static Outcome play(Scenario scenario, Path directory, long seed, String stamps, boolean timed)
       throws Exception {
-    Stage stage = new Stage(directory, seed, stamps, scenario.kind() == Kind.ENCRYPTED);
+    Stage stage =
+        new Stage(directory, scenario.shape(), seed, stamps, scenario.kind() == Kind.ENCRYPTED);
     try {
       scenario.script().play(stage);
       return new Outcome(stage.conclude(), stage.findings.breaches(timed));

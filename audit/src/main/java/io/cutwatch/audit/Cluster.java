@@ -14,10 +14,10 @@ import java.util.stream.Collectors;
 
 /** The nodes under test, and the requests and commands that the audit sends them. */
 final class Cluster {
-  private static final int FOUNDERS = 3;
   private static final int SPARES = 2;
 
   private final Path directory;
+  private final int founders;
   private final Http http;
   private final Recorder recorder;
   private final List<String> access = new ArrayList<>();
@@ -25,19 +25,20 @@ final class Cluster {
   private final List<Server> members = new ArrayList<>();
 
   /** The credential's options are empty for plain links. */
-  Cluster(Path directory, Http http, Recorder recorder, List<String> credential) {
+  Cluster(Path directory, int founders, Http http, Recorder recorder, List<String> credential) {
     this.directory = directory;
+    this.founders = founders;
     this.http = http;
     this.recorder = recorder;
     access.addAll(credential);
-    for (Object address : FreePorts.forNodes(FOUNDERS + SPARES)) {
+    for (Object address : FreePorts.forNodes(founders + SPARES)) {
       Path data = directory.resolve("node-" + all.size());
       List<String> arguments = new ArrayList<>(List.of("node", "--dir", data.toString()));
       arguments.addAll(List.of("--listen", address.toString()));
       arguments.addAll(credential);
       all.add(new Server(address.toString(), data, arguments));
     }
-    members.addAll(all.subList(0, FOUNDERS));
+    members.addAll(all.subList(0, founders));
   }
 
   List<Server> members() {
@@ -60,7 +61,7 @@ final class Cluster {
   }
 
   void join(int spare) throws Exception {
-    Server node = all.get(FOUNDERS + spare);
+    Server node = all.get(founders + spare);
     start(node, "--join");
     members.add(node);
     recorder.follow(node);
@@ -76,20 +77,28 @@ final class Cluster {
   }
 
   Server leader() throws Exception {
-    List<Server> leaders = new ArrayList<>();
+    return memberThat("leads", node -> node.path("leader").asBoolean());
+  }
+
+  Server checkerOf(String part) throws Exception {
+    return memberThat("checks " + part, node -> node.findValuesAsText("part").contains(part));
+  }
+
+  private Server memberThat(String does, Predicate<JsonNode> condition) throws Exception {
+    List<Server> found = new ArrayList<>();
     await(
-        "a node leads",
+        "a node " + does,
         "status",
         status -> {
           for (JsonNode node : status.path("nodes")) {
             members.stream()
                 .filter(member -> member.name().equals(node.path("address").asText()))
-                .filter(member -> node.path("leader").asBoolean())
-                .forEach(leaders::add);
+                .filter(member -> condition.test(node))
+                .forEach(found::add);
           }
-          return !leaders.isEmpty();
+          return !found.isEmpty();
         });
-    return leaders.get(0);
+    return found.get(0);
   }
 
   void awaitReady() throws Exception {
@@ -127,6 +136,16 @@ final class Cluster {
                 .anyMatch(node -> http.get(node, path).filter(condition).isPresent()));
   }
 
+  /** Returns the run's entry in the first status that meets the condition. */
+  JsonNode awaitRun(String what, Predicate<JsonNode> condition) throws Exception {
+    List<JsonNode> found = new ArrayList<>();
+    await(
+        what,
+        "status",
+        status -> found.addAll(status.path("runs").valueStream().filter(condition).toList()));
+    return found.get(0);
+  }
+
   /** Repeats the change, on one node after another, until one says that it is durable. */
   void change(String what, Object body) throws Exception {
     String key = UUID.randomUUID().toString();
@@ -136,9 +155,13 @@ final class Cluster {
     recorder.write("change", "", asked, List.of(path, body));
   }
 
+  void recordReport(Server node) throws Exception {
+    record(node, "report", "report?limit=2");
+  }
+
   /** Records one node's report and all of its detections. */
   void recordAll(Server node) throws Exception {
-    record(node, "report", "report?limit=2");
+    recordReport(node);
     for (long after = 0; ; ) {
       JsonNode page = record(node, "final", "detections?limit=10000&after=" + after);
       if (page.isEmpty()) {

@@ -72,9 +72,10 @@ final class Detections {
       for (Match match : watch.getValue().stream().flatMap(a -> a.matches().stream()).toList()) {
         if (!found.contains(match)) {
           hidden++;
+          boolean gone =
+              expected.storesLostHistory || starts(match).getMin() <= expected.trimmedMicros;
           boolean excused =
-              touches(expected.hidden, match)
-                  || (expected.storesLostHistory && isLate(watch.getKey()));
+              touches(expected.hidden, match) || (gone && Watches.isLate(watch.getKey()));
           findings.require(excused, NEVER_DROPPED, watch.getKey(), match);
         }
       }
@@ -107,10 +108,11 @@ final class Detections {
     if (detection.path("after_gaps").isEmpty()) {
       requireEarliest(detection, identities, answer, bindings);
     } else {
-      findings.require(!expected.gaps.isEmpty(), EARLIEST_CUT, "nothing was lost", detection);
+      boolean lost = !expected.gapsOf(watch).isEmpty();
+      findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
     }
     boolean excused = touches(expected.delayed, match) || touches(expected.hidden, match);
-    if (!excused && !isLate(watch)) {
+    if (!excused && !Watches.isLate(watch)) {
       delaysMicros.add(arrivedMicros - starts(match).getMax());
     }
   }
@@ -202,9 +204,5 @@ final class Detections {
         .map(Interval::startMicros)
         .filter(Objects::nonNull)
         .collect(Collectors.summarizingLong(Long::longValue));
-  }
-
-  private static boolean isLate(String watch) {
-    return Watches.LATE.stream().anyMatch(late -> late.name().equals(watch));
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 
 /** What can go wrong with a server's directory. */
 final class Disks {
+  static final String HISTORIES = "store/run-[^/]*/[0-9a-f]+";
   private static final int FLIPS_PER_FILE = 5;
 
   private Disks() {}

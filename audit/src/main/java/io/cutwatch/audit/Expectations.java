@@ -44,5 +44,16 @@ final class Expectations {
   /** Whether stored history was destroyed, so that a late watch cannot find all that there was. */
   boolean storesLostHistory;
 
+  /** The latest moment of the trimmed history, or 0. Only the late watches may notice it. */
+  long trimmedMicros;
+
   int floodKeys;
+
+  List<Gap> gapsOf(String watch) {
+    List<Gap> all = new ArrayList<>(gaps);
+    if (trimmedMicros > 0 && Watches.isLate(watch)) {
+      all.add(new Gap("*", "trimmed before the watch was added", true, 0));
+    }
+    return all;
+  }
 }

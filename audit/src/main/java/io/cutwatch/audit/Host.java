@@ -10,12 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A machine of the application: a spool directory, its shipper, and a boot. */
 final class Host {
+  private static final String OWN_CLASS_PATH = System.getProperty("java.class.path");
+
   private final Server shipper;
   private final Map<String, String> environment = new HashMap<>();
   private List<String> boot = List.of();
+  private String classPath = OWN_CLASS_PATH;
 
   Host(Server shipper, String stamps) {
     this.shipper = shipper;
@@ -30,6 +34,12 @@ final class Host {
 
   void startShipper() throws IOException {
     shipper.start(boot);
+  }
+
+  /** As {@link Server#use}, for the shipper and for the probes of new processes. */
+  void use(@Nullable Path release) {
+    shipper.use(release);
+    classPath = (release == null ? "" : release + "/lib/*:") + OWN_CLASS_PATH;
   }
 
   void limitSpools(String size) {
@@ -47,7 +57,7 @@ final class Host {
     List<String> command = new ArrayList<>(boot);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
-    command.addAll(List.of("-XX:-UsePerfData", "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of("-XX:-UsePerfData", "-cp", classPath));
     command.add(main.getName());
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);

@@ -69,15 +69,16 @@ final class Judge {
     int watches = truth.answers().size() + (expected.floodKeys > 0 ? 1 : 0);
     findings.require(report.path("watches").size() == watches, RIGHT_VERDICT, "watches", report);
     for (JsonNode watch : report.path("watches")) {
+      List<Expectations.Gap> due = expected.gapsOf(watch.path("name").asText());
       // The detections themselves have been held to the truth.
       String right =
           watch.path("detection_count").asLong() > 0
               ? "detected"
-              : expected.gaps.isEmpty() ? "never-held" : "incomplete";
+              : due.isEmpty() ? "never-held" : "incomplete";
       findings.require(watch.path("verdict").asText().equals(right), RIGHT_VERDICT, watch);
       JsonNode gaps = watch.path("gaps");
-      findings.require(gaps.isEmpty() == expected.gaps.isEmpty(), GAPS_NAMED, gaps);
-      for (Expectations.Gap gap : expected.gaps) {
+      findings.require(gaps.isEmpty() == due.isEmpty(), GAPS_NAMED, gaps);
+      for (Expectations.Gap gap : due) {
         boolean named = gaps.valueStream().anyMatch(listed -> names(listed, gap));
         findings.require(named, GAPS_NAMED, gap, watch.path("name"), gaps);
       }

@@ -14,7 +14,6 @@ import java.util.Set;
 /** Scenarios in which nodes fail. While two are healthy, nothing is excused. */
 final class NodeFaults {
   private static final double FAULT_SECONDS = 6;
-  private static final String HISTORIES = "store/run-[^/]*/[0-9a-f]+";
   private static final String CHECKPOINT = "checkers/.*/checkpoint";
 
   interface Fault {
@@ -130,9 +129,9 @@ final class NodeFaults {
   void corruptHistories() throws Exception {
     stage.begin();
     for (Server node : cluster.members()) {
-      Time.await("histories have files", () -> !Disks.files(node, HISTORIES).isEmpty());
+      Time.await("histories have files", () -> !Disks.files(node, Disks.HISTORIES).isEmpty());
     }
-    eachInTurn(node -> corrupt(node, HISTORIES));
+    eachInTurn(node -> corrupt(node, Disks.HISTORIES));
     eachInTurn(node -> corrupt(node, "store/.*/manifest"));
   }
 
@@ -222,7 +221,7 @@ final class NodeFaults {
     }
   }
 
-  /** In the end only one founder's address is left, with a new disk. */
+  /** Of three founders, only one's address is left in the end, with a new disk. */
   void changeMembers() throws Exception {
     stage.begin();
     List<Server> founders = leaderFirst();

@@ -3,14 +3,17 @@ package io.cutwatch.audit;
 import io.cutwatch.os.Directories;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One story of faults, played on a {@link Stage} of its own. */
-record Scenario(String name, Kind kind, Script script) {
+record Scenario(String name, Kind kind, Shape shape, Script script) {
   enum Kind {
     PLAIN,
     ENCRYPTED,
     /** It drops packets or mounts disks, so it needs root and namespaces of its own. */
     ISOLATED,
+    /** It needs an earlier release. */
+    UPGRADE,
     /** It runs only when it is named. */
     LONG
   }
@@ -21,7 +24,7 @@ record Scenario(String name, Kind kind, Script script) {
 
   private static final int FLOOD_KEYS = 1_000_000;
 
-  static final List<Scenario> ALL =
+  private static final List<Scenario> BASIC =
       List.of(
           plain("flood", Scenario::flood),
           plain("corrupt-histories", s -> new NodeFaults(s).corruptHistories()),
@@ -44,7 +47,8 @@ record Scenario(String name, Kind kind, Script script) {
           isolated("all-disks-full", s -> new NodeFaults(s).fillAllDisks()),
           isolated("disk-stalled", s -> new NodeFaults(s).stallDisk()),
           plain("all-killed", s -> new NodeFaults(s).killAll(20)),
-          new Scenario("ten-minutes-down", Kind.LONG, s -> new NodeFaults(s).killAll(600)),
+          new Scenario(
+              "ten-minutes-down", Kind.LONG, Shape.USUAL, s -> new NodeFaults(s).killAll(600)),
           plain("every-copy-gone", s -> new NodeFaults(s).loseEveryCopy()),
           plain("members-change", s -> new NodeFaults(s).changeMembers()),
           plain("process-killed", s -> new HostFaults(s).killProcesses()),
@@ -58,12 +62,54 @@ record Scenario(String name, Kind kind, Script script) {
           plain("restart-elsewhere", s -> new HostFaults(s).restartElsewhere()),
           plain("shared-name", s -> new HostFaults(s).shareNames()),
           plain("garbage", Scenario::garbage),
-          new Scenario("strangers", Kind.ENCRYPTED, Scenario::strangers),
+          new Scenario("strangers", Kind.ENCRYPTED, Shape.USUAL, Scenario::strangers),
           isolated("chaos", s -> new Chaos(s).play()),
-          plain("medley", Scenario::medley));
+          plain("medley", Scenario::medley),
+          plain("surplus-dropped", s -> new Growth(s).loseNodesAfterJoin()),
+          new Scenario(
+              "spread-rises", Kind.PLAIN, Shape.whole(4), s -> new Growth(s).raiseSpread()),
+          new Scenario(
+              "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
+          new Scenario(
+              "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()));
+
+  /** These are played again with a spread run, and again with a retention. */
+  private static final List<String> REPLAYED =
+      List.of(
+          "node-killed",
+          "node-paused",
+          "node-wiped",
+          "node-cut-off",
+          "link-broken",
+          "all-killed",
+          "members-change",
+          "process-killed",
+          "shipper-killed",
+          "host-lost");
+
+  static final List<Scenario> ALL =
+      Stream.of(
+              BASIC.stream(),
+              replay("spread-", Shape.spread(4), REPLAYED),
+              replay("spread-", Shape.spread(5), List.of("chaos")),
+              replay("spread-", Shape.spread(3), List.of("surplus-dropped")),
+              replay("trimmed-", Shape.TRIMMED, REPLAYED),
+              replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back")))
+          .flatMap(scenarios -> scenarios)
+          .toList();
 
   static Scenario named(String name) {
-    return ALL.stream()
+    return named(name, ALL);
+  }
+
+  private static Stream<Scenario> replay(String prefix, Shape shape, List<String> names) {
+    return names.stream()
+        .map(name -> named(name, BASIC))
+        .map(basic -> new Scenario(prefix + basic.name, basic.kind, shape, basic.script));
+  }
+
+  private static Scenario named(String name, List<Scenario> among) {
+    return among.stream()
         .filter(scenario -> scenario.name().equals(name))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException("no scenario is called " + name));
@@ -104,10 +150,10 @@ record Scenario(String name, Kind kind, Script script) {
   }
 
   private static Scenario plain(String name, Script script) {
-    return new Scenario(name, Kind.PLAIN, script);
+    return new Scenario(name, Kind.PLAIN, Shape.USUAL, script);
   }
 
   private static Scenario isolated(String name, Script script) {
-    return new Scenario(name, Kind.ISOLATED, script);
+    return new Scenario(name, Kind.ISOLATED, Shape.USUAL, script);
   }
 }

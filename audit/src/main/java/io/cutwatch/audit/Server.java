@@ -22,6 +22,7 @@ final class Server {
   private final List<String> arguments;
   private final int group = NEXT_GROUP.getAndIncrement();
   private volatile @Nullable Process process;
+  private @Nullable Path release;
   private long peakResidentKib;
 
   /** The name of a node is its address, and that of a shipper is its host's. */
@@ -50,12 +51,20 @@ final class Server {
     return Integer.parseInt(name.substring(name.indexOf(':') + 1));
   }
 
+  /** From its next start, it runs this unpacked release, or with null the build under test. */
+  void use(@Nullable Path release) {
+    this.release = release;
+  }
+
   void start(String... more) throws IOException {
     start(List.of(), more);
   }
 
   void start(List<String> wrapper, String... more) throws IOException {
     ProcessBuilder builder = Launcher.command(arguments.toArray(String[]::new));
+    if (release != null) {
+      builder.command().set(0, release.resolve("bin/cutwatch").toString());
+    }
     List<String> command = new ArrayList<>(wrapper);
     if (Audit.ISOLATED) {
       command.addAll(List.of("setpriv", "--regid", Integer.toString(group), "--clear-groups"));

@@ -5,6 +5,7 @@ import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
 import static io.cutwatch.audit.Findings.Promise.STAYS_UP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutwatch.launch.Launcher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
-/** One run: three nodes, three hosts with two processes each, and the record of it all. */
+/** One run: a cluster, three hosts with two processes each, and the record of it all. */
 final class Stage {
   static final String RUN = "audit";
   private static final List<String> NAMES =
@@ -27,6 +28,7 @@ final class Stage {
   final List<String> roster = new ArrayList<>(NAMES);
   final List<Host> hosts = new ArrayList<>();
   final Path directory;
+  final Shape shape;
   final String stamps;
   final Random random;
   final Cluster cluster;
@@ -37,14 +39,17 @@ final class Stage {
   private final List<Callable<?>> cleanUps = new ArrayList<>();
   private boolean finished;
 
-  Stage(Path directory, long seed, String stamps, boolean encrypted) throws Exception {
+  Stage(Path directory, Shape shape, long seed, String stamps, boolean encrypted) throws Exception {
     this.directory = directory;
+    this.shape = shape;
     this.stamps = stamps;
     random = new Random(seed);
     Http http = encrypted ? Http.showing(createCredential("cluster.p12")) : new Http(null);
     recorder = new Recorder(http, record());
     List<String> credential = List.of("--credential", directory.resolve("cluster.p12").toString());
-    cluster = new Cluster(directory, http, recorder, encrypted ? credential : List.of());
+    cluster =
+        new Cluster(
+            directory, shape.founders(), http, recorder, encrypted ? credential : List.of());
     for (int i = 0; i < NAMES.size() / 2; i++) {
       Path spool = directory.resolve("host-" + i);
       List<String> ship = new ArrayList<>(List.of("ship", "--host", "host-" + i));
@@ -70,7 +75,9 @@ final class Stage {
       host.startShipper();
     }
     cluster.await("the shippers register", "status", s -> s.path("hosts").size() == hosts.size());
-    cluster.change("runs", Map.of("roster", roster, "watches", Watches.request(Watches.LIVE)));
+    Map<String, Object> run = shape.request();
+    run.putAll(Map.of("roster", roster, "watches", Watches.request(Watches.LIVE)));
+    cluster.change("runs", run);
     cluster.members().forEach(recorder::follow);
     for (int i = 0; i < NAMES.size(); i++) {
       start(NAMES.get(i), hosts.get(i / 2));
@@ -78,6 +85,12 @@ final class Stage {
     Time.pass(0.5);
     life("app-a").order("baton");
     pass(2);
+    if (shape.spread() > 1) {
+      cluster.checkerOf("index");
+    }
+    if (shape.isTrimmed()) {
+      awaitTrim();
+    }
   }
 
   void start(String identity, Host host) throws IOException {
@@ -126,9 +139,16 @@ final class Stage {
   /** Takes the final answers of every node, and judges the record. Returns the run's figures. */
   String conclude() throws Exception {
     if (!finished) {
+      if (shape.isTrimmed()) {
+        awaitTrim();
+      }
       finish();
     }
     awaitVerdicts();
+    if (shape.isTrimmed()) {
+      expected.trimmedMicros =
+          trimmedMicros(cluster.awaitRun("a trim shows", run -> trimmedMicros(run) > 0));
+    }
     cluster.change("watches", Watches.request(Watches.LATE));
     awaitVerdicts();
     if (!expected.storesLostHistory) {
@@ -141,7 +161,8 @@ final class Stage {
     findings.require(refusals.isEmpty(), STAYS_UP, refusals);
     if (expected.floodKeys == 0) {
       int status = cluster.command("verify", RUN);
-      boolean proved = status == 0 || (status == 3 && !expected.gaps.isEmpty());
+      boolean whole = expected.gaps.isEmpty() && !shape.isTrimmed();
+      boolean proved = status == 0 || (status == 3 && !whole);
       findings.require(proved, PROOF_HOLDS, "verify exited with", status);
     }
     long nodeKib = checkServers(cluster.members(), NODE_RESIDENT_KIB);
@@ -182,7 +203,17 @@ final class Stage {
     return servers.stream().mapToLong(Server::peakResidentKib).max().orElseThrow();
   }
 
-  private void awaitVerdicts() throws Exception {
+  /** Waits until all that has happened so far has been trimmed. */
+  private void awaitTrim() throws Exception {
+    long asked = act("await a trim");
+    cluster.awaitRun("history is trimmed", run -> trimmedMicros(run) > asked);
+  }
+
+  private static long trimmedMicros(JsonNode run) {
+    return run.path("retention").path("trimmed_micros").asLong();
+  }
+
+  void awaitVerdicts() throws Exception {
     String path = "settled?wait_ms=2000&run=" + RUN;
     cluster.await("the verdicts are final", path, answer -> answer.path("settled").asBoolean());
     act("settled");

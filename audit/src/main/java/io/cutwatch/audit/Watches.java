@@ -33,6 +33,10 @@ final class Watches {
 
   private Watches() {}
 
+  static boolean isLate(String watch) {
+    return LATE.stream().anyMatch(late -> late.name().equals(watch));
+  }
+
   static List<Map<String, String>> request(List<Watch> watches) {
     return watches.stream().map(w -> Map.of("name", w.name(), "condition", w.condition())).toList();
   }

@@ -1,0 +1,38 @@
+package io.cutwatch.audit;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How a scenario's cluster is founded and its run is started.
+ *
+ * @param retainMillis 0 if the run is never trimmed
+ */
+record Shape(int founders, int spread, int retainMillis) {
+  static final Shape USUAL = whole(3);
+  static final Shape TRIMMED = new Shape(3, 1, 6_000);
+
+  static Shape whole(int founders) {
+    return new Shape(founders, 1, 0);
+  }
+
+  static Shape spread(int founders) {
+    return new Shape(founders, 3, 0);
+  }
+
+  boolean isTrimmed() {
+    return retainMillis > 0;
+  }
+
+  /** The fields that ask for it when the run is started. */
+  Map<String, Object> request() {
+    Map<String, Object> fields = new HashMap<>();
+    if (spread > 1) {
+      fields.put("spread", spread);
+    }
+    if (isTrimmed()) {
+      fields.put("retain_millis", retainMillis);
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,75 @@
+package io.cutwatch.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Scenarios in which a release writes the spools, stores and ledger, and this build takes over. */
+final class Upgrade {
+  /** The unpacked archive of the release, if the script was given one. */
+  static final @Nullable String RELEASE = System.getenv("AUDIT_RELEASE");
+
+  private final Stage stage;
+  private final Cluster cluster;
+
+  Upgrade(Stage stage) {
+    this.stage = stage;
+    cluster = stage.cluster;
+  }
+
+  /** Most processes keep the old probe. One restarts with the new, and inherits the old's clock. */
+  void duringRun() throws Exception {
+    beginWithRelease();
+    upgrade();
+    new HostFaults(stage).restart("app-e", 0);
+    new NodeFaults(stage).wipe(cluster.leader());
+    cluster.awaitHealth();
+    stage.pass(2);
+  }
+
+  void afterRun() throws Exception {
+    beginWithRelease();
+    stage.finish();
+    stage.awaitVerdicts();
+    for (Server node : cluster.members()) {
+      cluster.recordReport(node);
+    }
+    upgrade();
+  }
+
+  /** Returns when history is both in the stores' files and in their logs. */
+  private void beginWithRelease() throws Exception {
+    use(Path.of(requireNonNull(RELEASE)));
+    stage.begin();
+    Time.await("histories have files", this::hasHistoryFiles);
+    stage.pass(3);
+  }
+
+  private boolean hasHistoryFiles() throws Exception {
+    int holders = 0;
+    for (Server node : cluster.members()) {
+      holders += Disks.files(node, Disks.HISTORIES).isEmpty() ? 0 : 1;
+    }
+    return holders >= 3;
+  }
+
+  private void upgrade() throws Exception {
+    new NodeFaults(stage)
+        .outage(
+            () -> {
+              stage.pass(2);
+              use(null);
+              for (Host host : stage.hosts) {
+                host.shipper().kill();
+                host.startShipper();
+              }
+            });
+    cluster.awaitHealth();
+  }
+
+  private void use(@Nullable Path release) {
+    cluster.everyNode().forEach(node -> node.use(release));
+    stage.hosts.forEach(host -> host.use(release));
+  }
+}
