@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AskedCone implements Cone {
   /** Most causes are near. Rounds then grow, so that even a whole run takes few of them. */
-  private static final int FIRST_ROUND = 32;
+  private static final int FIRST_ROUND = 16;
 
   private static final int LARGEST_ROUND = 1 << 14;
 
@@ -213,7 +213,7 @@ final class AskedCone implements Cone {
       Question.Reader reader = (in, translation) -> scanned(timeline, after, through, in);
       round.add(new Question(timeline, through, reader, after - floor, through - floor, records));
     }
-    roundSize = Math.min(LARGEST_ROUND, 4 * roundSize);
+    roundSize = Math.min(LARGEST_ROUND, 2 * roundSize);
     asker.send(
         Topic.SCAN,
         floor,
