@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  */
 public final class Cones {
   public static final int KEPT = 6;
-  public static final int PREPARED = 256;
+  public static final int PREPARED = 512;
 
   private final Supplier<Cone> maker;
 

@@ -17,6 +17,8 @@ final class Subscription extends EventCursor {
   /** Events that do not come within this time no longer hold up the others. */
   private static final long STALLED_NANOS = 300_000_000;
 
+  static final int LEAST_EXTRACT = 16;
+
   final AskedTimeline timeline;
   final Interest interest;
   private final Subscriptions subscriptions;
@@ -27,6 +29,9 @@ final class Subscription extends EventCursor {
 
   /** Whether there may be more than has been fetched, without waiting for the process. */
   boolean behind = true;
+
+  /** How many events its next extract may have. */
+  int most = LEAST_EXTRACT;
 
   /** Of the request that is on its way, if there is one. */
   @Nullable Line line;

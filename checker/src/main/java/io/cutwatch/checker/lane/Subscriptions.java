@@ -21,19 +21,19 @@ final class Subscriptions {
   /** A cursor holds two extracts, with room to spare in each. */
   private static final int BYTES_PER_EVENT = 128;
 
-  private static final int LEAST_EXTRACT = 16;
-  private static final int LARGEST_EXTRACT = 1024;
+  private static final int LARGEST_EXTRACT = 4096;
   private static final long RETRY_NANOS = 10_000_000;
   private static final Interest NOTHING = Interest.in(List.of());
 
   private final Switchboard switchboard;
-  private final long memoryBytes;
   private final Long2ObjectHashMap<Subscription> byTicket = new Long2ObjectHashMap<>();
 
   /** No holder could serve these just now. */
   private final List<Subscription> refused = new ArrayList<>();
 
-  private int cursors;
+  /** How many more events the cursors may hold, together. */
+  private long spareEvents;
+
   private long nextTicket;
   private long lapsesSeen;
   private long retriedNanos;
@@ -43,7 +43,7 @@ final class Subscriptions {
   private int behind;
 
   Subscriptions(Switchboard switchboard, long memoryBytes) {
-    this.memoryBytes = memoryBytes;
+    spareEvents = memoryBytes / BYTES_PER_EVENT;
     this.switchboard = switchboard;
   }
 
@@ -84,14 +84,13 @@ final class Subscriptions {
     Line line = switchboard.holder(cursor.timeline, cursor.attempt);
     int interest = line.numberOf(cursor.interest);
     long after = cursor.fetchedThrough;
-    long most = memoryBytes / BYTES_PER_EVENT / (1 + cursors);
     cursor.line = line;
     cursor.lapses = line.lapses();
     cursor.ticket = nextTicket++;
     byTicket.put(cursor.ticket, cursor);
     Saver out = line.begin(Item.FOLLOW).put(cursor.ticket).put(cursor.timeline.history());
     out.put(after).put(cursor.timeline.known() - after).put(interest);
-    out.put(Math.max(LEAST_EXTRACT, Math.min(LARGEST_EXTRACT, most))).put(cursor.eager);
+    out.put(cursor.most).put(cursor.eager);
   }
 
   void readEvents(Loader in, Translation translation, RunIndex run) {
@@ -106,6 +105,7 @@ final class Subscriptions {
       behind -= cursor.behind ? 1 : 0;
       // With no progress at all, the copy may have stopped growing on that node.
       cursor.attempt = through > after || more ? 0 : nextAttempt(cursor);
+      resize(cursor, extract.eventCount());
       cursor.add(extract);
       cursor.fetchedThrough = through;
       cursor.behind = more;
@@ -113,6 +113,17 @@ final class Subscriptions {
       cursor.eager = false;
       cursor.timeline.waiting.remove(cursor);
     }
+  }
+
+  /** The busiest cursors come back soonest for more, so they get the room. */
+  private void resize(Subscription cursor, int fetched) {
+    int most = cursor.most;
+    if (fetched == most && most < LARGEST_EXTRACT && most <= spareEvents) {
+      cursor.most *= 2;
+    } else if (2 * fetched < most && most > Subscription.LEAST_EXTRACT) {
+      cursor.most /= 2;
+    }
+    spareEvents -= cursor.most - most;
   }
 
   void readLagging(Loader in) {
@@ -159,7 +170,6 @@ final class Subscriptions {
   }
 
   EventCursor create(AskedTimeline timeline, long after, Interest interest) {
-    cursors++;
     return new Subscription(this, timeline, after, interest);
   }
 }

@@ -5,6 +5,7 @@ import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.Forecast.Handoff;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,15 +24,8 @@ final class Suspects {
 
     /** A proof needs the last that each had heard from the other. */
     long floor(Cone past) {
-      boolean ofRiser = past == riserPast;
-      long seen = past.reached(ofRiser ? handoff.holder() : handoff.riser());
-      if (isCleared()) {
-        return Long.MAX_VALUE;
-      }
-      if (seen < (ofRiser ? handoff.start() : handoff.rise())) {
-        return seen;
-      }
-      return ofRiser && handoff.end() > 0 ? handoff.end() : Long.MAX_VALUE;
+      Timeline other = past == riserPast ? handoff.holder() : handoff.riser();
+      return isCleared() ? Long.MAX_VALUE : past.reached(other);
     }
 
     LongStream points() {

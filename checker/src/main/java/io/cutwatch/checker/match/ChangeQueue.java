@@ -62,7 +62,7 @@ final class ChangeQueue {
     run.effort().spend((long) DRAW_EFFORT * drawn);
     passed += drawn - batch.size();
     if (holdback != null) {
-      holdback.exchange(batch, nowNanos, drawn == most || run.facts().finished());
+      holdback.exchange(batch, nowNanos, drawn < most && run.facts().finished());
     }
     return drawn > 0 || hasDrawn();
   }

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -16,8 +17,11 @@ import java.util.Set;
  * therefore waits a little. No answer depends on it.
  */
 final class Holdback {
-  /** A batch shares its round trips. */
+  /** So many are drawn at a time. */
   static final int BATCH = 4096;
+
+  /** This many mean a backlog, which comes in order. */
+  private static final int MAX_HELD = 32_768;
 
   /** About how far apart the nodes hear of what hosts shipped at the same moment. */
   private static final long WAIT_NANOS = 4_000_000;
@@ -38,7 +42,17 @@ final class Holdback {
   }
 
   List<Change> held() {
-    return held.stream().map(Held::change).toList();
+    return new AbstractList<>() {
+      @Override
+      public Change get(int index) {
+        return held.get(index).change;
+      }
+
+      @Override
+      public int size() {
+        return held.size();
+      }
+    };
   }
 
   /** Takes the changes, and gives them out again at the next exchange. */
@@ -50,7 +64,7 @@ final class Holdback {
   /** Replaces changes that have just come with those that are due. */
   void exchange(List<Change> changes, long nowNanos, boolean hurry) {
     add(changes, nowNanos);
-    boolean all = hurry || restored || held.size() >= BATCH;
+    boolean all = hurry || restored || held.size() >= MAX_HELD;
     restored = false;
     if (!held.isEmpty()) {
       long dueNanos = all ? nowNanos : run.catchUp(oldestNanos + WAIT_NANOS) - WAIT_NANOS;
