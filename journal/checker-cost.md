@@ -53,7 +53,7 @@ now lists the overlaps, and each process remembers how far down that list it is 
 ## The second checker
 
 It commits nothing while the first is well, so it now takes rounds of 100 ms: 0.27 to 0.29 cores against
-the first's 0.38 to 0.42. It hurries for 10 s after any finding that it had to commit itself. The price is up to
+the first's 0.38 to 0.42. It hurries for 10 s after any finding that it had to commit itself. The first version took 0.60 and 0.64 (one run, against two). The price is up to
 100 ms more for the first detection after a failure. [Earlier](tuning.md), long rounds were refused because
 the second checker had to cover the first one's checkpoints.
 
@@ -64,6 +64,9 @@ Both suspects of [the flood](many-detections.md) were removed together, so their
 - A checkpoint wrote every changed page, for 200 to 300 ms, and then synced. Now it marks them, and they
   are written between steps, or just before they change again. Another thread syncs, every 8 MiB.
 - Any backlog held back all events for up to 500 ms. Now it holds back only those that refer to it.
+
+With `benchmarks/flood 1000000` the other watch's p99 was then 64, 114 and 234 ms, against 150 and 286 ms
+before. The load average was 45 to 160 and the runs did not alternate cleanly, so that is a weak comparison.
 
 A match of `ALL` over 600 processes takes about 0.4 s, to work out 600 clocks. Other watches now get a turn
 after every 32.
