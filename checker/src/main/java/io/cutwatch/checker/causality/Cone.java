@@ -1,5 +1,6 @@
 package io.cutwatch.checker.causality;
 
+import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Timeline;
 import java.util.List;
 import java.util.function.LongConsumer;
