@@ -136,14 +136,8 @@ final class Cluster {
                 .anyMatch(node -> http.get(node, path).filter(condition).isPresent()));
   }
 
-  /** Returns the run's entry in the first status that meets the condition. */
-  JsonNode awaitRun(String what, Predicate<JsonNode> condition) throws Exception {
-    List<JsonNode> found = new ArrayList<>();
-    await(
-        what,
-        "status",
-        status -> found.addAll(status.path("runs").valueStream().filter(condition).toList()));
-    return found.get(0);
+  void awaitRun(String what, Predicate<JsonNode> condition) throws Exception {
+    await(what, "status", status -> status.path("runs").valueStream().anyMatch(condition));
   }
 
   /** Repeats the change, on one node after another, until one says that it is durable. */
@@ -155,8 +149,8 @@ final class Cluster {
     recorder.write("change", "", asked, List.of(path, body));
   }
 
-  void recordReport(Server node) throws Exception {
-    record(node, "report", "report?limit=2");
+  JsonNode recordReport(Server node) throws Exception {
+    return record(node, "report", "report?limit=2");
   }
 
   /** Records one node's report and all of its detections. */

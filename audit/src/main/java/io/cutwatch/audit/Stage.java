@@ -1,7 +1,9 @@
 package io.cutwatch.audit;
 
 import static io.cutwatch.audit.Findings.Promise.BOUNDED_MEMORY;
+import static io.cutwatch.audit.Findings.Promise.GAPS_NAMED;
 import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
+import static io.cutwatch.audit.Findings.Promise.RETENTION_KEPT;
 import static io.cutwatch.audit.Findings.Promise.STAYS_UP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -37,7 +39,7 @@ final class Stage {
   private final Recorder recorder;
   private final List<Life> lives = new ArrayList<>();
   private final List<Callable<?>> cleanUps = new ArrayList<>();
-  private boolean finished;
+  private long finishedMicros;
 
   Stage(Path directory, Shape shape, long seed, String stamps, boolean encrypted) throws Exception {
     this.directory = directory;
@@ -122,7 +124,6 @@ final class Stage {
 
   /** Plants the split brains, ends the application and finishes the run. */
   void finish() throws Exception {
-    finished = true;
     act("usurp");
     for (Life life : alive().toList()) {
       life.order("usurp");
@@ -134,23 +135,23 @@ final class Stage {
     }
     expected.wholeFromMicros = act("finish");
     cluster.change("finish", Map.of());
+    finishedMicros = Time.micros();
   }
 
   /** Takes the final answers of every node, and judges the record. Returns the run's figures. */
   String conclude() throws Exception {
-    if (!finished) {
+    if (finishedMicros == 0) {
       if (shape.isTrimmed()) {
         awaitTrim();
       }
       finish();
     }
     awaitVerdicts();
-    if (shape.isTrimmed()) {
-      expected.trimmedMicros =
-          trimmedMicros(cluster.awaitRun("a trim shows", run -> trimmedMicros(run) > 0));
-    }
     cluster.change("watches", Watches.request(Watches.LATE));
     awaitVerdicts();
+    if (shape.isTrimmed()) {
+      noteTrim();
+    }
     if (!expected.storesLostHistory) {
       cluster.awaitHealth();
     }
@@ -206,11 +207,20 @@ final class Stage {
   /** Waits until all that has happened so far has been trimmed. */
   private void awaitTrim() throws Exception {
     long asked = act("await a trim");
-    cluster.awaitRun("history is trimmed", run -> trimmedMicros(run) > asked);
+    cluster.awaitRun(
+        "history is trimmed", run -> run.at("/retention/trimmed_micros").asLong() > asked);
   }
 
-  private static long trimmedMicros(JsonNode run) {
-    return run.path("retention").path("trimmed_micros").asLong();
+  /** The late watches must find all that follows their gap, and that must span the retention. */
+  private void noteTrim() throws Exception {
+    for (JsonNode gap : cluster.recordReport(cluster.leader()).findParents("reason")) {
+      if (gap.path("reason").asText().contains("trimmed before")) {
+        expected.trimmedMicros = Math.max(expected.trimmedMicros, gap.path("to_micros").asLong());
+      }
+    }
+    long keptMicros = finishedMicros - expected.trimmedMicros;
+    findings.require(expected.trimmedMicros > 0, GAPS_NAMED, "no gap tells of the trim");
+    findings.require(keptMicros >= shape.retainMillis() * 1000L, RETENTION_KEPT, keptMicros);
   }
 
   void awaitVerdicts() throws Exception {
