@@ -7,6 +7,7 @@ import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
 import io.cutwatch.checker.index.LocalIndex;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.lane.LaneIndex;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
@@ -135,6 +136,16 @@ public final class Checker {
     run.setFacts(facts);
   }
 
+  /** Unless the checker is told of bytes as they are confirmed, call this along with any loss. */
+  public void storesHold(StoredLengths lengths) {
+    run.setStored(lengths);
+  }
+
+  /** Whether a loss does not count yet, because the stores may hold more of that history. */
+  public boolean lacksLostHistory() {
+    return run.lacksLostHistory();
+  }
+
   public void addWatch(WatchSpec spec) {
     addWatch(spec, 0, 1);
   }
@@ -192,7 +203,8 @@ public final class Checker {
   private void concludeIfSettled(String name, WatchChecker watch) {
     if (concludedVersions.getOrDefault(name, -1L) != run.version()
         && watch.isSettled()
-        && run.all().stream().noneMatch(timeline -> timeline.supply().isAwaited())) {
+        && run.all().stream().noneMatch(Timeline::isAwaited)
+        && !run.lacksLostHistory()) {
       concludedVersions.put(name, run.version());
       watch.conclude(gaps());
     }

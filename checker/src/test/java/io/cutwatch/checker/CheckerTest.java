@@ -3,6 +3,7 @@ package io.cutwatch.checker;
 import static io.cutwatch.checker.ScriptedRun.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
@@ -10,6 +11,7 @@ import io.cutwatch.model.TermCount;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +108,40 @@ class CheckerTest {
     assertThat(run.detections).hasSize(1);
     assertThat(run.detections.get(0).cut()).map(CutEntry::interval).containsExactly(2L, 1L);
     assertThat(run.detections.get(0).afterGaps()).isNotEmpty().allMatch(Gap::lost);
+  }
+
+  /** The relay passed on nothing of the first interval, but only its history can show that. */
+  @ParameterizedTest
+  @CsvSource({FIXED + ", true", FIXED + ", false", VARIABLE + ", true", VARIABLE + ", false"})
+  void aLossWaitsForWhatTheStoresHold(String condition, boolean named) {
+    ScriptedRun run = new ScriptedRun(condition);
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    ScriptedProbe relay = run.open("relay");
+    for (int change = 0; change < 5; change++) {
+      a.probe().flag("up").set(change != 1);
+      relay.probe().flag("other").set(change % 2 == 0);
+    }
+    send(relay, b);
+    b.probe().flag("up").set(true);
+    var loss =
+        named
+            ? new RunFacts.Loss(relay.id(), "relay", "abandoned")
+            : new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned");
+    run.finish(List.of(loss), a, b);
+    run.ship(a, b);
+    var stored = new StoredLengths(Map.of(relay.id(), (long) relay.bytes().length), id -> true);
+    for (StoredLengths lengths : List.of(StoredLengths.UNKNOWN, stored)) {
+      run.checker.storesHold(lengths);
+      run.settle();
+      assertThat(run.detections).isEmpty();
+      assertThat(run.conclusions).isEmpty();
+    }
+
+    run.ship(relay);
+    run.settle();
+    assertThat(run.detections.get(0).cut()).map(CutEntry::interval).containsExactly(1L, 1L);
+    assertThat(run.conclusions).singleElement().matches(Conclusion::isFinal);
   }
 
   /** The interval ends at time 2, and whatever the relay heard is older than the relay's stamp. */

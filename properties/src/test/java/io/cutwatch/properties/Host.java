@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.model.Conclusion;
@@ -58,6 +59,7 @@ final class Host implements Findings {
   private CrashingPageFile scratch = new CrashingPageFile();
   private Checker checker;
   private RunFacts facts = RunFacts.NONE;
+  private StoredLengths stored = StoredLengths.NO_MORE;
   private byte[] storedCheckpoint;
   private Snapshot snapshot;
   private byte[] pendingCheckpoint;
@@ -151,6 +153,16 @@ final class Host implements Findings {
   void tell(RunFacts changed) {
     facts = changed;
     checker.factsChanged(changed);
+  }
+
+  /** Says that the cluster has the whole recording, whatever the checker has been handed. */
+  void tellStoredLengths() {
+    Map<Long, Long> lengths = new HashMap<>();
+    recording.histories().stream()
+        .filter(history -> history.bytes().length > 0)
+        .forEach(history -> lengths.put(history.id(), (long) history.bytes().length));
+    stored = new StoredLengths(lengths, history -> true);
+    checker.storesHold(stored);
   }
 
   /** Whether the checker has been told of every byte. */
@@ -252,6 +264,7 @@ final class Host implements Findings {
     checker = start(storedCheckpoint);
     confirmed.forEach(this::announce);
     checker.factsChanged(facts);
+    checker.storesHold(stored);
     watches.forEach(spec -> checker.addWatch(spec, share.index(), share.of()));
   }
 

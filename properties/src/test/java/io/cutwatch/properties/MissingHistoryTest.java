@@ -6,6 +6,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
@@ -61,6 +62,29 @@ class MissingHistoryTest {
           novice.buildUpBacklog();
           novice.play(Judge.watches(scenario), List.of());
           assertThat(beforeReading).isEqualTo(afterReading);
+        });
+  }
+
+  @Test
+  void aLossSkipsNothingWhileTheClusterHasMoreOfThatHistory() {
+    check(
+        (scenario, seed) -> {
+          Recording recording = Recording.of(scenario, StampKind.DIRECT);
+          Judge judge = new Judge(scenario);
+          Host host = host(seed, recording, judge::detected);
+          List<RunFacts.Loss> losses =
+              seed % 2 == 0
+                  ? List.of(new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned"))
+                  : recording.histories().stream()
+                      .map(history -> new RunFacts.Loss(history.id(), history.name(), "rebooted"))
+                      .toList();
+          host.tell(
+              new RunFacts(1, Runs.roster(recording), seed % 4 < 3, List.of(), List.of(), losses));
+          host.tellStoredLengths();
+          host.play(Judge.watches(scenario), List.of());
+          for (WatchSpec watch : Judge.watches(scenario)) {
+            assertThat(judge.missed(watch.name())).as("missed by %s", watch).isEmpty();
+          }
         });
   }
 

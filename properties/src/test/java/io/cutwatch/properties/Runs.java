@@ -86,7 +86,7 @@ final class Runs {
     return history.bytes().length == 0;
   }
 
-  private static List<String> roster(Recording recording) {
+  static List<String> roster(Recording recording) {
     return recording.histories().stream().map(History::name).distinct().toList();
   }
 

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -32,6 +33,7 @@ public abstract class RunIndex {
   private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
+  private StoredLengths stored = StoredLengths.NO_MORE;
   private long version;
   private long wholeThrough;
 
@@ -156,6 +158,25 @@ public abstract class RunIndex {
       }
     }
     changed();
+  }
+
+  public void setStored(StoredLengths lengths) {
+    stored = lengths;
+    lengths.byHistory().keySet().forEach(this::timeline);
+    changed();
+  }
+
+  /** The most that the stores may hold of a history. */
+  long storedLength(long history) {
+    return stored.isCertain().test(history)
+        ? base().length(history, stored.byHistory().getOrDefault(history, 0L))
+        : Long.MAX_VALUE;
+  }
+
+  /** Whether the stores may hold some of a lost history that has not come here. */
+  public boolean lacksLostHistory() {
+    return stored.equals(StoredLengths.UNKNOWN)
+        || timelines.stream().anyMatch(each -> each.lossCause() != null && each.isAwaited());
   }
 
   /** Once every host has spoken, a history that none has listed went with a loss that has no id. */

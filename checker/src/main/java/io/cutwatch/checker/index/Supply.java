@@ -81,8 +81,13 @@ public final class Supply {
   }
 
   /** Its host says that the cluster has more of it than this node has yet seen. */
-  public boolean isAwaited() {
-    return listed > Math.max(confirmed, tried) && lossCause() == null;
+  boolean lacksListed() {
+    return lacks(listed);
+  }
+
+  /** Whether some bytes up to this length have yet to come, and could be read if they did. */
+  boolean lacks(long length) {
+    return length > Math.max(confirmed, tried) && corruption.isEmpty();
   }
 
   boolean isReadToListedEnd() {

@@ -103,7 +103,14 @@ public abstract class Timeline {
 
   /** Nothing beyond {@link #known} will ever be read. */
   public boolean isSpent() {
-    return lossCause() != null ? supply.unreadBytes() == 0 : ended && supply.isReadToListedEnd();
+    return lossCause() != null
+        ? supply.unreadBytes() == 0 && !isAwaited()
+        : ended && supply.isReadToListedEnd();
+  }
+
+  /** The cluster has more of it than has come here: its host says so or, if it is lost, a store. */
+  public boolean isAwaited() {
+    return lossCause() == null ? supply.lacksListed() : supply.lacks(run.storedLength(history));
   }
 
   /** Why the rest will never be read, if that is so. */

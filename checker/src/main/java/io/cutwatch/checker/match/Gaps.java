@@ -119,7 +119,7 @@ public final class Gaps {
   }
 
   private static String whyLate(Timeline timeline) {
-    if (timeline.supply().isAwaited() || timeline.supply().unreadBytes() > 0) {
+    if (timeline.isAwaited() || timeline.supply().unreadBytes() > 0) {
       return "history not yet checked";
     }
     if (!timeline.isOpened()) {

@@ -4,7 +4,7 @@ import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.index.Supply;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -100,9 +100,9 @@ final class WatchContext {
   }
 
   private static boolean mayHaveUnseenEnd(Intervals head) {
-    Supply supply = head.timeline().supply();
+    Timeline process = head.timeline();
     return head.isOpen()
-        && (!head.isSearchedWhole() || supply.unreadBytes() > 0 || supply.isAwaited());
+        && (!head.isSearchedWhole() || process.supply().unreadBytes() > 0 || process.isAwaited());
   }
 
   /** The heads must stay as they are until it is reported. */

@@ -39,6 +39,7 @@ final class CheckSession implements AutoCloseable {
   private final Outbox outbox;
   private final Checker checker;
   private final CheckpointWriter writer;
+  private final LossSurvey losses;
   private long factsVersion = -1;
   private boolean finished;
 
@@ -63,6 +64,7 @@ final class CheckSession implements AutoCloseable {
         new Resumption(job, ledger.view().clusterId(), baseNumber(base), workspace, pages)
             .restoreOrStart(
                 saved -> restore(saved, memoryBytes), () -> feed.start(pages, memoryBytes, outbox));
+    losses = new LossSurvey(checker, () -> StoreCensus.take(setting.cluster(), job.run()));
     inbox.repeatRun();
   }
 
@@ -84,6 +86,7 @@ final class CheckSession implements AutoCloseable {
       follow(changed);
     }
     long nowNanos = System.nanoTime();
+    losses.step(nowNanos);
     boolean more = checker.step(nowNanos);
     footing.work(checker, outbox, factsVersion >= 0 && !(wentBack && more));
     more |= outbox.pump(nowNanos);
@@ -107,6 +110,7 @@ final class CheckSession implements AutoCloseable {
       factsVersion = state.facts().version();
       finished = state.facts().finished();
       checker.factsChanged(state.facts());
+      losses.factsChanged(state.facts());
     }
     for (Watch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
@@ -167,6 +171,11 @@ final class CheckSession implements AutoCloseable {
 
   boolean isFlooded() {
     return outbox.isFlooded();
+  }
+
+  /** Whether it needs steps even if no input comes. */
+  boolean isSurveying() {
+    return losses.isOpen();
   }
 
   /** Whether it has only to be ready in case the first checker fails, and so need not hurry. */

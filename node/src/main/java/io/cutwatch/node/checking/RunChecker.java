@@ -140,6 +140,7 @@ public final class RunChecker extends Worker {
         caughtUp();
         if (setting.checkpoints()
             && feed.isLongQuiet()
+            && !session.isSurveying()
             && !questions.hasAny()
             && !footing.isAsked()) {
           break;

@@ -1,0 +1,92 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.StoredLengths;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.wire.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How a checker learns what the cluster has of a lost history. */
+class StoreCensusTest implements Findings {
+  private static final List<Address> NODES =
+      IntStream.range(0, 5).mapToObj(i -> Address.parse("127.0.0.1:" + (7000 + 10 * i))).toList();
+
+  @Test
+  void takesTheLongestCopyAndDoubtsAHistoryWithTwoSilentHolders() {
+    StoredLengths lengths =
+        StoreCensus.of(
+            Map.of(NODES.get(0), held(10), NODES.get(1), held(30), NODES.get(2), List.of()),
+            NODES.size(),
+            StoreCensusTest::holders);
+    assertThat(lengths.byHistory()).isEqualTo(Map.of(1L, 30L));
+    assertThat(lengths.isCertain()).accepts(0, 1).rejects(2);
+  }
+
+  @Test
+  void aNodeThatIsCutOffKnowsNothing() {
+    assertThat(StoreCensus.of(Map.of(NODES.get(0), held(10)), 3, StoreCensusTest::holders))
+        .isEqualTo(StoredLengths.UNKNOWN);
+  }
+
+  @Test
+  void aSurveyAsksAgainUntilTheCheckerLacksNothing() {
+    var checker = new Checker((id, at, into, length) -> {}, new MemoryPageFile(), 1 << 20, this);
+    List<CompletableFuture<StoredLengths>> asked = new ArrayList<>();
+    var survey =
+        new LossSurvey(
+            checker,
+            () -> {
+              asked.add(new CompletableFuture<>());
+              return asked.get(asked.size() - 1);
+            });
+    survey.factsChanged(RunFacts.NONE);
+    assertThat(asked).isEmpty();
+
+    var loss = new RunFacts.Loss(1L, "a", "abandoned");
+    var facts = new RunFacts(1, null, false, List.of(), List.of(), List.of(loss));
+    checker.factsChanged(facts);
+    survey.factsChanged(facts);
+    // The only copy that had those bytes goes before this node has fetched them.
+    List<StoredLengths> answers =
+        List.of(new StoredLengths(Map.of(1L, 30L), id -> true), StoredLengths.NO_MORE);
+    for (int i = 0; i < answers.size(); i++) {
+      assertThat(checker.lacksLostHistory()).isTrue();
+      asked.get(i).complete(answers.get(i));
+      survey.step(i * LossSurvey.AGAIN_NANOS);
+      survey.step((i + 1) * LossSurvey.AGAIN_NANOS);
+    }
+    assertThat(checker.lacksLostHistory()).isFalse();
+    assertThat(survey.isOpen()).isFalse();
+  }
+
+  private static List<Peer.Held> held(long length) {
+    return List.of(new Peer.Held(1, "a", length, 0));
+  }
+
+  private static List<String> holders(long history) {
+    return NODES.subList((int) history, (int) history + 3).stream().map(Address::toString).toList();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public void detected(Detection detection) {}
+
+  @Override
+  public void concluded(Conclusion conclusion) {}
+}
