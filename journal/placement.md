@@ -16,14 +16,14 @@ target of five times the live rate, 40 s of backlog takes 10 s.
 | Watches spread over all nodes, two each | Not built. Each node would index every history, and a run's watches share that index |
 | **Two nodes race for a whole run, and a third steps in** | Chosen |
 
-The nodes are ranked for each run by a hash. The first two check it. Each of the others asks the nodes
-ahead of it for their health twice a second, steps in when fewer than two keep up (after 1 s if one is down, else 15 s),
+The nodes are ranked for each run by a hash. The first two check it. The third asks the nodes
+ahead of it for their health twice a second (the others [less often](#standing-by)), steps in when fewer than two keep up (after 1 s if one is down, else 15 s),
 and steps out 15 s after they do again. At most three live nodes check a run, since a run that is too
 heavy for all of them would otherwise spread over the whole cluster. None of this is in the ledger: the
 earliest match is unique, so a wrong decision costs only time.
 
 The price is checking everything twice. And more nodes add capacity for more runs and more storage, but
-not for checking one run.
+not for checking one run, until it is [spread](#spread-runs).
 
 A subscriber gets the same treatment. It reads two nodes' streams at once and drops repeats by sequence
 number, so no timeout stands between a failure and the next detection.
@@ -79,3 +79,59 @@ has one commit on its way at a time, which is what leaves room for the others.
   now starts from a fresh one that a level peer lends. The same soak then had a p99 during faults of 351,
   469 and 344 ms (seeds 5 to 7, 60 s, a shared machine). Having all three nodes check would have cost half
   a core at all times, and was not tried.
+
+## Spread runs
+
+A spread run has an indexer on every node and many lanes. A lane is placed as a whole run is: two nodes
+race for it, a third steps in, and a newcomer borrows a checkpoint. The ledger holds only the spread.
+
+### Dealing lanes
+
+A hash alone is too uneven for a few dozen lanes. So a lane's racers are the best-ranked nodes that do
+not yet have their even part. Keyed lanes are dealt first, as they are the heaviest, and so do not move
+when a watch is added. The price is that a join moves more lanes than a hash alone would. A racer that is
+displaced goes on until both of its successors are level, so a move costs CPU and no pause.
+
+### Standing by
+
+If every node watched every lane's racers, nearly every node would be asking every other. So the third in line looks twice a second,
+and the node *d* places behind it every *d*² seconds. The sum is bounded at any size, and the last
+node alive still steps in.
+
+### Carrying letters
+
+A lane often blocks for a round trip, so its cost is what counts. Both designs ran Netty and TLS on the
+store's port. The figures are for a 200-byte echo over loopback: three alternate runs of a small driver,
+which is not in the repository, on a shared machine.
+
+| design | to another node: p50, CPU a trip | to its own node |
+| --- | --- | --- |
+| One link for each pair of nodes, and one thread a node for all links | 70-295 us, 92-247 us | 6-7 us, 17-28 us |
+| **A link for each lane and node, polled by the lane's and the indexer's own threads** | 29-33 us, 35-48 us | 56-67 us, 59-69 us |
+
+The first was built first, for its batching. But a round trip passed between threads four times, and in
+a soak at scale 0.2 the links' threads took as much CPU as the lanes. Large clusters have about one
+lane a node, so there was little to batch. The second has more links where a node has many lanes, and a letter to
+the lane's own node now wakes a selector. The machine was too busy to compare the two by delay in a soak.
+
+On real machines a round trip took 2-3 ms, which dwarfs both. With 2 ms added to each remote letter (3
+nodes, scale 0.2, a busy machine, two alternate runs), p50 was 17.8 and 9.8 s when questions went to a
+history's first holder, and 128 and 90 ms when they went to the lane's own node. They now go there if
+its copy is one of the two prompt ones. The third is up to 50 ms late, and answers from it would send a lane
+down its slow path.
+
+### When to spread
+
+A raise cannot be undone, takes several times the CPU, and starts from the first byte. Each rule below
+replaced a simpler one.
+
+- **"The lag has risen for 20 s"** is also true after an outage, while shippers hand in their backlog
+  faster than it is checked. The backlog now includes the spools, and must rise twice running.
+- **"Both racers are behind"** is also true on a machine that is short of CPU, and in a flood of
+  detections. Starved soaks were spread and never recovered. Now the checker's thread must be saturated,
+  or for a lane its machine must have idle cores, and its findings must not be waiting for the ledger.
+- **"Any cluster can spread."** On three nodes each holds and indexes every history anyway.
+- **"An old split that is behind makes way at once."** On real machines the lanes were at first slower than
+  the checker that they replaced. It now stays until they are level, unless the spread has more than doubled.
+- **"A third racer helps a lane that is behind."** When both are, they wait for the same indexers, and
+  the third added half as much load again.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -19,6 +20,11 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.Borrower;
+import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
@@ -70,9 +76,10 @@ class SpreadTest {
   }
 
   @Test
-  void answersStayRightWhileNodesStopLoseADiskJoinAndLeave() throws Exception {
+  void answersStayRightWhileNodesStopLoseADiskJoinAndLeave(@TempDir Path root) throws Exception {
     try (var app = new App("faults", 3)) {
       app.playRound();
+      assertALaneIsLent(app.run, root);
       cluster.stop(0);
       app.playRound();
       Directories.deleteTree(cluster.directory(0));
@@ -145,6 +152,20 @@ class SpreadTest {
     assertThatThrownBy(
             () -> client.startRun("wide", start.withSpread(2).retaining(Duration.ofHours(1))))
         .hasMessageContaining("cannot be trimmed");
+  }
+
+  private void assertALaneIsLent(String run, Path root) {
+    var lane = new Job(run, 3, "keys-1");
+    Workspace workspace = lane.workspace(root);
+    Address first = cluster.addresses.get(0);
+    try (var peers = new Peers(first, new RemotePeer(new HttpNode(first, null)), List::of, null)) {
+      eventually(
+          "a racer lends its checkpoint",
+          () -> {
+            new Borrower(job -> cluster.addresses, peers).accept(lane, workspace);
+            return workspace.hasCheckpoint();
+          });
+    }
   }
 
   /** What each node does for a run. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -31,15 +32,24 @@ public final class Borrower implements BiConsumer<Job, Workspace> {
     this.peers = peers;
   }
 
-  /** Leaves the workspace as it was if no node that keeps up with the job can lend. */
+  /**
+   * A node that keeps up is asked first. One that is behind is still better than nothing, but may
+   * be no further than this node's own checkpoint. If none can lend, the workspace stays as it was.
+   */
   @Override
   public void accept(Job job, Workspace workspace) {
     if (workspace.isYoungerThan(YOUNG)) {
       return;
     }
-    for (var answer : peers.ask(lenders.apply(job), peer -> peer.index(job)).entrySet()) {
+    Peer.Index worst = workspace.hasCheckpoint() ? Peer.Index.OPEN : Peer.Index.BEHIND;
+    List<Map.Entry<Address, Peer.Index>> bestFirst =
+        peers.ask(lenders.apply(job), peer -> peer.index(job)).entrySet().stream()
+            .filter(answer -> answer.getValue().compareTo(worst) <= 0)
+            .sorted(Map.Entry.comparingByValue())
+            .toList();
+    for (var answer : bestFirst) {
       try {
-        if (answer.getValue() == Peer.Index.OPEN && borrow(answer.getKey(), job, workspace)) {
+        if (borrow(answer.getKey(), job, workspace)) {
           LOG.log(
               Level.INFO,
               "The work on {0} goes on from the checkpoint of {1}",

@@ -43,10 +43,11 @@ public final class Insights {
   public Peer.Index index(Job job) {
     NodeHealth.Checking checking =
         checkers.health().stream().filter(c -> c.job().equals(job)).findFirst().orElse(null);
-    if (checking != null && checking.problem() == null) {
-      return checking.behind() ? Peer.Index.BEHIND : Peer.Index.OPEN;
+    boolean saved = job.workspace(workspaces).hasCheckpoint();
+    if (checking == null || checking.problem() != null) {
+      return saved ? Peer.Index.SAVED : Peer.Index.NONE;
     }
-    return job.workspace(workspaces).hasCheckpoint() ? Peer.Index.SAVED : Peer.Index.NONE;
+    return !checking.behind() ? Peer.Index.OPEN : saved ? Peer.Index.BEHIND : Peer.Index.STARTING;
   }
 
   public Insight answer(Job job, Question question) {

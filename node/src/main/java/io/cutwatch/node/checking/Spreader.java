@@ -159,7 +159,7 @@ final class Spreader {
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it fails, a later review asks again.
   private void raise(Run run, int spread, String why) {
-    LOG.log(Level.INFO, "Run {0} is spread {1} ways, as {2}", run.name(), spread, why);
+    LOG.log(Level.WARNING, "Run {0} is spread {1} ways, as {2}", run.name(), spread, why);
     ledger.submit(new Command.RaiseSpread(run.name(), spread)).orTimeout(5, TimeUnit.SECONDS);
   }
 }

@@ -24,6 +24,8 @@ public interface Peer {
   enum Index {
     OPEN,
     BEHIND,
+    /** Behind, and with no checkpoint yet. */
+    STARTING,
     SAVED,
     NONE
   }
