@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,41 +16,23 @@ import java.util.function.ToLongFunction;
  * about the same starts, and this way they share the searching.
  */
 public final class Cones {
+  /** At least this many are kept. */
   public static final int KEPT = 6;
-  public static final int PREPARED = 512;
 
   private final Supplier<Cone> maker;
-
-  /** The last used first. */
-  private final Cone[] cones = new Cone[KEPT];
-
-  private final long[] points = new long[KEPT];
+  private final int capacity;
 
   /** The last used last. */
-  private final Map<Long, Cone> prepared = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Long, Cone> byPoint = new LinkedHashMap<>(16, 0.75f, true);
 
-  public Cones(Supplier<Cone> maker) {
+  public Cones(Supplier<Cone> maker, int capacity) {
     this.maker = maker;
+    this.capacity = capacity;
   }
 
   /** An empty cone, for the caller alone. */
   public Cone create() {
     return maker.get();
-  }
-
-  /** As {@link #of}, but it is kept until {@link #PREPARED} others have been prepared. */
-  public Cone prepare(Timeline timeline, long time) {
-    long point = Heard.of(timeline.number(), time);
-    Cone cone = prepared.get(point);
-    if (cone == null) {
-      cone = create();
-      cone.add(timeline, time);
-      prepared.put(point, cone);
-      if (prepared.size() > PREPARED) {
-        prepared.remove(prepared.keySet().iterator().next());
-      }
-    }
-    return cone;
   }
 
   /** Searches each cone above its floor, which may rise meanwhile, in the same round trips. */
@@ -67,27 +50,27 @@ public final class Cones {
     }
   }
 
-  /** Good until a few other points have been asked for. Add nothing to it. */
+  /** Good until its capacity of other points has been asked for. Add nothing to it. */
   public Cone of(Timeline timeline, long time) {
     long point = Heard.of(timeline.number(), time);
-    if (!prepared.isEmpty() && prepared.containsKey(point)) {
-      return prepared.get(point);
-    }
-    int at = 0;
-    while (at < KEPT - 1 && cones[at] != null && points[at] != point) {
-      at++;
-    }
-    Cone cone = cones[at] == null ? create() : cones[at];
-    if (cones[at] == null || points[at] != point) {
-      cone.clear();
+    Cone cone = byPoint.get(point);
+    if (cone == null) {
+      cone = byPoint.size() < capacity ? create() : removeOldest();
       cone.add(timeline, time);
+      byPoint.put(point, cone);
     }
-    for (; at > 0; at--) {
-      cones[at] = cones[at - 1];
-      points[at] = points[at - 1];
+    return cone;
+  }
+
+  private Cone removeOldest() {
+    Iterator<Cone> oldestFirst = byPoint.values().iterator();
+    Cone cone = oldestFirst.next();
+    oldestFirst.remove();
+    // A local cone's arrays are as long as the run is wide, so they are worth using again.
+    if (cone.searchesInRounds()) {
+      return create();
     }
-    cones[0] = cone;
-    points[0] = point;
+    cone.clear();
     return cone;
   }
 }

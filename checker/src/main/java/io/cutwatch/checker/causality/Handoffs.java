@@ -30,7 +30,7 @@ public final class Handoffs {
   /** For an index that has every history. */
   public Handoffs(RunIndex run) {
     chains = new Chains(run);
-    cones = new Cones(() -> new IndexedCone(run));
+    cones = new Cones(() -> new IndexedCone(run), Cones.KEPT);
     forecaster = null;
   }
 

@@ -45,7 +45,7 @@ public final class LaneIndex extends RunIndex {
     asker = new Asker(switchboard, effort());
     subscriptions = new Subscriptions(switchboard, cacheBytes);
     blocks = new BlockCopies(cacheBytes);
-    cones = new Cones(() -> new AskedCone(this, asker));
+    cones = new Cones(() -> new AskedCone(this, asker), Suspects.CONES);
     forecaster = new Forecaster(this, asker, cones);
     horizon = new Horizon(switchboard);
     recountNanos = post.nanos() - RECOUNT_NANOS;

@@ -17,6 +17,7 @@ final class Line {
   private static final long SILENT_NANOS = 250_000_000;
 
   private static final long DEAD_NANOS = 2_000_000_000;
+  private static final long WARY_NANOS = 10_000_000_000L;
   private static final int FULL_LETTER_BYTES = 1 << 20;
 
   final String node;
@@ -31,6 +32,8 @@ final class Line {
   private long acknowledged;
   private long received;
   private long heardNanos;
+  private long patienceNanos = SILENT_NANOS;
+  private long waryNanos;
   private boolean silent;
   private boolean dead;
   private int lapses;
@@ -102,6 +105,11 @@ final class Line {
     if (count == sent || count > acknowledged) {
       acknowledged = count;
       heardNanos = post.nanos();
+      if (silent && lapses > 0) {
+        // It was only busy, and moving its work to the others would make them as busy.
+        patienceNanos = Math.min(DEAD_NANOS / 2, 2 * patienceNanos);
+        waryNanos = heardNanos;
+      }
       silent = false;
     }
     translation.readNews(in);
@@ -110,8 +118,9 @@ final class Line {
 
   /** Returns whether what it was asked had now better be asked again. */
   boolean review(long nowNanos) {
+    patienceNanos = nowNanos - waryNanos < WARY_NANOS ? patienceNanos : SILENT_NANOS;
     dead = nowNanos - heardNanos >= DEAD_NANOS;
-    boolean lapsed = dead || (!silent && nowNanos - heardNanos >= SILENT_NANOS);
+    boolean lapsed = dead || (!silent && nowNanos - heardNanos >= patienceNanos);
     silent |= lapsed;
     lapses += lapsed ? 1 : 0;
     return lapsed;

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * it needs them, so the history is still the queue.
  */
 final class Subscription extends EventCursor {
-  /** Events that do not come within this time no longer hold up the others. */
-  private static final long STALLED_NANOS = 300_000_000;
+  /** Events that a host has yet to ship hold up the others for this long. */
+  private static final long LATE_NANOS = 300_000_000;
+
+  /** Those that an indexer has are only slow to come, and passing them would slow it more. */
+  private static final long UNSERVED_NANOS = 5_000_000_000L;
 
   static final int LEAST_EXTRACT = 16;
 
@@ -83,7 +86,8 @@ final class Subscription extends EventCursor {
 
   @Override
   public long lackingAfter() {
-    boolean stalled = behind && asking && subscriptions.nowNanos() - askedNanos >= STALLED_NANOS;
+    long patience = fetchedThrough < timeline.known() ? UNSERVED_NANOS : LATE_NANOS;
+    boolean stalled = behind && asking && subscriptions.nowNanos() - askedNanos >= patience;
     return (behind && !stalled) || (nextExtract != null && !asking)
         ? fetchedThrough
         : Long.MAX_VALUE;

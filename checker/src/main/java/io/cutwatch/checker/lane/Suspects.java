@@ -17,6 +17,9 @@ import java.util.stream.LongStream;
  * searching that deciding and proving would do for each.
  */
 final class Suspects {
+  /** A lane keeps so many cones. Any further suspects are searched one by one. */
+  static final int CONES = 512;
+
   private record Pair(Handoff handoff, Cone riserPast, Cone holderPast) {
     boolean isCleared() {
       return handoff.end() > 0 && riserPast.reached(handoff.holder()) >= handoff.end();
@@ -50,9 +53,9 @@ final class Suspects {
   }
 
   void add(Handoff handoff) {
-    if (2 * pairs.size() < Cones.PREPARED) {
-      Cone riserPast = cones.prepare(handoff.riser(), handoff.rise());
-      Pair pair = new Pair(handoff, riserPast, cones.prepare(handoff.holder(), handoff.start()));
+    if (2 * pairs.size() < CONES) {
+      Cone riserPast = cones.of(handoff.riser(), handoff.rise());
+      Pair pair = new Pair(handoff, riserPast, cones.of(handoff.holder(), handoff.start()));
       pairs.add(pair);
       pairsByCone.computeIfAbsent(pair.riserPast, any -> new ArrayList<>()).add(pair);
       pairsByCone.computeIfAbsent(pair.holderPast, any -> new ArrayList<>()).add(pair);
