@@ -146,6 +146,13 @@ public final class Checker {
     return run.lacksLostHistory();
   }
 
+  /** By history, how many bytes it or its indexers have read. The map is the caller's. */
+  public Map<Long, Long> lengthsRead() {
+    Map<Long, Long> lengths = new LinkedHashMap<>();
+    run.all().forEach(timeline -> lengths.put(timeline.history(), timeline.supply().readBytes()));
+    return lengths;
+  }
+
   public void addWatch(WatchSpec spec) {
     addWatch(spec, 0, 1);
   }

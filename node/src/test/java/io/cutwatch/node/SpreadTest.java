@@ -7,6 +7,7 @@ import static io.cutwatch.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Report;
@@ -19,6 +20,7 @@ import io.cutwatch.api.WatchReport;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Borrower;
 import io.cutwatch.node.checkpoints.Workspace;
@@ -141,6 +143,31 @@ class SpreadTest {
           .hasSizeGreaterThanOrEqualTo(2);
       assertThat(client.explainWatch(app.run, "handed-over").excerpt().lanes())
           .hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
+
+  /** The lanes' checkpoints then know of more history than anyone can tell them about. */
+  @Test
+  void lanesConcludeOnceHistoriesWithNoCopyLeftAreAbandoned(@TempDir Path root) throws Exception {
+    try (var small = new TestCluster(root, 1, null)) {
+      small.startShipper();
+      small.client.startRun(
+          "gone",
+          new RunStart(ROSTER.subList(0, 2), List.of(), WATCHES.subList(0, 1)).withSpread(2));
+      for (String process : ROSTER.subList(0, 2)) {
+        try (Probe probe = small.probe("gone", process)) {
+          IntStream.range(0, 8).forEach(key -> probe.keyedFlag("lock").set(key, true));
+        }
+      }
+      eventually("all is found", () -> small.run("gone").detections() == 8);
+      small.stopShipper();
+      small.stop(0);
+      Directories.deleteTree(small.directory(0).resolve("store"));
+      Job.indexing("gone").workspace(small.directory(0).resolve("checkers")).erase();
+      small.start(0, NodeConfig.Start.RESTART);
+      small.client.finishRun("gone", RunFinish.of(null));
+      small.client.abandon("gone", new Abandon(Abandon.Kind.HOST, "host"));
+      assertThat(small.finalReport("gone").watches().get(0).gaps()).anyMatch(Gap::lost);
     }
   }
 

@@ -18,10 +18,12 @@ final class PostFeed implements Feed {
 
   private final Mailbox mailbox;
   private final Inbox inbox;
+  private final Overreach overreach;
   private @Nullable Checker lane;
   private long roundNanos = System.nanoTime();
 
-  PostFeed(Mailbox mailbox, Inbox inbox) {
+  PostFeed(Mailbox mailbox, Inbox inbox, Overreach overreach) {
+    this.overreach = overreach;
     this.mailbox = mailbox;
     this.inbox = inbox;
     inbox.ringAlso(mailbox::wake);
@@ -40,6 +42,7 @@ final class PostFeed implements Feed {
   @Override
   public void drainInto(Checker checker) {
     lane = checker;
+    overreach.lookAfter(checker);
     inbox.awake();
   }
 

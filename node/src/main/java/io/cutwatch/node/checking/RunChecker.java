@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -98,9 +99,15 @@ public final class RunChecker extends Worker {
     if (job.isWhole()) {
       return new StoreFeed(job.run(), chooseBase(), setting.histories(), inbox);
     }
+    var overreach = new Overreach(setting, job.run());
+    BooleanSupplier calledOff =
+        () -> {
+          overreach.check();
+          return isCalledOff();
+        };
     Mailbox mailbox =
-        Objects.requireNonNull(setting.cluster()).post().mailbox(job.run(), this::isCalledOff);
-    return new PostFeed(mailbox, inbox);
+        Objects.requireNonNull(setting.cluster()).post().mailbox(job.run(), calledOff);
+    return new PostFeed(mailbox, inbox, overreach);
   }
 
   private Base chooseBase() {

@@ -196,14 +196,11 @@ public abstract class Worker implements GrowthListener {
     } catch (HistoryUnreadable e) {
       problem = "waiting for the store: " + e.getMessage();
       if (++unreadableTries % UNREADABLE_TRIES == 0) {
-        LOG.log(
-            Level.WARNING,
-            "The work on {0} starts afresh, as far as the store has it: {1}",
-            job.describe(),
-            e.getMessage());
-        eraseWorkspace();
+        startAfresh(e);
         mayBorrow = true;
       }
+    } catch (Overreach.Found e) {
+      startAfresh(e);
     } catch (IOException | RuntimeException | Error e) {
       if (e instanceof CancellationException && stopped()) {
         return true;
@@ -214,6 +211,15 @@ public abstract class Worker implements GrowthListener {
       eraseWorkspace();
     }
     return false;
+  }
+
+  private void startAfresh(RuntimeException e) {
+    LOG.log(
+        Level.WARNING,
+        "The work on {0} starts afresh, as far as the store has it: {1}",
+        job.describe(),
+        e.getMessage());
+    eraseWorkspace();
   }
 
   /** Spread out, so that the checkers of a run seldom pause for their checkpoints together. */
