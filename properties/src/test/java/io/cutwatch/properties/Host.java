@@ -165,10 +165,11 @@ final class Host implements Findings {
     checker.storesHold(stored);
   }
 
-  /** Whether the checker has been told of every byte. */
+  /** Whether the checker has been told of every byte; for a lane, each indexer of its own. */
   boolean hasEverything() {
     return recording.histories().stream()
-        .allMatch(history -> confirmed.getOrDefault(history.id(), 0) == history.bytes().length);
+            .allMatch(history -> confirmed.getOrDefault(history.id(), 0) == history.bytes().length)
+        && (indexers == null || indexers.haveAllThatGrew());
   }
 
   /** The conclusion for the latest facts, or null. */

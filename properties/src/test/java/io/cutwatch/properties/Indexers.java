@@ -50,6 +50,16 @@ final class Indexers implements Post {
     confirmed.put(history, length);
   }
 
+  /** Whether no copy lags. */
+  boolean haveAllThatGrew() {
+    return confirmed.entrySet().stream()
+        .allMatch(
+            history ->
+                holders(history.getKey()).stream()
+                    .map(holder -> members.get(holder).stored.get(history.getKey()))
+                    .allMatch(history.getValue()::equals));
+  }
+
   /** While it is calm nothing new goes wrong. */
   void calm(boolean wanted) {
     calm = wanted;
