@@ -19,6 +19,12 @@ final class Surplus {
   private final Store store;
   private final long graceMillis;
   private Map<Copy, Long> needlessSinceMillis = Map.of();
+
+  /**
+   * The third copy of a growing history always trails, so it is held to the last survey's length.
+   */
+  private Map<Copy, Long> lastConfirmed = Map.of();
+
   private long surveyAtMillis;
 
   Surplus(Store store, long graceMillis) {
@@ -44,17 +50,20 @@ final class Surplus {
     long fingerprint = store.catalog.placement().fingerprint();
     Set<Integer> groups = new TreeSet<>();
     Map<Copy, Long> needless = new HashMap<>();
+    Map<Copy, Long> confirmed = new HashMap<>();
     for (Copy copy : store.catalog.copies()) {
       HistoryFile file = copy.contents.file;
       if (!store.repairer.isWanted(copy)
           && (file.present || copy.contents.length() > file.start())) {
         groups.add(Placement.groupOf(copy.history));
+        confirmed.put(copy, copy.confirmed);
         if (isHeldByAll(copy, fingerprint)) {
           needless.put(copy, needlessSinceMillis.getOrDefault(copy, now));
         }
       }
     }
     needlessSinceMillis = needless;
+    lastConfirmed = confirmed;
     store.repairer.followGroups(List.copyOf(groups));
     store.files.dropIfIdle(
         store.catalog.copies().stream()
@@ -64,9 +73,10 @@ final class Surplus {
 
   private boolean isHeldByAll(Copy copy, long fingerprint) {
     List<Address> stores = store.catalog.placement().storesOf(copy.history);
+    long needed = Math.max(copy.firstMissing(), lastConfirmed.getOrDefault(copy, copy.confirmed));
     long holders =
         copy.claims.stream()
-            .filter(claim -> claim.held >= Math.max(copy.firstMissing(), copy.confirmed))
+            .filter(claim -> claim.held >= needed)
             .map(claim -> claim.peer.address)
             .filter(at -> stores.contains(at) && store.pacer.agreesOnMembers(at, fingerprint))
             .count();
