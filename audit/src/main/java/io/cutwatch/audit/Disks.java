@@ -1,5 +1,6 @@
 package io.cutwatch.audit;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -54,15 +55,20 @@ final class Disks {
   }
 
   /** The files with content whose path below the server's directory matches the expression. */
-  static List<Path> files(Server server, String regex) throws IOException {
+  static List<Path> files(Server server, String regex) {
     Path root = server.directory();
-    try (Stream<Path> files = Files.walk(root)) {
-      return files
-          .filter(file -> root.relativize(file).toString().matches(regex))
-          .filter(file -> file.toFile().isFile() && file.toFile().length() > 0)
-          .sorted()
-          .toList();
-    }
+    return below(root.toFile())
+        .filter(file -> file.length() > 0)
+        .map(File::toPath)
+        .filter(file -> root.relativize(file).toString().matches(regex))
+        .sorted()
+        .toList();
+  }
+
+  /** Unlike {@link Files#walk}, this bears with a server that removes files meanwhile. */
+  private static Stream<File> below(File file) {
+    File[] children = file.listFiles();
+    return children == null ? Stream.of(file) : Stream.of(children).flatMap(Disks::below);
   }
 
   /** Flips a few bits of each file, though none in the zeros that fill unused space. */

@@ -3,7 +3,6 @@ package io.cutwatch.audit;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +72,7 @@ final class Growth {
     }
   }
 
-  private boolean hasNoSurplus() throws IOException {
+  private boolean hasNoSurplus() {
     List<Path> files = new ArrayList<>();
     for (Server node : cluster.members()) {
       files.addAll(Disks.files(node, Disks.HISTORIES));

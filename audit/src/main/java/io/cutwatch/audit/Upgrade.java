@@ -46,7 +46,7 @@ final class Upgrade {
     stage.pass(3);
   }
 
-  private boolean hasHistoryFiles() throws Exception {
+  private boolean hasHistoryFiles() {
     int holders = 0;
     for (Server node : cluster.members()) {
       holders += Disks.files(node, Disks.HISTORIES).isEmpty() ? 0 : 1;
