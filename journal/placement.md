@@ -90,7 +90,7 @@ race for it, a third steps in, and a newcomer borrows a checkpoint. The ledger h
 A hash alone is too uneven for a few dozen lanes. So a lane's racers are the best-ranked nodes that do
 not yet have their even part. Keyed lanes are dealt first, as they are the heaviest, and so do not move
 when a watch is added. The price is that a join moves more lanes than a hash alone would. A racer that is
-displaced goes on until both of its successors are level, so a move costs CPU and no pause.
+displaced goes on until both of its successors are level, so a move is meant to cost only CPU.
 
 ### Standing by
 
@@ -129,9 +129,12 @@ replaced a simpler one.
   faster than it is checked. The backlog now includes the spools, and must rise twice running.
 - **"Both racers are behind"** is also true on a machine that is short of CPU, and in a flood of
   detections. Starved soaks were spread and never recovered. Now the checker's thread must be saturated,
-  or for a lane its machine must have idle cores, and its findings must not be waiting for the ledger.
+  and its findings must not be waiting for the ledger.
+- **"Above 1,500 processes one checker cannot keep up."** At every size that was run on separate machines, one
+  checker did better than lanes. The number of processes now only sizes the spread.
+- **"Lanes that fall behind should double."** That only sent a run back to its first byte.
 - **"Any cluster can spread."** On three nodes each holds and indexes every history anyway.
 - **"An old split that is behind makes way at once."** On real machines the lanes were at first slower than
-  the checker that they replaced. It now stays until they are level, unless the spread has more than doubled.
+  the checker that they replaced. It now stays until they are level.
 - **"A third racer helps a lane that is behind."** When both are, they wait for the same indexers, and
   the third added half as much load again.

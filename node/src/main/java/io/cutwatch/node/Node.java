@@ -93,7 +93,7 @@ public final class Node implements AutoCloseable {
     Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     var plans = new Plans(self, ledger.view(), cluster::members);
-    oversight = new Oversight(ledger, plans, checkers, store, post, peers);
+    oversight = new Oversight(ledger, plans, checkers, store, peers);
     var setting =
         new Worker.Setting(
             ledger,

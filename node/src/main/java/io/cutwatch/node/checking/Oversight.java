@@ -1,7 +1,5 @@
 package io.cutwatch.node.checking;
 
-import static io.cutwatch.wire.Placement.COPIES;
-
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.histories.Histories;
@@ -9,7 +7,6 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
-import io.cutwatch.node.post.PostOffice;
 import io.cutwatch.store.StoreStatus;
 import java.util.List;
 import java.util.Set;
@@ -20,21 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class Oversight {
   private final Checkers checkers;
   private final Histories histories;
-  private final PostOffice post;
   private final Peers peers;
   private final Standby standby;
   private final Spreader spreader;
 
   public Oversight(
-      Ledger ledger,
-      Plans plans,
-      Checkers checkers,
-      Histories histories,
-      PostOffice post,
-      Peers peers) {
+      Ledger ledger, Plans plans, Checkers checkers, Histories histories, Peers peers) {
     this.checkers = checkers;
     this.histories = histories;
-    this.post = post;
     this.peers = peers;
     standby = new Standby(ledger.view(), plans);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -74,13 +64,9 @@ public final class Oversight {
     return checkers.lagBytes(job) + store.missingBytes() + spooled;
   }
 
-  /** The racer of a whole run has them all. Otherwise this node's part is scaled up. */
-  private int histories(Run run) {
-    boolean mirrored = run.spread() == 1;
+  private int histories(Job job) {
     var count = new AtomicInteger();
-    histories.list(
-        run.name(),
-        (name, history, length, alive) -> count.addAndGet(mirrored || post.holds(history) ? 1 : 0));
-    return mirrored ? count.get() : count.get() * Math.max(COPIES, post.nodes().size()) / COPIES;
+    histories.list(job.run(), (run, history, length, alive) -> count.incrementAndGet());
+    return count.get();
   }
 }

@@ -61,10 +61,6 @@ public final class Split {
     return spread == run.spread() && specs.equals(specs(run));
   }
 
-  int spread() {
-    return spread;
-  }
-
   /** In an order that all nodes derive alike. */
   public List<Job> jobs() {
     return List.copyOf(jobs);

@@ -107,7 +107,7 @@ final class Standby {
               List<Job> heirs = heirs(job, run, plan.split());
               heirs.forEach(heir -> survey.expect(plan.racers(heir)));
               judgements.add(
-                  () -> revised.put(job, judgeOutdated(job, last, heirs, plan, survey, nowNanos)));
+                  () -> revised.put(job, judgeOutdated(last, heirs, plan, survey, nowNanos)));
             }
           });
     }
@@ -150,21 +150,14 @@ final class Standby {
         .toList();
   }
 
-  /**
-   * Its heirs start from nothing, so it is the best there is even while it is behind. But one that
-   * has been outgrown several times over would then only take the processor from them.
-   */
-  private Decision judgeOutdated(
-      Job job, Decision last, List<Job> heirs, Plan plan, Survey survey, long nowNanos) {
+  /** Its heirs start from nothing, so it is the best there is even while it is behind. */
+  private static Decision judgeOutdated(
+      Decision last, List<Job> heirs, Plan plan, Survey survey, long nowNanos) {
     boolean covered =
         heirs.stream()
             .allMatch(
                 heir -> survey.standings(heir, plan.racers(heir)).contains(Standing.KEEPING_UP));
-    boolean useful =
-        plan.split().spread() <= 2 * job.spread()
-            || survey.standings(job, List.of(self)).contains(Standing.KEEPING_UP);
-    long delayNanos = covered ? HAND_OVER_NANOS : STEP_OUT_NANOS;
-    return move(last, Role.HANDING_OVER, covered || !useful, Role.WATCHING, delayNanos, nowNanos);
+    return move(last, Role.HANDING_OVER, covered, Role.WATCHING, HAND_OVER_NANOS, nowNanos);
   }
 
   /** Moves to the next role once there has been cause for so long. */

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +39,6 @@ class PlacementTest {
   private double cpuShare = 1;
   private long floods;
   private long floodGrowth;
-  private double machineLoad;
   private int questions;
   private long nowNanos;
 
@@ -125,20 +123,10 @@ class PlacementTest {
     pass(1);
     raise(3);
     Job last = plan().split().jobs().get(2);
-    behind = (node, job) -> job.equals(last);
+    behind = (node, job) -> job.equals(last) || job.isWhole();
     assertThat(checkersAfter(60)).containsExactly(0, 1);
     behind = (node, job) -> false;
     assertThat(checkersAfter(5)).isEmpty();
-  }
-
-  @Test
-  void anOldSplitThatCannotKeepUpMakesWayOnlyOnceItIsFarOutgrown() {
-    pass(1);
-    raise(2);
-    behind = (node, job) -> true;
-    assertThat(checkersAfter(600)).containsExactly(0, 1);
-    raise(4);
-    assertThat(checkersAfter(20)).isEmpty();
   }
 
   @Test
@@ -155,27 +143,8 @@ class PlacementTest {
   }
 
   @Test
-  void aRunIsSpreadOnceAndNotWhileItsProcessesAreStillStarting() {
-    histories = 1_500;
-    pass(10);
-    for (; histories < 9_000; histories += 1_500) {
-      pass(1);
-      assertThat(run().spread()).isEqualTo(1);
-    }
-    pass(4);
-    assertThat(run().spread()).isEqualTo(8);
-  }
-
-  @Test
-  void aLongRosterSpreadsARunAtOnce() {
-    List<String> roster = IntStream.range(0, 3_000).mapToObj(i -> "p" + i).toList();
-    ledger.submit(new Command.StartRun("long", roster, List.of(), List.of(KEYED), 0)).join();
-    pass(1);
-    assertThat(ledger.view().run("long").spread()).isEqualTo(3);
-  }
-
-  @Test
-  void aRunIsSpreadOnlyIfBothRacersLoseGroundAndOnlyAsFarAsThereAreCores() {
+  void aRunIsSpreadOnceAndOnlyIfBothRacersKeepLosingGround() {
+    histories = 2_000;
     behind = (node, job) -> true;
     lagBytes = 1_000;
     lagGrowth = -1;
@@ -183,14 +152,23 @@ class PlacementTest {
     behind = (node, job) -> node.equals(ranked.get(0));
     lagGrowth = 1;
     pass(100);
-    assertThat(run().spread()).isEqualTo(1);
     behind = (node, job) -> true;
     pass(25);
     assertThat(run().spread()).isEqualTo(1);
     pass(20);
-    assertThat(run().spread()).isEqualTo(2);
+    assertThat(run().spread()).isEqualTo(4);
+    histories = 10_000;
     pass(300);
-    assertThat(run().spread()).isEqualTo(8);
+    assertThat(run().spread()).isEqualTo(4);
+  }
+
+  @Test
+  void aRunIsSpreadNoFurtherThanThereAreCores() {
+    histories = 10_000;
+    behind = (node, job) -> true;
+    lagGrowth = 1;
+    pass(45);
+    assertThat(run().spread()).isEqualTo(10);
   }
 
   @Test
@@ -203,13 +181,6 @@ class PlacementTest {
     cpuShare = 0.5;
     pass(100);
     assertThat(run().spread()).isEqualTo(1);
-    raise(2);
-    machineLoad = 0.95;
-    pass(100);
-    assertThat(run().spread()).isEqualTo(2);
-    machineLoad = 0.3;
-    pass(45);
-    assertThat(run().spread()).isEqualTo(4);
   }
 
   @Test
@@ -230,10 +201,7 @@ class PlacementTest {
       standbys.put(node, new Standby(ledger.view(), plans));
       var gauges =
           new Spreader.Gauges(
-              8,
-              run -> histories,
-              job -> lagBytes,
-              job -> new Strain(nowNanos, cpuNanos, floods, machineLoad));
+              8, run -> histories, job -> lagBytes, job -> new Strain(nowNanos, cpuNanos, floods));
       spreaders.put(node, new Spreader(ledger, plans, gauges));
     }
   }
