@@ -103,7 +103,7 @@ class DialerTest {
     return new Address(HOST, listener.getLocalPort());
   }
 
-  private static Address freeAddress() throws IOException {
+  static Address freeAddress() throws IOException {
     try (ServerSocket listener = listen()) {
       return addressOf(listener);
     }
