@@ -1,8 +1,12 @@
 package io.cutwatch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.launch.Launcher;
 import io.cutwatch.os.Daemons;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -15,6 +19,11 @@ final class Lifetime {
   private static final int STATUS_OFFSET = LAUNCHER_PID == null ? 0 : 100;
 
   private static final long PARENT_POLL_NANOS = 500_000_000;
+
+  /** Ready beforehand, since a full heap has no room to put a message together. */
+  private static final byte[] OUT_OF_MEMORY =
+      "cutwatch: out of memory; CUTWATCH_JAVA_OPTS=-Xmx... sets the heap's size\n".getBytes(UTF_8);
+
   private static final CompletableFuture<Integer> STATUS = new CompletableFuture<>();
   private static volatile boolean ownsProcess;
 
@@ -22,7 +31,7 @@ final class Lifetime {
 
   static void begin() {
     ownsProcess = true;
-    Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
+    Thread.setDefaultUncaughtExceptionHandler(Lifetime::crash);
     Long parent = LAUNCHER_PID == null ? Long.getLong(Launcher.PARENT_PID) : LAUNCHER_PID;
     if (parent != null) {
       Daemons.start("parent-watcher", () -> exitWith(parent));
@@ -45,6 +54,10 @@ final class Lifetime {
     }
   }
 
+  static void sayWhyItStops(String cause) {
+    Terminal.tell("stopping at " + Instant.now() + ": " + cause);
+  }
+
   private static void endGently(Runnable askToEnd) {
     if (!STATUS.isDone()) {
       askToEnd.run();
@@ -53,9 +66,12 @@ final class Lifetime {
   }
 
   /** A thread has died, and whatever waits for it would wait for ever. */
-  private static void crash(Throwable e) {
+  private static void crash(Thread thread, Throwable e) {
     try {
+      sayWhyItStops("the thread " + thread.getName() + " died");
       Main.failure(e);
+    } catch (OutOfMemoryError full) {
+      System.err.write(OUT_OF_MEMORY, 0, OUT_OF_MEMORY.length);
     } finally {
       Runtime.getRuntime().halt(STATUS_OFFSET + ExitStatus.FAILED);
     }
@@ -65,6 +81,7 @@ final class Lifetime {
     do {
       LockSupport.parkNanos(PARENT_POLL_NANOS);
     } while (ProcessHandle.current().parent().map(now -> now.pid() == parent).orElse(true));
+    sayWhyItStops("the process that started this one has ended");
     System.exit(STATUS_OFFSET + ExitStatus.FAILED);
   }
 }

@@ -71,7 +71,11 @@ final class NodeCommand implements Callable<Integer> {
     List<Address> others = peers == null ? List.of(address) : Address.parseList(peers);
     try (Node node =
         Node.start(new NodeConfig(address, directory, start, others, credential.load()))) {
-      Lifetime.onSignal(node::close);
+      Lifetime.onSignal(
+          () -> {
+            Lifetime.sayWhyItStops("a signal asked for it");
+            node.close();
+          });
       Terminal.printLine("listening on " + address);
       node.awaitTermination();
     }

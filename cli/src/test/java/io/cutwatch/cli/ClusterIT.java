@@ -110,6 +110,7 @@ class ClusterIT {
     assertThat(remote.findValues("interval")).isEqualTo(embedded.findValues("interval"));
 
     local("down");
+    assertThat(directory.resolve("cluster/node-1.log")).content().contains("a signal asked");
     on("report", "kept", "--patience", "200ms").expect(4);
     assertThat(local("up").out().strip()).isEqualTo(cluster);
     assertThat(on("report", "kept", "--json").expect(1).json().findValues("cut"))
