@@ -61,15 +61,11 @@ final class CheckSession implements AutoCloseable {
     outbox = new Outbox(ledger, job.run(), () -> setting.holdBack().apply(job), inbox::wake);
     archive = new Archive(setting, workspace, outbox);
     checker =
-        new Resumption(job, ledger.view().clusterId(), baseNumber(base), workspace, pages)
+        new Resumption(job, ledger.view().clusterId(), footing.baseNumber(), workspace, pages)
             .restoreOrStart(
                 saved -> restore(saved, memoryBytes), () -> feed.start(pages, memoryBytes, outbox));
     losses = new LossSurvey(checker, () -> StoreCensus.take(setting.cluster(), job.run()));
     inbox.repeatRun();
-  }
-
-  private static long baseNumber(@Nullable StoredBase base) {
-    return base == null ? 0 : base.number();
   }
 
   private Checker restore(Workspace.Checkpoint saved, long memoryBytes) {
@@ -189,7 +185,7 @@ final class CheckSession implements AutoCloseable {
       writer.begin(
           new CheckpointWriter.Order(
               ledger.view().clusterId(),
-              baseNumber(base),
+              footing.baseNumber(),
               outbox.watchIds(),
               checker.snapshot(),
               outbox.mark(),

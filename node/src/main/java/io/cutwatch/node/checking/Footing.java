@@ -45,6 +45,11 @@ public final class Footing {
     return base;
   }
 
+  long baseNumber() {
+    StoredBase current = base;
+    return current == null ? 0 : current.number();
+  }
+
   /** Has the checker start again, if it still stands on this base. */
   public void leave(StoredBase old) {
     left = old;

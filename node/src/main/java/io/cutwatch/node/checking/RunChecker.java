@@ -39,6 +39,11 @@ public final class RunChecker extends Worker {
     return footing;
   }
 
+  @Override
+  long baseNumber() {
+    return footing.baseNumber();
+  }
+
   /** Even from a rest. */
   private void wake() {
     inbox.wake();

@@ -41,7 +41,7 @@ final class Survey {
   }
 
   /** A lane reads nothing from its own node's store. */
-  private static Standing standing(@Nullable NodeHealth node, Job job) {
+  static Standing standing(@Nullable NodeHealth node, Job job) {
     if (node == null
         || !node.quorum().inTouch()
         || (job.isWhole() && node.store().problem() != null)) {

@@ -111,7 +111,11 @@ public abstract class Worker implements GrowthListener {
 
   NodeHealth.Checking health() {
     boolean behind = isRunning() && System.nanoTime() - caughtUpNanos >= BEHIND_NANOS;
-    return new NodeHealth.Checking(job, behind, problem, failures.get());
+    return new NodeHealth.Checking(job, behind, problem, failures.get(), baseNumber());
+  }
+
+  long baseNumber() {
+    return 0;
   }
 
   /** Asks the thread to leave a checkpoint and end. */

@@ -6,18 +6,17 @@ import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.node.checking.Cover;
 import io.cutwatch.node.checking.Footing;
 import io.cutwatch.node.checking.RunChecker;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +103,7 @@ final class RunRetainer {
     } else if (run.facts().finished()) {
       due = !left.isEmpty();
     } else if (left.isEmpty()) {
-      due = nowMicros - contentMicros >= waitMicros && isCovered(nowMicros);
+      due = nowMicros - contentMicros >= waitMicros && isCovered(base, nowMicros);
     } else if (waitMicros == 0) {
       due = true;
     } else {
@@ -117,8 +116,8 @@ final class RunRetainer {
     }
   }
 
-  /** Whether another checker of the run keeps up, or there is none to wait for. */
-  private boolean isCovered(long nowMicros) {
+  /** Whether another checker of the run keeps up, or there is no other node to wait for. */
+  private boolean isCovered(StoredBase base, long nowMicros) {
     if (Math.abs(nowMicros - askedMicros) < ASK_AGAIN_MICROS) {
       return false;
     }
@@ -126,13 +125,8 @@ final class RunRetainer {
     Peers peers = parts.peers();
     List<Address> others =
         peers.addresses().stream().filter(node -> !node.equals(peers.self())).toList();
-    List<NodeHealth.Checking> checkers =
-        peers.ask(others, Peer::health).values().stream()
-            .map(node -> node.checking(job))
-            .filter(Objects::nonNull)
-            .toList();
-    return checkers.isEmpty()
-        || checkers.stream().anyMatch(other -> !other.behind() && other.problem() == null);
+    return others.isEmpty()
+        || Cover.exists(job, base.number(), peers.ask(others, Peer::health).values());
   }
 
   private boolean areCheckedElsewhere(List<Watch> watches) {

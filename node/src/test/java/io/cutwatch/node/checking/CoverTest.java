@@ -1,0 +1,49 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CoverTest {
+  private static final Job JOB = Job.whole("run");
+  private static final long BASE = 5;
+
+  @Test
+  void oneCheckerThatKeepsUpIsEnough() {
+    assertThat(covers(node(true, BASE, 0), node(false, BASE, 0))).isTrue();
+    assertThat(covers(node(false, BASE + 1, 0))).isTrue();
+  }
+
+  @Test
+  void nodesThatAreSilentOrBehindCoverNothing() {
+    assertThat(covers()).isFalse();
+    assertThat(covers(node(true, BASE + 1, 0))).isFalse();
+  }
+
+  /** As after a wipe: the checker is through all that its store has, which is not all. */
+  @Test
+  void aCheckerWhoseStoreIsBeingRepairedCoversNothing() {
+    assertThat(covers(node(false, BASE + 1, 40))).isFalse();
+  }
+
+  @Test
+  void theCheckerOnTheOlderBaseGoesFirst() {
+    assertThat(covers(node(false, BASE - 1, 0))).isFalse();
+  }
+
+  private static boolean covers(NodeHealth... others) {
+    return Cover.exists(JOB, BASE, List.of(others));
+  }
+
+  private static NodeHealth node(boolean behind, long base, int missingCopies) {
+    return new NodeHealth(
+        new NodeHealth.Quorum(true, false, ""),
+        0,
+        0,
+        new NodeHealth.Store(0, missingCopies, null),
+        List.of(new NodeHealth.Checking(JOB, behind, null, 0, base)));
+  }
+}
