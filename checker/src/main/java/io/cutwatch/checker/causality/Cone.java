@@ -34,6 +34,9 @@ public interface Cone {
     return false;
   }
 
+  /** Looks again for records that had not arrived, though it has not been told that they have. */
+  default void retryMissing() {}
+
   /** Whether it has a use for {@link #startSearch}. */
   default boolean searchesInRounds() {
     return false;

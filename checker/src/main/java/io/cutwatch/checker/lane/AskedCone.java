@@ -146,6 +146,12 @@ final class AskedCone implements Cone {
     return timelines;
   }
 
+  @Override
+  public void retryMissing() {
+    shortfalls.forEach(each -> unscanned.add(each.timeline.number(), each.after, each.through));
+    shortfalls.clear();
+  }
+
   private void resumeShortfalls() {
     shortfalls.removeIf(
         missing -> {

@@ -124,6 +124,7 @@ public final class Proof {
   /** In a lane, does most of the searching that the clocks need in a few round trips. */
   private void searchSideBySide(List<Cone> pasts) {
     List<Cone> searched = pasts.stream().filter(Cone::searchesInRounds).toList();
+    searched.forEach(Cone::retryMissing);
     Cones.searchSideBySide(searched, this::floorOf);
     List<Intervals> heads = members.stream().map(Member::head).toList();
     searched.forEach(past -> expectBlocks(heads, head -> past.reached(head.timeline())));
