@@ -3,14 +3,17 @@ package io.cutwatch.audit;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.cutwatch.audit.Expectations.Stretch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Scenarios in which a run or its cluster grows, so that work and copies move. */
 final class Growth {
-  /** Three hosts' crowds together pass the 1,500 histories at which a run is spread. */
-  private static final int CROWD_PER_HOST = 520;
+  /** A slow machine, for the checker alone: it is interpreted, so a modest din outgrows it. */
+  private static final String SLOW_CHECKER =
+      "-XX:CompileCommand=quiet -XX:CompileCommand=exclude,io.cutwatch.checker.*::*";
 
   /** A surplus copy is dropped after two minutes. */
   private static final int SURPLUS_SECONDS = 135;
@@ -25,27 +28,34 @@ final class Growth {
     cluster = stage.cluster;
   }
 
-  /** A node that checks the run dies while the new lanes are catching up. */
+  /**
+   * While the new lanes are catching up, each node is killed in turn, and returns at full speed.
+   */
   void raiseSpread() throws Exception {
+    cluster.members().forEach(node -> node.javaOptions(SLOW_CHECKER));
+    long from = stage.act("the checkers are slow");
     stage.begin();
-    stage.pass(10);
-    Server checker = cluster.checkerOf("whole");
-    stage.act("a crowd comes");
-    for (Host host : stage.hosts) {
-      String prefix = "crowd-" + host.shipper().name();
-      host.run(Crowd.class, List.of(prefix, Integer.toString(CROWD_PER_HOST))).waitFor();
-    }
+    Process din = stage.hosts.get(0).run(Din.class, List.of());
+    stage.afterwards(din::destroyForcibly);
     cluster.awaitRun("the run is spread", run -> run.path("spread").asInt() > 1);
-    stage.act("it is spread, and a checker dies");
-    checker.kill();
-    stage.pass(6);
-    cluster.start(checker, "--restart");
-    cluster.awaitHealth();
+    stage.act("it is spread");
+    din.getOutputStream().write('\n');
+    din.getOutputStream().flush();
+    din.waitFor();
+    for (Server node : cluster.members()) {
+      node.kill();
+      node.javaOptions("");
+      cluster.start(node, "--restart");
+      cluster.awaitCopies();
+    }
     cluster.await(
         "the lanes have taken over",
         "status",
-        status -> !status.findValuesAsText("part").contains("whole"));
-    stage.pass(5);
+        status ->
+            !status.findValuesAsText("part").contains("whole")
+                && !status.findValuesAsText("behind").contains("true"));
+    stage.expected.delayed.add(Stretch.of(from, stage.act("the lanes are level"), Set.of()));
+    stage.pass(8);
   }
 
   /** Once the surplus is gone, one founder is lost for good, and then the others' disks. */

@@ -23,6 +23,7 @@ final class Server {
   private final int group = NEXT_GROUP.getAndIncrement();
   private volatile @Nullable Process process;
   private @Nullable Path release;
+  private String javaOptions = "";
   private long peakResidentKib;
 
   /** The name of a node is its address, and that of a shipper is its host's. */
@@ -56,12 +57,18 @@ final class Server {
     this.release = release;
   }
 
+  /** For its next starts. */
+  void javaOptions(String options) {
+    javaOptions = options;
+  }
+
   void start(String... more) throws IOException {
     start(List.of(), more);
   }
 
   void start(List<String> wrapper, String... more) throws IOException {
     ProcessBuilder builder = Launcher.command(arguments.toArray(String[]::new));
+    builder.environment().merge("CUTWATCH_JAVA_OPTS", javaOptions, (a, b) -> a + " " + b);
     if (release != null) {
       builder.command().set(0, release.resolve("bin/cutwatch").toString());
     }
