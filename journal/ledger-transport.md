@@ -58,3 +58,15 @@ One run each, side by side, of `soak --scale 0.2 --seconds 45`. Cores over three
 
 The first compiler alone wins at this light load, but it is slower on long jobs ([launcher](launcher.md)), and
 catching up is one. Archiving the node's classes was not tried: it would shorten only the start.
+
+## A freeze that was not the ledger's
+
+In a flood of detections on an overloaded machine, commits once seemed frozen for 68 s, and `cluster down` once found two nodes of three, with
+nothing in the logs. The new transport was the suspect.
+
+- At `c487931`, on one or two starved cores, the flooding watch froze in three floods of five. The two that `status` was asked about had been spread
+  by the cluster itself, and the two floods that went on had not. Lanes start from the first byte, and found a flood's detections about an eighth as fast. In two of
+  the three the quiet watch came back within 15 s, so the ledger was committing. Three nodes no longer spread a run by themselves, nor does a flood count as a cause.
+- Four floods on later commits, starved, with nodes paused at random or with a heap of 110 MB, had no freeze and lost no node.
+- `timeout` signals its whole process group, nodes included, and a node said nothing of a signal. That gives a short count and empty logs. So did a heap
+  that stayed full, since putting the message together failed too. Which of them it was that time is not known. Both now leave a line.
