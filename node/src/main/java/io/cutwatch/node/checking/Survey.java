@@ -49,7 +49,9 @@ final class Survey {
     }
     NodeHealth.Checking checking = node.checking(job);
     if (checking != null && checking.problem() != null) {
-      return Standing.DOWN;
+      // One that has just stepped in waits for its mirror. So would the next, and so on to the
+      // last.
+      return checking.failures() == 0 ? Standing.BEHIND : Standing.DOWN;
     }
     boolean supplied = job.isLane() || node.store().missingCopies() == 0;
     return checking != null && !checking.behind() && supplied

@@ -34,6 +34,19 @@ class CoverTest {
     assertThat(covers(node(false, BASE - 1, 0))).isFalse();
   }
 
+  /** Or each node that stepped in, and waited for its mirror, would call in the next. */
+  @Test
+  void aCheckerThatWaitsForItsStoreIsBehindAndNotDown() {
+    assertThat(Survey.standing(troubled(0), JOB)).isEqualTo(Placement.Standing.BEHIND);
+    assertThat(Survey.standing(troubled(1), JOB)).isEqualTo(Placement.Standing.DOWN);
+  }
+
+  private static NodeHealth troubled(int failures) {
+    NodeHealth well = node(true, BASE, 0);
+    var checking = new NodeHealth.Checking(JOB, true, "some problem", failures, BASE);
+    return new NodeHealth(well.quorum(), 0, 0, well.store(), List.of(checking));
+  }
+
   private static boolean covers(NodeHealth... others) {
     return Cover.exists(JOB, BASE, List.of(others));
   }
