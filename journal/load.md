@@ -82,3 +82,23 @@ Then in turn at commit 7cf69fe, with seeds 1, 2 and 3. The first had three pairs
 | delay p99 | 459, 571, 1,274 ms | 52, 17, 20 s |
 | `stamp_bytes` | 613, 609, 616 | 16 |
 | `traffic_share` | 4.38, 4.36, 4.41 | 0.133, 0.134, 0.134 |
+
+## On many machines
+
+[Scaling](../docs/scaling.md) has the runs that stand. These came before them, one run each, on the same kind of machines.
+
+| guess or attempt | what happened |
+| --- | --- |
+| Three hosts of 8 cores can offer scale 1 | They delivered 1.41M a second, in bursts, with a third of their cores idle. Each one's tunnel is a single thread. 64-byte payloads left it as busy, so the cost is by the packet |
+| A shipper costs what it does on loopback | 0.74 core against 0.12. With TLS, 60% of its time was AES-GCM without the processor's instructions, which only the optimising compiler uses |
+| One checker (`0d0f114`, nodes of 2 cores) holds 1,200 processes at 1.2M a second | It was 11 s behind. At 1,800 and 1.8M it ran at under half the live rate |
+| Lanes that keep up on loopback keep up anywhere | With a round trip of 2 to 3 ms, the first version found none of 3,602 plants in 45 s, while its lanes used a tenth of a core |
+| A retention costs only disk work (`5586b96`, `--retain 60`, nodes of 2 cores) | After any fault, each new base stalled detections for 2 to 8 s, and 53 plants came late. The stalls were gone once a checker left its base only while another kept up; that run also had 4 cores and `--retain 120` |
+| A cluster leaves a run of 10,030 processes to three checkers | All nine nodes took it up, each counting one that waited for its mirror as down |
+
+Dealing all processes out in turn would give each of 1,000 hosts peers on hundreds of others. A region fills
+neighbouring hosts instead, and a worker is sent only the addresses that it dials.
+
+The paused process is a replica. A paused coordinator would soon hold the lock of every hot account, and leave plants
+half made, so the service itself would stop testing anything. Senders shed by connection, since one limit for all of a
+sender's peers would let a single paused peer stop the rest.
