@@ -81,9 +81,12 @@ final class Supervisor implements Runnable {
     return Optional.ofNullable(office);
   }
 
-  /** The leader that this node's own Raft server hears from. */
+  /**
+   * The leader that this node's own Raft server hears from. One without a seat runs no election
+   * timer, so it would name for ever a leader that was deposed while seating it.
+   */
   Optional<Address> raftLeader() {
-    return office().flatMap(held -> held.voter().leader());
+    return office().map(Office::voter).filter(Voter::isSeated).flatMap(Voter::leader);
   }
 
   Optional<Address> leader() {
