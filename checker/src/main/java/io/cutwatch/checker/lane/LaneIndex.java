@@ -91,7 +91,6 @@ public final class LaneIndex extends RunIndex {
       while (in.hasMore()) {
         take(Item.read(in), in, mail.line());
       }
-      changed();
     }
     horizon.beginStep(nowNanos);
     if (comingFacts != null && isReadyFor(comingFacts)) {
@@ -102,8 +101,9 @@ public final class LaneIndex extends RunIndex {
   }
 
   private void take(Item item, Loader in, Line line) {
+    boolean news = item != Item.LAGGING;
     switch (item) {
-      case EVENTS -> subscriptions.readEvents(in, line.translation, this);
+      case EVENTS -> news = subscriptions.readEvents(in, line.translation, this);
       case LAGGING -> subscriptions.readLagging(in);
       case OUTLINE -> {
         var timeline = (AskedTimeline) numbered(line.translation.timeline(in.nextInt()));
@@ -119,6 +119,9 @@ public final class LaneIndex extends RunIndex {
       case PING -> line.echoed = in.nextLong();
       case SURVEYED -> line.surveyed = in.nextBoolean() == switchboard.isClosing();
       default -> throw new IllegalStateException("an indexer cannot send " + item + " as news");
+    }
+    if (news) {
+      changed();
     }
   }
 

@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Outline;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Supply;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Translation;
 import io.cutwatch.checker.letters.Item;
@@ -93,14 +94,23 @@ final class Subscriptions {
     out.put(cursor.most).put(cursor.eager);
   }
 
-  void readEvents(Loader in, Translation translation, RunIndex run) {
+  /** Returns whether it told anything new. */
+  boolean readEvents(Loader in, Translation translation, RunIndex run) {
     Subscription cursor = byTicket.remove(in.nextLong());
     Timeline timeline = run.numbered(translation.timeline(in.nextInt()));
     long after = in.nextLong();
     Block extract = new BlockCodec(after).readExtract(in, translation);
     long through = after + in.nextLong();
     boolean more = in.nextBoolean();
+    List<Object> before = progressOf(timeline);
     Outline.readProgress(timeline, in);
+    boolean news = through > after || more || !before.equals(progressOf(timeline));
+    if (cursor != null && !news && !cursor.behind && !switchboard.isClosing()) {
+      // Waking the watches would make them try again all that waits for history.
+      cursor.attempt = nextAttempt(cursor);
+      send(cursor);
+      return false;
+    }
     if (cursor != null) {
       behind -= cursor.behind ? 1 : 0;
       // With no progress at all, the copy may have stopped growing on that node.
@@ -113,6 +123,13 @@ final class Subscriptions {
       cursor.eager = false;
       cursor.timeline.waiting.remove(cursor);
     }
+    return news || cursor != null;
+  }
+
+  private static List<Object> progressOf(Timeline timeline) {
+    Supply supply = timeline.supply();
+    return List.of(
+        supply.readBytes(), supply.unreadBytes(), timeline.lastAliveWall(), timeline.isAwaited());
   }
 
   /** The busiest cursors come back soonest for more, so they get the room. */
