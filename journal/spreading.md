@@ -40,7 +40,18 @@ each: the first at scale 4.1, the others at 1.5 with 96 plants a second; a round
 A match of `ALL` over 10,000 processes took 37 s to report when its proof asked about one process at
 a time, and 0.5 to 0.9 s with the questions batched.
 
-[Scaling](../docs/scaling.md) has the runs on separate machines.
+## On separate machines it still loses
+
+[Scaling](../docs/scaling.md) has the runs: lanes kept up at 300,000 messages a second, where one checker holds 1.8M.
+One run at 1.2M, on four nodes of four cores, logged every round. An idle round trip there took 2 to 3 ms, but the
+sampled rounds took **12 to 200 ms**, and each of two nodes logged about 130 lines as silent. The likely cause is that
+an indexer has one thread and answers letters in turn. A lane that is behind sends thousands of questions in one, about
+blocks that must be decoded again, and every other lane waits. Its lines then seem silent, a few changes are taken out of
+order, each of those costs rounds of its own, and it falls further behind. Adding 2.5 ms to each round, or 0 to 15 ms
+to each host's shipments, did not bring this about on one machine.
+
+Not tried: several indexers on a node, each with a part of its copies; answering small letters first; and sending with each
+rise the last message that its process had received, which saves the first hop of every chain.
 
 ## Wrong guesses
 
