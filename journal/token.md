@@ -19,6 +19,9 @@ every history of a large run.
 - The token gives no clocks, and knows nothing of `WITHIN`, restarts, gaps, copies or checkpoints. It keeps every receive in
   the heap. The lane runs the same matcher as a single checker, for every kind of watch.
 
+This race has one watch, and hops of at most 1 ms. On separate machines, with longer round trips and keyed watches, a spread run
+held less than one checker: see [Scaling](../docs/scaling.md). The token was not tried there.
+
 ## A lost token
 
 Every token that ever existed is a lower bound on the earliest match, and so is the join of any two. Each checker keeps the
