@@ -39,6 +39,20 @@ noticed and handed over. The leader now collects its followers' entries over its
 
 On separate machines, `soak --series` died when all nodes lost power, because it asked them for their disk use.
 
+## Spread runs, retention and upgrades
+
+The old scripts are replayed on other shapes of cluster and run, so one judge holds all of them to one oracle. It
+needed one new excuse: a watch added after a trim may miss matches that start within the gap that it names. So that
+the product cannot excuse itself, that gap must end at least one retention before the finish.
+
+Again there was no wrong detection or verdict.
+
+| scenario | what happened | fix |
+| --- | --- | --- |
+| `spread-surplus-dropped` | Five minutes after two joins, all eight displaced copies were still there. A copy was dropped once its three stores had held all of it for two minutes on end, and the lazy third copy of a growing history never does | a copy is dropped while its history still grows |
+| `spread-chaos` | A wiped node never served again. The leader changed while it was being given a new seat. Ratis runs no election timer on a server that is not yet a voter, so it named the deposed leader for ever, and applied to it for ever | a node without a seat ignores the leader that its Raft server names. The cause was read from its files and threads, and the race has not been forced since |
+| `spread-` with one node's fault | On saturated cores, a lane fell up to 62 s behind on `two-leads`, whose flag changes hands all the time. Whole runs beside it stayed on time | none: a lane pays round trips. It is a stated limit |
+
 ## Wrong guesses
 
 - Four scenarios at a time on eight cores gave a load average of about 70 and a p50 delay of about 200 ms, against 21 ms
@@ -54,3 +68,8 @@ On separate machines, `soak --series` died when all nodes lost power, because it
 - Waiting for a status with no problems, and not just for every copy, looked stricter. But two scenarios excuse delay until
   that wait ends, so a node slow to clear a problem earned a longer excuse. They now end the excuse once the copies are
   whole, and demand the clean status afterwards.
+- `spread-rises` first raised the spread with 1,560 short-lived processes, a trigger that was then removed. Now a run must outgrow a
+  busy checker, so the scenario has the checker interpreted and adds two loud processes. At first they only talked, and their
+  histories stayed at 32 bytes. With a flag's change for each message, 200 a millisecond were still held, in larger batches; 800 are not.
+- Eight scenarios at a time on 16 cores were too many: spread runs fall behind when starved, and then take longer
+  to settle. `spread-rises` failed there too, most likely because a starved checker is by design no reason to spread.
