@@ -13,9 +13,9 @@ public enum Item {
   INTEREST,
 
   /**
-   * From a lane: ticket, history, a time through which it must have been read, the time to start
-   * after, interest, most events, and whether any progress will do. One EVENTS or LAGGING follows,
-   * once there is something to say.
+   * From a lane: ticket, history, the time to start after, how much further it must have been read,
+   * interest, most events, and whether any progress will do. One EVENTS or LAGGING follows, once
+   * there is something to say.
    */
   FOLLOW,
 
@@ -40,7 +40,7 @@ public enum Item {
   /** From an indexer: every outline has been sent once; and whether that was after CLOSING. */
   SURVEYED,
 
-  /** From an indexer: ticket, events, how far they cover, whether there are more, progress. */
+  /** From an indexer: ticket, timeline, start, events, their reach, whether more wait, progress. */
   EVENTS,
 
   /** From an indexer: a ticket, for a history that it cannot serve as far as is needed. */
