@@ -68,6 +68,7 @@ class TransportTest {
       slowCallers.get(0).setSoTimeout(1);
       assertThatThrownBy(() -> slowCallers.get(0).getInputStream().read())
           .isInstanceOf(SocketTimeoutException.class);
+      slowCallers.get(0).setSoTimeout(0);
 
       for (Socket caller : slowCallers) {
         caller.shutdownOutput();
