@@ -60,7 +60,21 @@ public final class BaseMaker {
 
   /** Whether the cut is beyond the parent's. */
   public boolean advances() {
-    return lengths.keySet().stream().anyMatch(id -> cut.bytes(id) > parent.length(id, 0));
+    return freedBytes() > 0;
+  }
+
+  /** How many bytes of history lie between the parent's cut and this one. */
+  public long freedBytes() {
+    return lengths.keySet().stream()
+        .mapToLong(id -> Math.max(0, cut.bytes(id) - parent.length(id, 0)))
+        .sum();
+  }
+
+  /** How many lie beyond this cut. A checker that starts at it reads them again. */
+  public long keptBytes() {
+    return lengths.entrySet().stream()
+        .mapToLong(history -> history.getValue() - cut.bytes(history.getKey()))
+        .sum();
   }
 
   /** The late histories that held the cut back. */

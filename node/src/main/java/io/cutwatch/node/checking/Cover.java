@@ -22,4 +22,9 @@ public final class Cover {
         .map(node -> node.checking(job))
         .anyMatch(checker -> checker != null && checker.base() >= base);
   }
+
+  /** Whether some checkers keep up with the job, but all of them stand on older bases than this. */
+  public static boolean isLostBelow(Job job, long base, Collection<NodeHealth> nodes) {
+    return exists(job, 0, nodes) && !exists(job, base, nodes);
+  }
 }

@@ -20,6 +20,11 @@ import java.util.stream.Collectors;
 
 /** Makes a run's next base from what its checkers need, and commits it. */
 final class Baser {
+  /** A checker reads so much again in a few seconds. */
+  private static final long SLIGHT_BYTES = 32L << 20;
+
+  private static final int FREED_PER_KEPT = 4;
+
   private final Ledger ledger;
   private final Peers peers;
 
@@ -29,7 +34,7 @@ final class Baser {
   }
 
   /**
-   * Makes none if the accounts are outdated, or if nothing would be gained.
+   * Makes none if the accounts are outdated, or if too little would be gained.
    *
    * @return what held the cut back
    */
@@ -60,12 +65,20 @@ final class Baser {
         new BaseMaker(
             Bases.open(ledger.view(), run.name(), parent), stored, lengths, run.facts(), needs);
     holds.addAll(maker.holds());
-    if (maker.advances()) {
+    if (maker.advances() && isWorthwhile(maker.freedBytes(), maker.keptBytes())) {
       var draft = new Draft(ledger, run.name());
       maker.write(watchIds, draft::append);
       long lastWatchId = run.watches().stream().mapToLong(Watch::id).max().orElse(0);
       draft.commit(parent.number(), lastWatchId, nowMicros);
     }
     return holds;
+  }
+
+  /**
+   * While a pause holds the cut back, it still creeps forward. A base at each such step would have
+   * the checkers read the whole pause again and again.
+   */
+  static boolean isWorthwhile(long freedBytes, long keptBytes) {
+    return keptBytes <= Math.max(SLIGHT_BYTES, freedBytes / FREED_PER_KEPT);
   }
 }

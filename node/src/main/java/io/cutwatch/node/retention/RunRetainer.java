@@ -33,6 +33,9 @@ final class RunRetainer {
 
   private static final long ASK_AGAIN_MICROS = 400_000;
 
+  /** How much longer a base is kept for the only checker that keeps up. */
+  private static final long GRACE_RETENTIONS = 4;
+
   private final Retainer.Parts parts;
   private final Job job;
 
@@ -76,10 +79,25 @@ final class RunRetainer {
         || (latecomer && retention.bases().size() > 1 && nowMicros >= notBeforeMicros)) {
       makeBase(checker, run, retention, nowMicros, spacingMicros);
     }
-    StoredBase expired = retention.expiredBy(nowMicros - waitMicros);
-    if (!latecomer && expired.number() > retention.oldest().number()) {
-      Threads.await(
-          parts.ledger().submit(new Command.Trim(run.name(), expired.number())), PATIENCE);
+    if (!latecomer) {
+      trim(retention, nowMicros - waitMicros);
+    }
+  }
+
+  /**
+   * A checker must leave a base that is dropped, so this waits a while for another to take over.
+   */
+  private void trim(Retention retention, long nowMicros) {
+    StoredBase expired = retention.expiredBy(nowMicros);
+    Peers peers = parts.peers();
+    if (expired.number() > retention.oldest().number()
+        && Cover.isLostBelow(
+            job, expired.number(), peers.ask(peers.addresses(), Peer::health).values())) {
+      expired =
+          retention.expiredBy(nowMicros - GRACE_RETENTIONS * 1_000 * retention.retainMillis());
+    }
+    if (expired.number() > retention.oldest().number()) {
+      Threads.await(parts.ledger().submit(new Command.Trim(job.run(), expired.number())), PATIENCE);
     }
   }
 

@@ -34,6 +34,14 @@ class CoverTest {
     assertThat(covers(node(false, BASE - 1, 0))).isFalse();
   }
 
+  @Test
+  void aBaseIsNeededWhileOnlyItsCheckersKeepUp() {
+    NodeHealth old = node(false, BASE - 1, 0);
+    assertThat(Cover.isLostBelow(JOB, BASE, List.of(old, node(true, BASE, 0)))).isTrue();
+    assertThat(Cover.isLostBelow(JOB, BASE, List.of(old, node(false, BASE, 0)))).isFalse();
+    assertThat(Cover.isLostBelow(JOB, BASE, List.of(node(true, BASE - 1, 0)))).isFalse();
+  }
+
   /** Or each node that stepped in, and waited for its mirror, would call in the next. */
   @Test
   void aCheckerThatWaitsForItsStoreIsBehindAndNotDown() {
