@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -103,9 +104,11 @@ class DialerTest {
     return new Address(HOST, listener.getLocalPort());
   }
 
-  static Address freeAddress() throws IOException {
+  static Address freeAddress() {
     try (ServerSocket listener = listen()) {
       return addressOf(listener);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -38,8 +39,9 @@ class PromptAppenderTest {
   /** A leader that steps down holds the server's lock while it waits for its appenders to end. */
   @Test
   void aRefusedAppenderDoesNotWaitForTheServersLock(@TempDir Path storage) throws Exception {
-    Address own = DialerTest.freeAddress();
-    Address other = DialerTest.freeAddress();
+    List<Address> free = Stream.generate(DialerTest::freeAddress).distinct().limit(2).toList();
+    Address own = free.get(0);
+    Address other = free.get(1);
     var group =
         RaftGroup.valueOf(RaftGroupId.randomId(), peer("leader", own), peer("follower", other));
     var properties = new RaftProperties();
