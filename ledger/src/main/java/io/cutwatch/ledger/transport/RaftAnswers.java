@@ -24,7 +24,8 @@ public final class RaftAnswers implements Acceptor.Handler {
   @Override
   public byte[] answer(Frame frame) throws IOException {
     return switch (frame.kind()) {
-      case APPEND -> append(AppendEntriesRequestProto.parseFrom(frame.body())).toByteArray();
+      case APPEND ->
+          append(boundCommit(AppendEntriesRequestProto.parseFrom(frame.body()))).toByteArray();
       case SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
@@ -56,6 +57,18 @@ public final class RaftAnswers implements Acceptor.Handler {
     synchronized (appending) {
       return server.appendEntries(request);
     }
+  }
+
+  /**
+   * Where a request names no previous entry, Ratis commits one entry more than it carries. That may
+   * be a deposed leader's, which could then never be replaced.
+   */
+  private static AppendEntriesRequestProto boundCommit(AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long proven = Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L);
+    return request.toBuilder().setLeaderCommit(proven).build();
   }
 
   private void checkLeader(RaftRpcRequestProto header, long term) throws IOException {

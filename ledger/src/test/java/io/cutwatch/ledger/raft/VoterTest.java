@@ -16,14 +16,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +56,20 @@ class VoterTest extends ClusterFixture {
       assertThat(append(batch(leader, self, first, 2))).isEqualTo(first + 1);
       assertThat(racing.get()).isEqualTo(first);
     }
+  }
+
+  /** As when a cluster's first leader is deposed before anyone else has its first entry. */
+  @Test
+  void aHeartbeatDoesNotCommitAFirstEntryThatTheLeaderNeverHad() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat first = Seat.fresh(cluster.address(1));
+    Seat second = Seat.fresh(cluster.address(2));
+    List<Seat> founders = List.of(self, first, second);
+    start(self, founders);
+    append(new Appends(group, TERM, first, self).opening(founders));
+    var successor = new Appends(group, TERM + 1, second, self);
+    voter.answer(successor.heartbeat(0));
+    assertThat(append(successor.opening(founders))).isZero();
   }
 
   @Test
@@ -131,28 +137,6 @@ class VoterTest extends ClusterFixture {
   }
 
   private Frame batch(Seat from, Seat to, long first, int count) {
-    var request =
-        AppendEntriesRequestProto.newBuilder()
-            .setLeaderTerm(TERM)
-            .setLeaderCommit(-1)
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(ByteString.copyFromUtf8(from.id()))
-                    .setReplyId(ByteString.copyFromUtf8(to.id()))
-                    .setRaftGroupId(
-                        RaftGroupIdProto.newBuilder()
-                            .setId(RaftGroupId.valueOf(group).toByteString())));
-    if (first > 0) {
-      request.setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(first - 1));
-    }
-    for (long index = first; index < first + count; index++) {
-      var data =
-          StateMachineLogEntryProto.newBuilder()
-              .setLogData(SLOW_TO_SYNC)
-              .setClientId(ClientId.emptyClientId().toByteString());
-      request.addEntries(
-          LogEntryProto.newBuilder().setTerm(TERM).setIndex(index).setStateMachineLogEntry(data));
-    }
-    return new Frame(Frame.Kind.APPEND, request.build().toByteArray());
+    return new Appends(group, TERM, from, to).batch(first, count, SLOW_TO_SYNC);
   }
 }
