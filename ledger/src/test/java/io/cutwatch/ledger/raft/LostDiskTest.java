@@ -2,6 +2,9 @@ package io.cutwatch.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.ledger.raft.PeerState.Standing;
+import io.cutwatch.ledger.transport.Dialer;
+import io.cutwatch.ledger.transport.Frame;
 import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -11,10 +14,13 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LostDiskTest extends ClusterFixture {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   @Test
   void allRestartAtOnceAndKeepTheirIdentities() throws IOException {
     cluster.found(3);
@@ -45,6 +51,41 @@ class LostDiskTest extends ClusterFixture {
       cluster.assertComplete(node);
       awaitThreeVoters(node);
     }
+  }
+
+  /**
+   * A node with no seat runs no election timer, so Raft never tells it that its leader has gone.
+   */
+  @Test
+  void aWipedNodeIsSeatedThoughTheLeaderThatBeganItWasDeposed() throws IOException {
+    cluster.found(3);
+    cluster.record(0, 10);
+    int leader = cluster.leader(0);
+    int deposed = (leader + 1) % 3;
+    int wiped = (leader + 2) % 3;
+    Seat deposedSeat = new Seat(cluster.seated(deposed), cluster.address(deposed));
+    cluster.stop(wiped);
+    Directories.deleteTree(cluster.directory(wiped));
+
+    // It takes a new identity, but cannot yet ask the real leader to seat it.
+    Path identity = cluster.directory(wiped).resolve("voter/identity");
+    var held = new AtomicBoolean(true);
+    cluster.startCutOffWhile(wiped, () -> held.get() && Files.exists(identity));
+    cluster.until(() -> Files.exists(identity) && ask(wiped).standing() == Standing.VOTING);
+
+    PeerState present = ask(leader);
+    Seat applicant = new Seat(ask(wiped).id(), cluster.address(wiped));
+    var ofAnEarlierTerm = new Appends(present.group(), 0, deposedSeat, applicant);
+    try (var dialer = new Dialer(null)) {
+      Frame opening = ofAnEarlierTerm.opening(present.voters().current());
+      dialer.call(applicant.address().ledger(), opening, PATIENCE);
+    }
+    assertThat(ask(wiped).voters().all()).contains(deposedSeat).doesNotContain(applicant);
+    held.set(false);
+
+    assertThat(cluster.seated(wiped)).isEqualTo(applicant.id());
+    cluster.record(wiped, 10);
+    cluster.assertComplete(wiped);
   }
 
   @Test
@@ -187,8 +228,7 @@ class LostDiskTest extends ClusterFixture {
   private PeerState ask(int node) {
     try (var rpc = new Rpc(null, Address::ledger)) {
       var greeting = new Request.Greet(null, Voters.NONE);
-      return rpc.call(cluster.address(node), greeting, PeerState.class, Duration.ofSeconds(30))
-          .join();
+      return rpc.call(cluster.address(node), greeting, PeerState.class, PATIENCE).join();
     }
   }
 }

@@ -29,6 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,11 +93,21 @@ final class TestCluster implements AutoCloseable {
   }
 
   RaftLedger start(int node, boolean initialise, List<Address> peers) {
+    Address self = address(node);
+    return start(node, initialise, peers, to -> relayed ? relay(self, to).address() : to.ledger());
+  }
+
+  /** Starts a node whose requests are refused whenever the condition holds. */
+  RaftLedger startCutOffWhile(int node, BooleanSupplier condition) {
+    Address nobody = address(addresses.size());
+    return start(node, false, founders, to -> (condition.getAsBoolean() ? nobody : to).ledger());
+  }
+
+  private RaftLedger start(
+      int node, boolean initialise, List<Address> peers, UnaryOperator<Address> dial) {
     var config =
         new RaftLedgerConfig(address(node), directory(node), initialise, peers, credential);
-    ledgers.put(
-        node,
-        RaftLedger.start(config, to -> relayed ? relay(config.self(), to).address() : to.ledger()));
+    ledgers.put(node, RaftLedger.start(config, dial));
     return node(node);
   }
 
