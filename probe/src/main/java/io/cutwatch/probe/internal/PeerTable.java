@@ -28,10 +28,6 @@ public final class PeerTable {
     return size;
   }
 
-  boolean isFull() {
-    return size == CAPACITY;
-  }
-
   int indexOf(long id) {
     return slots[slotOf(id)] - 1;
   }

@@ -85,10 +85,6 @@ public final class ScriptedProbe {
     return sink.length();
   }
 
-  public void read(long offset, byte[] into, int at, int count) {
-    sink.read(offset, into, at, count);
-  }
-
   /** A copy of the history so far. */
   public byte[] bytes() {
     byte[] copy = new byte[sink.length()];

@@ -63,10 +63,6 @@ public final class SpoolReader implements AutoCloseable {
     this.lock = new WriterLock(entry);
   }
 
-  public long id() {
-    return entry.id();
-  }
-
   public String process() {
     return file.process();
   }
