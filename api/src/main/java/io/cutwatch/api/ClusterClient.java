@@ -113,16 +113,12 @@ public final class ClusterClient implements Debugger {
 
   @Override
   public boolean awaitVerdicts(String run, Duration timeout) {
-    long start = System.nanoTime();
-    Duration left = timeout;
-    do {
-      long waitMs = (left.compareTo(WAIT_SLICE) < 0 ? left : WAIT_SLICE).toMillis();
-      if (get(Settled.class, target("/api/settled", "run", run, "wait_ms", waitMs)).settled()) {
-        return true;
-      }
-      left = timeout.minusNanos(System.nanoTime() - start);
-    } while (!left.isNegative());
-    return false;
+    return Slices.await(
+        timeout,
+        WAIT_SLICE,
+        slice ->
+            get(Settled.class, target("/api/settled", "run", run, "wait_ms", slice.toMillis()))
+                .settled());
   }
 
   @Override

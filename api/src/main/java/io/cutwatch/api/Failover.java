@@ -71,7 +71,7 @@ final class Failover {
     HttpNode ready =
         race.run(
             node -> {
-              node.stream("/api/ready", READY_TIMEOUT).close();
+              node.requireReady(READY_TIMEOUT);
               return node;
             },
             READY_HEAD_START);

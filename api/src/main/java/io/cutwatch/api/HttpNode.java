@@ -80,6 +80,11 @@ public final class HttpNode {
     }
   }
 
+  /** Throws unless the node is in touch with a majority, and can serve. */
+  public void requireReady(Duration silence) throws IOException {
+    stream("/api/ready", silence).close();
+  }
+
   InputStream stream(String target, Duration silence) throws IOException {
     return answer(open("GET", target, silence));
   }

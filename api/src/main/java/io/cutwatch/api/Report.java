@@ -21,8 +21,12 @@ public record Report(
     List<String> offRoster) {
   /** The same with no more than so many gaps for each watch. */
   public Report withGapsUpTo(int limit) {
-    List<WatchReport> shortened = watches.stream().map(watch -> watch.withGapsUpTo(limit)).toList();
-    return new Report(run, finished, settled, lastSequence, shortened, offRoster);
+    return with(watches.stream().map(watch -> watch.withGapsUpTo(limit)).toList());
+  }
+
+  /** The same with these watches in place of its own. */
+  public Report with(List<WatchReport> shown) {
+    return new Report(run, finished, settled, lastSequence, shown, offRoster);
   }
 
   /** The most pressing verdict of any watch. */

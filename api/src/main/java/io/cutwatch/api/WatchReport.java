@@ -27,4 +27,10 @@ public record WatchReport(
     return new WatchReport(
         name, condition, sinceMicros, verdict, first, terms, detectionCount, detections);
   }
+
+  /** The same with these detections in place of its own. */
+  public WatchReport showing(List<Reported> shown) {
+    return new WatchReport(
+        name, condition, sinceMicros, verdict, gaps, terms, detectionCount, shown);
+  }
 }

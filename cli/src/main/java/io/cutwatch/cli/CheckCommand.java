@@ -9,10 +9,10 @@ import io.cutwatch.api.StoredHistory;
 import io.cutwatch.cli.console.Progress;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
-import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.CredentialOption;
 import io.cutwatch.cli.options.LogOptions;
 import io.cutwatch.cli.options.NameConverter;
+import io.cutwatch.cli.options.PatienceOption;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.cli.options.SinceOption;
 import io.cutwatch.cli.options.StampsOption;
@@ -83,16 +83,14 @@ final class CheckCommand implements Callable<Integer> {
   @Mixin SinceOption since;
   @Mixin ReportOptions report;
   @Mixin CredentialOption credential;
-  @Mixin ClusterOptions.PatienceOption patience;
+  @Mixin PatienceOption patience;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     report.validate();
     List<Address> cluster = nodes == null ? null : Address.parseList(nodes);
     String run =
-        runName != null
-            ? runName
-            : cluster == null ? "check" : ScratchDirectory.uniqueName("check");
+        runName != null ? runName : cluster == null ? "check" : UniqueName.startingWith("check");
     Played played = play(run);
     return cluster == null ? checkEmbedded(run, played) : checkOn(cluster, run, played);
   }
@@ -151,7 +149,7 @@ final class CheckCommand implements Callable<Integer> {
   private int checkOn(List<Address> cluster, String run, Played played)
       throws IOException, InterruptedException {
     Credential secret = credential.load();
-    String host = ScratchDirectory.uniqueName("trace");
+    String host = UniqueName.startingWith("trace");
     try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration)) {
       debugger.startRun(run, RunStart.onlyOn(host, played.roster(), played.watches()));
       Terminal.tell("the cluster keeps this check as run " + run);
@@ -190,6 +188,6 @@ final class CheckCommand implements Callable<Integer> {
   private int finish(Debugger debugger, String run) throws IOException {
     debugger.finishRun(run, RunFinish.of(null));
     VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, report.stopAtFirst);
-    return report.print(debugger, run, null);
+    return new ReportWriter(report, debugger, run, null).print();
   }
 }

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
       "  cutwatch explain nightly-41 --watch split-brain",
       "  cutwatch explain nightly-41 17 --shiviz cut.log"
     })
-public final class ExplainCommand implements Callable<Integer> {
+final class ExplainCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "RUN", converter = NameConverter.class)
   String run;
 
@@ -81,7 +81,7 @@ public final class ExplainCommand implements Callable<Integer> {
       } else if (watch != null) {
         show(ofWatch(debugger, watch));
       } else {
-        ReportOptions.printExplained(debugger, debugger.report(run, 1));
+        ReportWriter.printExplained(debugger, debugger.report(run, 1));
       }
     }
     return ExitStatus.OK;

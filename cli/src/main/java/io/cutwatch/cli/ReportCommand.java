@@ -76,7 +76,7 @@ final class ReportCommand implements Callable<Integer> {
       if (wait != null || debugger.report(run, 0).finished()) {
         VerdictWait.await(debugger, run, wait == null ? USUAL_WAIT : wait, report.stopAtFirst);
       }
-      return report.print(debugger, run, watch);
+      return new ReportWriter(report, debugger, run, watch).print();
     }
   }
 
@@ -98,7 +98,7 @@ final class ReportCommand implements Callable<Integer> {
     if (!report.json) {
       System.out.print(TextReport.verdicts(last));
     }
-    report.writeFiles(debugger, run, null);
+    new ReportWriter(report, debugger, run, null).writeFiles();
     return ExitStatus.of(last.verdict());
   }
 

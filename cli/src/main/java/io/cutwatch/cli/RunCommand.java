@@ -72,7 +72,7 @@ final class RunCommand implements Callable<Integer> {
       watches.forEach(watch -> watch.checkRoster(roster));
     }
     Lifetime.onSignal(() -> signalledAt = Instant.now());
-    String run = ScratchDirectory.uniqueName("run");
+    String run = UniqueName.startingWith("run");
     try (ScratchDirectory scratch = new ScratchDirectory();
         Debugger node =
             EmbeddedNode.shipping(scratch.resolve("node"), scratch.resolve("spool"), run)) {
@@ -82,7 +82,7 @@ final class RunCommand implements Callable<Integer> {
       node.finishRun(run, RunFinish.of(roster));
       List<Watch> refused =
           awaitVerdicts(node, run) && roster == null ? giveRoster(node, run, watches) : List.of();
-      int status = report.print(node, run, null);
+      int status = new ReportWriter(report, node, run, null).print();
       return refused.isEmpty() || status == ExitStatus.DETECTED ? status : ExitStatus.BAD_INPUT;
     }
   }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.UUID;
 
 /** A private directory for a run that lasts only as long as its command. */
 final class ScratchDirectory implements AutoCloseable {
@@ -14,11 +13,6 @@ final class ScratchDirectory implements AutoCloseable {
 
   ScratchDirectory() throws IOException {
     path = Files.createTempDirectory("cutwatch-").toAbsolutePath();
-  }
-
-  /** A name that no other run or host has. */
-  static String uniqueName(String prefix) {
-    return prefix + "-" + UUID.randomUUID().toString().substring(0, 13);
   }
 
   Path resolve(String name) {

@@ -6,13 +6,13 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.HostsOption;
 import io.cutwatch.cli.options.NameConverter;
-import io.cutwatch.cli.options.RetainOption;
 import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +42,21 @@ final class StartCommand implements Callable<Integer> {
       names = "--spread",
       paramLabel = "N",
       description =
-          "Check it in lanes from the start, N of them for keyed watches. A cluster does so by itself for a run that needs it.")
+          "Check it in lanes from the start, N of them for keyed watches."
+              + " A cluster does so by itself for a run that needs it.")
   int spread = 1;
+
+  @Option(
+      names = "--retain",
+      paramLabel = "DURATION",
+      description =
+          "Trim history that is older than this, such as 60m, and that no watch still needs."
+              + " By default nothing is trimmed.")
+  @Nullable Duration retention;
 
   @Mixin RosterOptions rosterOptions;
   @Mixin HostsOption hosts;
-  @Mixin RetainOption retain;
+
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -61,7 +70,7 @@ final class StartCommand implements Callable<Integer> {
       debugger.startRun(
           run,
           new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList())
-              .retaining(retain.duration)
+              .retaining(retention)
               .withSpread(spread));
     }
     Terminal.tell("started; give each process CUTWATCH_RUN=" + run);

@@ -13,6 +13,7 @@ import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
+import io.cutwatch.wire.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -132,7 +133,7 @@ final class WatchCommand {
 
     @Override
     public Integer call() throws IOException {
-      long micros = Objects.requireNonNullElseGet(since.micros(), SinceOption::nowMicros);
+      long micros = Objects.requireNonNullElseGet(since.micros(), Clock.SYSTEM::wallMicros);
       try (Debugger debugger = cluster.connect()) {
         debugger.rearmWatch(run, name, micros);
       }

@@ -1,20 +1,21 @@
 package io.cutwatch.launch;
 
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** One node of a {@link LocalCluster}: its files, and the process that may be running it. */
 record LocalNode(Address address, Path dataDirectory) {
-  private static final int ANSWER_TIMEOUT_MS = 2_000;
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
 
   Path log() {
     return Path.of(dataDirectory + ".log");
@@ -47,15 +48,9 @@ record LocalNode(Address address, Path dataDirectory) {
 
   boolean isReady() {
     try {
-      HttpURLConnection request =
-          (HttpURLConnection)
-              URI.create("http://" + address + "/api/ready").toURL().openConnection(Proxy.NO_PROXY);
-      request.setConnectTimeout(ANSWER_TIMEOUT_MS);
-      request.setReadTimeout(ANSWER_TIMEOUT_MS);
-      int status = request.getResponseCode();
-      request.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
-    } catch (IOException e) {
+      new HttpNode(address, null).requireReady(ANSWER_TIMEOUT);
+      return true;
+    } catch (IOException | BadInputException | DebuggerException e) {
       return false;
     }
   }

@@ -146,10 +146,10 @@ public sealed interface Command {
   /** Gives up, for good, the history before a base. Refused while a new watch may need it. */
   record Trim(String run, long base) implements OfRetention {}
 
-  /** Adds a node, or changes its addresses. */
+  /** As {@link PutMembers}, for one node. Logs that release 0.1.0 wrote hold it. */
   record PutMember(Member member) implements Command {}
 
-  /** Adds a cluster's founders, all at once. */
+  /** Adds nodes, all at once. */
   record PutMembers(List<Member> members) implements Command {}
 
   record RemoveMember(String name) implements Command {}

@@ -3,6 +3,8 @@ package io.cutwatch.ledger;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Encoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -23,7 +25,7 @@ final class DetectionCodec {
   private DetectionCodec() {}
 
   static byte[] encode(Detection detection) {
-    var out = new Packer();
+    var out = new Encoder();
     Map<String, Integer> names = new HashMap<>();
     out.number(VERSION).text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
@@ -41,55 +43,59 @@ final class DetectionCodec {
     }
     out.number(detection.afterGaps().size());
     for (Gap gap : detection.afterGaps()) {
-      out.text(gap.process()).text(gap.reason()).flag(gap.lost()).optionalText(gap.history());
-      out.optionalNumber(gap.fromMicros()).optionalNumber(gap.toMicros());
+      out.text(gap.process()).text(gap.reason()).flag(gap.lost());
+      writeOptional(out, gap.history());
+      writeOptional(out, gap.fromMicros());
+      writeOptional(out, gap.toMicros());
     }
-    return out.take();
+    return out.toBytes();
   }
 
-  static Detection decode(String instance, Unpacker in) {
+  static Detection decode(String instance, Decoder in) {
     if (in.number() != VERSION) {
       throw new UncheckedIOException(new IOException(Codec.UNKNOWN_VERSION));
     }
     List<String> names = new ArrayList<>();
-    String watch = in.text();
+    String watch = text(in);
     Map<String, String> bindings = new LinkedHashMap<>();
-    for (int left = in.count(); left > 0; left--) {
-      bindings.put(in.text(), in.text());
+    for (int left = count(in); left > 0; left--) {
+      bindings.put(text(in), text(in));
     }
     List<CutEntry> cut = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
+    for (int left = count(in); left > 0; left--) {
       cut.add(readEntry(in, names));
     }
     @Nullable Map<String, Long> join = in.flag() ? readClock(in, names) : null;
     @Nullable Boolean overlapped = in.flag() ? in.flag() : null;
     List<Gap> gaps = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
+    for (int left = count(in); left > 0; left--) {
       gaps.add(
           new Gap(
-              in.text(),
-              in.text(),
+              text(in),
+              text(in),
               in.flag(),
-              in.optionalText(),
-              in.optionalNumber(),
-              in.optionalNumber()));
+              optionalText(in),
+              optionalNumber(in),
+              optionalNumber(in)));
     }
     return new Detection(watch, instance, bindings, cut, join, overlapped, gaps);
   }
 
-  private static void writeEntry(Packer out, Map<String, Integer> names, CutEntry entry) {
+  private static void writeEntry(Encoder out, Map<String, Integer> names, CutEntry entry) {
     writeName(out, names, entry.process());
     out.text(entry.history()).number(entry.interval()).number(entry.from()).number(entry.until());
     writeClock(out, names, entry.clock());
     out.flag(entry.clockIsBound()).flag(entry.open()).flag(entry.exited());
-    out.optionalNumber(entry.startMicros()).optionalNumber(entry.endMicros());
-    out.optionalText(entry.note()).number(entry.unstamped());
+    writeOptional(out, entry.startMicros());
+    writeOptional(out, entry.endMicros());
+    writeOptional(out, entry.note());
+    out.number(entry.unstamped());
   }
 
-  private static CutEntry readEntry(Unpacker in, List<String> names) {
+  private static CutEntry readEntry(Decoder in, List<String> names) {
     return new CutEntry(
         readName(in, names),
-        in.text(),
+        text(in),
         in.number(),
         in.number(),
         in.number(),
@@ -97,13 +103,13 @@ final class DetectionCodec {
         in.flag(),
         in.flag(),
         in.flag(),
-        in.optionalNumber(),
-        in.optionalNumber(),
-        in.optionalText(),
+        optionalNumber(in),
+        optionalNumber(in),
+        optionalText(in),
         in.number());
   }
 
-  private static void writeClock(Packer out, Map<String, Integer> names, Map<String, Long> clock) {
+  private static void writeClock(Encoder out, Map<String, Integer> names, Map<String, Long> clock) {
     out.number(clock.size());
     for (Map.Entry<String, Long> entry : clock.entrySet()) {
       writeName(out, names, entry.getKey());
@@ -111,15 +117,15 @@ final class DetectionCodec {
     }
   }
 
-  private static Map<String, Long> readClock(Unpacker in, List<String> names) {
+  private static Map<String, Long> readClock(Decoder in, List<String> names) {
     Map<String, Long> clock = new LinkedHashMap<>();
-    for (int left = in.count(); left > 0; left--) {
+    for (int left = count(in); left > 0; left--) {
       clock.put(readName(in, names), in.number());
     }
     return clock;
   }
 
-  private static void writeName(Packer out, Map<String, Integer> names, String name) {
+  private static void writeName(Encoder out, Map<String, Integer> names, String name) {
     Integer known = names.get(name);
     if (known == null) {
       names.put(name, names.size() + 1);
@@ -129,13 +135,44 @@ final class DetectionCodec {
     }
   }
 
-  private static String readName(Unpacker in, List<String> names) {
-    int known = in.count();
+  private static String readName(Decoder in, List<String> names) {
+    int known = count(in);
     if (known != NEW_NAME) {
       return names.get(known - 1);
     }
-    String name = in.text();
+    String name = text(in);
     names.add(name);
     return name;
+  }
+
+  private static void writeOptional(Encoder out, @Nullable Long value) {
+    out.flag(value != null);
+    if (value != null) {
+      out.number(value);
+    }
+  }
+
+  private static void writeOptional(Encoder out, @Nullable String value) {
+    out.flag(value != null);
+    if (value != null) {
+      out.text(value);
+    }
+  }
+
+  private static @Nullable Long optionalNumber(Decoder in) {
+    return in.flag() ? in.number() : null;
+  }
+
+  private static @Nullable String optionalText(Decoder in) {
+    return in.flag() ? text(in) : null;
+  }
+
+  /** Of any length: what has been committed must never be refused. */
+  static String text(Decoder in) {
+    return in.text(Integer.MAX_VALUE);
+  }
+
+  private static int count(Decoder in) {
+    return in.upTo(Integer.MAX_VALUE);
   }
 }

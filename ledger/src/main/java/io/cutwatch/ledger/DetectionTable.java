@@ -3,6 +3,8 @@ package io.cutwatch.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,16 +53,18 @@ final class DetectionTable {
         entries.add(Map.entry(keys.get(i), bytes(run.detections + fresh.size())));
       }
     }
-    var out = new Packer();
+
     for (int from = 0, to; from < fresh.size(); from = to) {
       to = endOfBlock(fresh, from);
       long sequence = run.detections + from + 1;
-      out.number(sequence).number(to - from).number(watch.id());
-      fresh.subList(from, to).forEach(found -> out.text(found.instance()).bytes(found.bytes()));
-      entries.add(Map.entry(key(run.id, BY_SEQUENCE, 0, bytes(run.detections + to)), out.take()));
-      out.number(watch.detections + from + 1).number(sequence).number(to - from);
+      Encoder block = new Encoder().number(sequence).number(to - from).number(watch.id());
+      fresh.subList(from, to).forEach(found -> block.text(found.instance()).bytes(found.bytes()));
+      entries.add(
+          Map.entry(key(run.id, BY_SEQUENCE, 0, bytes(run.detections + to)), block.toBytes()));
+      Encoder pointer =
+          new Encoder().number(watch.detections + from + 1).number(sequence).number(to - from);
       byte[] ordinalKey = key(run.id, BY_WATCH, watch.series(), bytes(watch.detections + to));
-      entries.add(Map.entry(ordinalKey, out.take()));
+      entries.add(Map.entry(ordinalKey, pointer.toBytes()));
     }
     table.putAll(entries);
     return fresh.size();
@@ -96,7 +100,7 @@ final class DetectionTable {
     var page = new Page(run, limit);
     long ordinal = Math.max(0, Math.min(after, last)) + 1;
     while (ordinal <= last && page.hasRoom()) {
-      Unpacker block = blockWith(run, BY_WATCH, series, ordinal);
+      Decoder block = blockWith(run, BY_WATCH, series, ordinal);
       if (block == null) {
         break;
       }
@@ -110,11 +114,11 @@ final class DetectionTable {
   }
 
   /** Null if the run has just been deleted. */
-  private @Nullable Unpacker blockWith(long run, byte kind, long group, long place) {
+  private @Nullable Decoder blockWith(long run, byte kind, long group, long place) {
     byte[] block =
         table.first(
             key(run, kind, group, bytes(place)), key(run, kind, group, bytes(Long.MAX_VALUE)));
-    return block == null ? null : new Unpacker(block);
+    return block == null ? null : new Decoder(block);
   }
 
   private final class Page {
@@ -135,7 +139,7 @@ final class DetectionTable {
     void read(long first, long last) {
       long next = first;
       while (next <= last && hasRoom()) {
-        Unpacker block = blockWith(run, BY_SEQUENCE, 0, next);
+        Decoder block = blockWith(run, BY_SEQUENCE, 0, next);
         if (block == null) {
           return;
         }
@@ -147,8 +151,8 @@ final class DetectionTable {
           block.skip();
         }
         for (; next < end && hasRoom(); next++) {
-          String instance = block.text();
-          bytes += block.count();
+          String instance = DetectionCodec.text(block);
+          bytes += block.length();
           found.add(new RecordedDetection(next, watchId, DetectionCodec.decode(instance, block)));
         }
       }

@@ -5,6 +5,7 @@ import java.util.Map;
 /**
  * A node of the cluster.
  *
- * @param addresses {@code host:port} by service, such as "data" or "http"
+ * @param name the address of its HTTP API, from which its other ports follow
+ * @param addresses unused, but part of the stored format
  */
 public record Member(String name, Map<String, String> addresses) {}

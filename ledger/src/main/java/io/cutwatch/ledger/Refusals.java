@@ -1,11 +1,12 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.WatchesFile;
 
 /** The limits on what the ledger takes, and the refusals that several commands share. */
 final class Refusals {
-  static final int MAX_NAME_CHARS = 256;
-  static final int MAX_WATCHES = 10_000;
+  static final int MAX_NAME_CHARS = io.cutwatch.watch.Watch.MAX_NAME_CHARS;
+  static final int MAX_WATCHES = WatchesFile.MAX_WATCHES;
   static final int MAX_ROSTER = 100_000;
 
   private Refusals() {}

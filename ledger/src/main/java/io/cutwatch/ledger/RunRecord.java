@@ -184,8 +184,7 @@ final class RunRecord {
 
   void raiseSpread(int wanted) {
     Refusals.checkCount("shares", wanted, Run.MAX_SPREAD);
-    // Lanes and indexers read a run from its start, so one that is trimmed stays with whole
-    // checkers.
+    // Lanes and indexers read a run from its start, so one that is trimmed is never spread.
     spread = retention == null ? Math.max(spread, wanted) : spread;
   }
 

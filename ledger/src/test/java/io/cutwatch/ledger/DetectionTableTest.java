@@ -8,6 +8,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Decoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,7 +35,7 @@ class DetectionTableTest {
         List.of(
             new Detection("w", "x", Map.of("k", "", "a", "b"), cut, null, null, gaps),
             new Detection("w", "y", Map.of(), cut, clock, false, List.of()))) {
-      var bytes = new Unpacker(DetectionCodec.encode(detection));
+      var bytes = new Decoder(DetectionCodec.encode(detection));
       assertThat(DetectionCodec.decode(detection.instance(), bytes)).isEqualTo(detection);
     }
   }

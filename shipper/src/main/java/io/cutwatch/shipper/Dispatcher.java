@@ -117,10 +117,10 @@ public final class Dispatcher {
       router.route(placement, runs.values());
     }
     long tick = Math.round(wallMicros / (1e3 * TICK_MILLIS));
-    boolean allLanes = tick / TICKS_PER_LAZY_SEND != lastLazyRound;
+    boolean lazyToo = tick / TICKS_PER_LAZY_SEND != lastLazyRound;
     lastLazyRound = tick / TICKS_PER_LAZY_SEND;
     for (StoreLink link : router.links()) {
-      link.pump(allLanes);
+      link.pump(lazyToo);
     }
     if (upkeep) {
       upkeep(now);

@@ -8,31 +8,20 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** One run's histories in memory. They are shipped as they are: an unfinished one stays so. */
-final class RecordedSpools implements Spools, Spools.Run {
-  private final String run;
+final class RecordedSpools extends OneRunSpools {
   private final Map<Long, RecordedHistory> histories;
   private List<Long> ids;
 
   RecordedSpools(String run, List<RecordedHistory> recorded) {
-    this.run = run;
+    super(run);
     histories =
         recorded.stream().collect(Collectors.toMap(RecordedHistory::id, Function.identity()));
     ids = recorded.stream().map(RecordedHistory::id).toList();
   }
 
   @Override
-  public List<String> runNames(boolean fresh) {
-    return ids.isEmpty() ? List.of() : List.of(run);
-  }
-
-  @Override
-  public Run run(String name) {
-    return this;
-  }
-
-  @Override
-  public boolean claimFor(String cluster) {
-    return true;
+  protected boolean isEmpty() {
+    return ids.isEmpty();
   }
 
   @Override
@@ -43,11 +32,6 @@ final class RecordedSpools implements Spools, Spools.Run {
   @Override
   public History open(long id) {
     return new Fixed(Objects.requireNonNull(histories.get(id)));
-  }
-
-  @Override
-  public void markFinished() {
-    // No history can start here anyway.
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.shipper.StoreLink.Lane;
+import io.cutwatch.shipper.StoreLink.Delivery;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Placement;
@@ -93,13 +93,13 @@ final class Router {
   private void route(Shipment shipment, Placement placement, Map<StoreLink, List<Shipment>> added) {
     List<Address> stores = placement.storesOf(shipment.id);
     needed.addAll(stores);
-    List<Lane> working = new ArrayList<>();
+    List<Delivery> working = new ArrayList<>();
     for (Address store : stores) {
       StoreLink link = links.upTo(store);
-      Lane lane = laneOn(link, shipment);
-      if (lane != null && lane.isLevel()) {
-        working.add(lane);
-      } else if (lane != null) {
+      Delivery delivery = deliveryOn(link, shipment);
+      if (delivery != null && delivery.isLevel()) {
+        working.add(delivery);
+      } else if (delivery != null) {
         moving = true;
       } else if (link != null) {
         added.computeIfAbsent(link, key -> new ArrayList<>()).add(shipment);
@@ -107,29 +107,30 @@ final class Router {
     }
     // A store that a newcomer has displaced goes on counting until the newcomer has caught up.
     boolean settled = working.size() == stores.size();
-    for (Lane lane : List.copyOf(shipment.lanes)) {
-      Address store = lane.link().address;
-      lane.prompt = false;
+    for (Delivery delivery : List.copyOf(shipment.deliveries)) {
+      Address store = delivery.link().address;
+      delivery.prompt = false;
       if (stores.contains(store)) {
         continue;
       }
-      if (settled || !lane.isLevel() || !placement.stores().contains(store)) {
-        lane.drop();
+      if (settled || !delivery.isLevel() || !placement.stores().contains(store)) {
+        delivery.drop();
       } else {
         needed.add(store);
-        working.add(lane);
+        working.add(delivery);
       }
     }
-    working.removeIf(lane -> stalled.contains(lane.link()));
-    for (Lane lane : Placement.prompt(working, lane -> lane.link().mirrors(shipment.run))) {
-      lane.prompt = true;
+    working.removeIf(delivery -> stalled.contains(delivery.link()));
+    for (Delivery delivery :
+        Placement.prompt(working, delivery -> delivery.link().mirrors(shipment.run))) {
+      delivery.prompt = true;
     }
   }
 
-  private static @Nullable Lane laneOn(@Nullable StoreLink link, Shipment shipment) {
-    for (Lane lane : shipment.lanes) {
-      if (lane.link() == link) {
-        return lane;
+  private static @Nullable Delivery deliveryOn(@Nullable StoreLink link, Shipment shipment) {
+    for (Delivery delivery : shipment.deliveries) {
+      if (delivery.link() == link) {
+        return delivery;
       }
     }
     return null;

@@ -15,8 +15,8 @@ final class Shipment {
   final long id;
   final Spools.History spool;
 
-  /** Its place on each link that carries it. */
-  final List<StoreLink.Lane> lanes = new ArrayList<>(Placement.COPIES);
+  /** One for each link that carries it. */
+  final List<StoreLink.Delivery> deliveries = new ArrayList<>(Placement.COPIES);
 
   /** As of the last look at the spool. */
   long length;
@@ -130,8 +130,8 @@ final class Shipment {
   /** Frees the confirmed bytes that every connected store of the history has. */
   void releaseDelivered() throws IOException {
     long upTo = confirmed;
-    for (int i = 0; i < lanes.size(); i++) {
-      upTo = Math.min(upTo, lanes.get(i).held());
+    for (int i = 0; i < deliveries.size(); i++) {
+      upTo = Math.min(upTo, deliveries.get(i).held());
     }
     release(upTo);
   }
@@ -183,7 +183,7 @@ final class Shipment {
   }
 
   void close() {
-    List.copyOf(lanes).forEach(StoreLink.Lane::drop);
+    List.copyOf(deliveries).forEach(StoreLink.Delivery::drop);
     spool.close();
   }
 }

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * One link to one store. It keeps its own place in each history, so a slow store holds up no other.
  */
 final class StoreLink extends DialledLink {
-  /** One history on the link. */
-  final class Lane {
-    /** Whether it is sent at every tick, and not only at those for all lanes. */
+  /** One history on its way to this link's store. */
+  final class Delivery {
+    /** Whether it is sent at every tick. Otherwise it is lazy, and waits for one in several. */
     boolean prompt;
 
     private final int slot;
@@ -26,7 +26,7 @@ final class StoreLink extends DialledLink {
     private long held = Long.MAX_VALUE;
     private long toldAliveMicros;
 
-    private Lane(Shipment shipment, int slot) {
+    private Delivery(Shipment shipment, int slot) {
       this.shipment = shipment;
       this.slot = slot;
     }
@@ -47,7 +47,7 @@ final class StoreLink extends DialledLink {
 
     void drop() {
       if (shipment != null) {
-        shipment.lanes.remove(this);
+        shipment.deliveries.remove(this);
         shipment = null;
         dropped = true;
       }
@@ -67,8 +67,8 @@ final class StoreLink extends DialledLink {
   private static final long NOTHING_AWAITED = Long.MAX_VALUE;
 
   private final Dispatcher dispatcher;
-  private final Slots<Lane> slots = new Slots<>();
-  private final List<Lane> lanes = new ArrayList<>();
+  private final Slots<Delivery> slots = new Slots<>();
+  private final List<Delivery> deliveries = new ArrayList<>();
   private List<String> mirroredRuns = List.of();
   private @Nullable String cluster;
   private long awaitingSinceMillis = NOTHING_AWAITED;
@@ -106,16 +106,16 @@ final class StoreLink extends DialledLink {
   }
 
   private void note(Message.Holding holding) {
-    Lane lane = slots.get(holding.slot());
-    if (lane.shipment != null) {
-      lane.shipment.confirm(holding.confirmed());
-      if (lane.sent < 0) {
+    Delivery delivery = slots.get(holding.slot());
+    if (delivery.shipment != null) {
+      delivery.shipment.confirm(holding.confirmed());
+      if (delivery.sent < 0) {
         dispatcher.routeSoon();
-      } else if (holding.held() > lane.held) {
+      } else if (holding.held() > delivery.held) {
         awaitingSinceMillis = NOTHING_AWAITED;
       }
-      lane.held = holding.held();
-      lane.sent = Math.max(lane.sent, holding.held());
+      delivery.held = holding.held();
+      delivery.sent = Math.max(delivery.sent, holding.held());
     }
   }
 
@@ -128,10 +128,10 @@ final class StoreLink extends DialledLink {
         close();
         return;
       }
-      Lane lane = new Lane(shipment, slots.next());
-      slots.add(lane);
-      lanes.add(lane);
-      shipment.lanes.add(lane);
+      Delivery delivery = new Delivery(shipment, slots.next());
+      slots.add(delivery);
+      deliveries.add(delivery);
+      shipment.deliveries.add(delivery);
       ids.add(shipment.id);
     }
     link.send(new Message.Declare(shipments.get(0).run, ids));
@@ -140,28 +140,28 @@ final class StoreLink extends DialledLink {
   /**
    * Sends what is new, taking the histories in turn, for as long as the link takes it.
    *
-   * @param allLanes whether it is the turn of those that are not prompt as well
+   * @param lazyToo whether it is the turn of those that are not prompt as well
    */
-  void pump(boolean allLanes) {
+  void pump(boolean lazyToo) {
     if (dropped) {
       dropped = false;
-      lanes.removeIf(lane -> lane.shipment == null);
+      deliveries.removeIf(delivery -> delivery.shipment == null);
     }
-    boolean all = allLanes || backlogged;
-    int unvisited = lanes.size();
+    boolean all = lazyToo || backlogged;
+    int unvisited = deliveries.size();
     for (int frame = 0;
         frame < MAX_FRAMES_PER_TICK && unvisited > 0 && link.isWritable();
         frame++) {
       List<Message.Piece> pieces = new ArrayList<>();
       for (int bytes = 0; bytes < FRAME_BYTES && unvisited > 0; unvisited--) {
-        turn = turn + 1 < lanes.size() ? turn + 1 : 0;
-        Lane lane = lanes.get(turn);
-        Message.Piece piece = all || lane.prompt ? nextPiece(lane) : null;
+        turn = turn + 1 < deliveries.size() ? turn + 1 : 0;
+        Delivery delivery = deliveries.get(turn);
+        Message.Piece piece = all || delivery.prompt ? nextPiece(delivery) : null;
         if (piece != null) {
           pieces.add(piece);
           bytes += PIECE_HEADER_BYTES + piece.bytes().length;
           if (piece.bytes().length == MAX_PIECE_BYTES) {
-            unvisited = lanes.size() + 1;
+            unvisited = deliveries.size() + 1;
           }
         }
       }
@@ -172,32 +172,32 @@ final class StoreLink extends DialledLink {
     backlogged = unvisited > 0;
   }
 
-  private Message.@Nullable Piece nextPiece(Lane lane) {
-    Shipment shipment = lane.shipment;
-    if (shipment == null || !lane.isLevel() || lane.sent > shipment.length) {
+  private Message.@Nullable Piece nextPiece(Delivery delivery) {
+    Shipment shipment = delivery.shipment;
+    if (shipment == null || !delivery.isLevel() || delivery.sent > shipment.length) {
       return null;
     }
-    int count = (int) Math.min(MAX_PIECE_BYTES, shipment.length - lane.sent);
-    if (count == 0 && lane.toldAliveMicros == shipment.aliveMicros) {
+    int count = (int) Math.min(MAX_PIECE_BYTES, shipment.length - delivery.sent);
+    if (count == 0 && delivery.toldAliveMicros == shipment.aliveMicros) {
       return null;
     }
     byte[] bytes;
     try {
-      bytes = shipment.read(lane.sent, count);
+      bytes = shipment.read(delivery.sent, count);
     } catch (IOException e) {
       dispatcher.warnings.warn("Cannot read the spool of " + shipment.spool.process() + ": " + e);
       return null;
     }
-    long offset = lane.sent;
-    lane.sent += bytes.length;
+    long offset = delivery.sent;
+    delivery.sent += bytes.length;
     if (count > 0 && awaitingSinceMillis == NOTHING_AWAITED) {
       awaitingSinceMillis = dispatcher.clock.millis();
     }
-    if (lane.sent < shipment.length) {
-      return new Message.Piece(lane.slot, offset, bytes, 0);
+    if (delivery.sent < shipment.length) {
+      return new Message.Piece(delivery.slot, offset, bytes, 0);
     }
-    lane.toldAliveMicros = shipment.aliveMicros;
-    return new Message.Piece(lane.slot, offset, bytes, shipment.aliveMicros);
+    delivery.toldAliveMicros = shipment.aliveMicros;
+    return new Message.Piece(delivery.slot, offset, bytes, shipment.aliveMicros);
   }
 
   void send(Message message) {
@@ -218,7 +218,7 @@ final class StoreLink extends DialledLink {
 
   @Override
   protected void ended() {
-    lanes.forEach(Lane::drop);
+    deliveries.forEach(Delivery::drop);
     if (cluster != null) {
       dispatcher.routeSoon();
     }

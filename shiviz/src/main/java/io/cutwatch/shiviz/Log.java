@@ -72,11 +72,11 @@ public record Log(Trace trace, int eventCount, List<String> gaps) {
       for (Term term : watch.condition().terms()) {
         CompiledFlag flag = defined.get(term.flag());
         if (flag == null) {
-          String nearest = NearestName.of(term.flag(), defined.keySet());
+
           throw watch.refusal(
               "the flags file does not define "
                   + Names.spell(term.flag())
-                  + (nearest == null ? "" : " (did you mean " + Names.spell(nearest) + "?)"));
+                  + NearestName.hint(term.flag(), defined.keySet()));
         }
         if (flag.isKeyed() != (term.key() != null)) {
           throw watch.refusal(

@@ -1,7 +1,7 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.shipper.Dispatcher;
-import io.cutwatch.shipper.Spools;
+import io.cutwatch.shipper.OneRunSpools;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -10,16 +10,15 @@ import java.util.Map;
 import java.util.Objects;
 
 /** An application's host: its spools, and the real shipper. */
-final class SimulatedHost implements Spools, Spools.Run {
+final class SimulatedHost extends OneRunSpools {
   final String name;
   final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
   Life life;
 
-  private final String run;
   private final World world;
 
   SimulatedHost(String name, String run, World world) {
-    this.run = run;
+    super(run);
     this.name = name;
     this.world = world;
     life = new Life(name, world.time, () -> {});
@@ -55,18 +54,8 @@ final class SimulatedHost implements Spools, Spools.Run {
   }
 
   @Override
-  public List<String> runNames(boolean fresh) {
-    return spools.isEmpty() ? List.of() : List.of(run);
-  }
-
-  @Override
-  public Run run(String runName) {
-    return this;
-  }
-
-  @Override
-  public boolean claimFor(String cluster) {
-    return true;
+  protected boolean isEmpty() {
+    return spools.isEmpty();
   }
 
   @Override
@@ -83,11 +72,6 @@ final class SimulatedHost implements Spools, Spools.Run {
       throw new IOException("Too many open files");
     }
     return Objects.requireNonNull(spools.get(id));
-  }
-
-  @Override
-  public void markFinished() {
-    // The simulation starts no process after the finish.
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Detection;
 import io.cutwatch.wire.ClusterView;
-import io.cutwatch.wire.HostRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -66,11 +66,7 @@ final class SimulatedLedger {
 
   ClusterView view() {
     List<ClusterView.Run> runs = new ArrayList<>(List.of(world.neighbour.inView()));
-    if (hasRun()) {
-      var facts = run().facts();
-      var state = facts.finished() ? ClusterView.RunState.FINISHED : ClusterView.RunState.RUNNING;
-      runs.add(new ClusterView.Run(World.RUN, state, facts.unconfirmedHosts()));
-    }
+    runs.addAll(DataPath.runsOf(ledger.view()));
     return new ClusterView("simulated", version, members, runs);
   }
 
@@ -110,17 +106,5 @@ final class SimulatedLedger {
           }
         });
     return result;
-  }
-
-  static Command commandFor(HostRequest request) {
-    if (request instanceof HostRequest.Register register) {
-      return new Command.RegisterHost(register.host());
-    } else if (request instanceof HostRequest.Retire retire) {
-      return new Command.RetireHost(retire.host());
-    } else if (request instanceof HostRequest.ListHistories list) {
-      return new Command.ListHistories(list.run(), list.host(), list.histories(), list.complete());
-    }
-    var loss = (HostRequest.ReportLoss) request;
-    return new Command.Lose(loss.run(), loss.loss());
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
@@ -76,7 +77,7 @@ final class SimulatedNode {
               this::historyGrew,
               request ->
                   world.ledger.commit(
-                      this, () -> world.ledger.apply(SimulatedLedger.commandFor(request))));
+                      this, () -> world.ledger.apply(DataPath.commandFor(request))));
       store = opened;
       world.network.listen(address, current, opened::accept);
       current.every(Store.TICK_MILLIS, opened::tick);

@@ -128,11 +128,6 @@ final class Catalog {
     }
   }
 
-  /** Call before a copy is emptied. */
-  void dropping(Copy copy) {
-    listener.historyDropped(copy.run.name, copy.history);
-  }
-
   /** Call after a change to {@link Copy#held}, which others wait to hear of. */
   void updateHeld(Copy copy) {
     update(copy, copy.held());

@@ -100,7 +100,7 @@ final class FileKeeper {
       log.seal();
     }
     for (Copy copy : filed) {
-      catalog.dropping(copy);
+
       // Like any copy that is cut back, it counts as damaged until its manifest says so too.
       copy.damagedAt = copy.contents.file.start();
       cutBack(copy);

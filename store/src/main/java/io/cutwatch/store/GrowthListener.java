@@ -11,10 +11,4 @@ public interface GrowthListener {
    *     this, or 0 if none is known
    */
   void historyGrew(String run, long history, long length, long aliveMicros);
-
-  /**
-   * A history that belongs elsewhere and is not mirrored is about to become unreadable here. Should
-   * it be wanted again, it grows from its start. Called on the store's thread.
-   */
-  default void historyDropped(String run, long history) {}
 }

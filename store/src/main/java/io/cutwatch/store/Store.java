@@ -8,6 +8,7 @@ import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Loop;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Undecided;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -76,65 +77,22 @@ public final class Store {
     reader = world.workers().apply("reads");
     repairer = new Repairer(this, world.dialer());
     surplus = new Surplus(this, limits.surplusMillis());
-    recover(disk);
-  }
-
-  private void recover(Disk disk) throws IOException {
-    disk.syncDirectory("");
-    List<String> names = disk.list("");
-    for (String name : names) {
-      if (name.startsWith(StoredRun.DIRECTORY_PREFIX)) {
-        Manifest.load(disk, name, catalog);
-        Trimmer.load(disk, name, catalog);
-        catalog.listFiles(name);
-      }
-    }
-    for (String name : names) {
-      if (name.matches(WriteAheadLog.FILE_PREFIX + "[0-9]{12}")) {
-        log.recover(name);
-      }
-    }
-    for (Copy copy : catalog.copies()) {
-      HistoryFile file = copy.contents.file;
-      HistoryFile.Extent filed = copy.contents.filed();
-      copy.synced = copy.contents.length();
-      copy.damagedAt = file.findTruncation(filed);
-      // Bytes that could still help to confirm something are checked now; the scrubber does the
-      // rest.
-      if (copy.confirmed < filed.length()) {
-        copy.damagedAt =
-            Math.min(copy.damagedAt, file.findDamage(filed, copy.confirmed, filed.length()));
-      }
-    }
+    Recovery.load(disk, catalog, log);
   }
 
   /** Takes a link that a shipper or another store has dialled. */
   public Link.Handler accept(Link link) {
-    return new Link.Handler() {
-      private Link.@Nullable Handler session;
-
-      @Override
-      public void received(Message message) {
-        if (session != null) {
-          session.received(message);
-        } else if (views == null) {
-          link.close();
-        } else {
-          link.send(new Message.Welcome(views.whole.cluster(), member));
-          session = open(link, message, views);
-        }
-      }
-
-      @Override
-      public void closed() {
-        if (session != null) {
-          session.closed();
-        }
-      }
-    };
+    return new Undecided(first -> open(link, first));
   }
 
-  private Link.Handler open(Link link, Message first, HostViews current) {
+  /** As {@link #accept}, once the first message has come. Null if it has closed the link. */
+  Link.@Nullable Handler open(Link link, Message first) {
+    HostViews current = views;
+    if (current == null) {
+      link.close();
+      return null;
+    }
+    link.send(new Message.Welcome(current.whole.cluster(), member));
     if (first instanceof Message.Ship ship) {
       ShipperSession session = new ShipperSession(this, link, ship.host());
       shippers.add(session);

@@ -8,6 +8,7 @@ import io.cutwatch.wire.HostControl;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Transport;
+import io.cutwatch.wire.Undecided;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,29 +65,14 @@ public final class StoreServer implements AutoCloseable {
   }
 
   private Link.Handler accept(Link link) {
-    return new Link.Handler() {
-      private Link.@Nullable Handler taker;
+    return new Undecided(first -> open(link, first));
+  }
 
-      @Override
-      public void received(Message message) {
-        var diversion = correspondents;
-        if (taker != null) {
-          taker.received(message);
-        } else if (diversion != null && message instanceof Message.Correspond opening) {
-          taker = diversion.apply(link, opening);
-        } else {
-          taker = store.accept(link);
-          taker.received(message);
-        }
-      }
-
-      @Override
-      public void closed() {
-        if (taker != null) {
-          taker.closed();
-        }
-      }
-    };
+  private Link.@Nullable Handler open(Link link, Message first) {
+    var diversion = correspondents;
+    return diversion != null && first instanceof Message.Correspond opening
+        ? diversion.apply(link, opening)
+        : store.open(link, first);
   }
 
   private Worker newWorker(String name) {

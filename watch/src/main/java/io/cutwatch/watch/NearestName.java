@@ -31,6 +31,12 @@ public final class NearestName {
     return nearest;
   }
 
+  /** What to add to a refusal of the name: the nearest in brackets, or nothing. */
+  public static String hint(String name, Iterable<String> candidates) {
+    String nearest = of(name, candidates);
+    return nearest == null ? "" : " (did you mean " + Names.spell(nearest) + "?)";
+  }
+
   /** Insertions, deletions, substitutions and swaps of neighbours that turn a into b. */
   private static int edits(String a, String b) {
     int[] twoBack = new int[b.length() + 1];

@@ -17,12 +17,12 @@ public final class RosterCheck {
     Set<String> members = roster instanceof Set<String> set ? set : new HashSet<>(roster);
     for (Term term : condition.terms()) {
       if (term.process() instanceof Name name && !members.contains(name.text())) {
-        String nearest = NearestName.of(name.text(), members);
+
         throw new BadInputException(
             "unknown process "
                 + name
                 + ": it is not on the roster"
-                + (nearest == null ? "" : " (did you mean " + Names.spell(nearest) + "?)"));
+                + NearestName.hint(name.text(), members));
       }
       if (term.process() instanceof Glob glob && members.stream().noneMatch(glob::matches)) {
         throw new BadInputException("the glob " + glob + " matches no process on the roster");

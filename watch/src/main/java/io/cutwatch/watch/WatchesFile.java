@@ -11,7 +11,6 @@ import org.snakeyaml.engine.v2.events.ScalarEvent;
 
 /** Reads a YAML map from each watch's name to its condition. */
 public final class WatchesFile {
-  public static final int MAX_BYTES = YamlEvents.MAX_BYTES;
   public static final int MAX_WATCHES = 10_000;
 
   private static final String SHAPE = "expected a map with lines of the form `name: condition`";
@@ -32,7 +31,8 @@ public final class WatchesFile {
    * @throws BadInputException naming the file, the line and the cause
    */
   public static List<Watch> read(Path file) {
-    return parse(InputFiles.readText(file, MAX_BYTES, "a watches file"), file.toString());
+    return parse(
+        InputFiles.readText(file, YamlEvents.MAX_BYTES, "a watches file"), file.toString());
   }
 
   /** Like {@link #read}, for text in hand. {@code file} names it in errors. */

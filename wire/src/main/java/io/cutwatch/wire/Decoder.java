@@ -54,15 +54,24 @@ public final class Decoder {
   }
 
   public byte[] bytes() {
-    int length = (int) checkRange(number(), buffer.length - position);
-    position += length;
+    int length = skip();
     return Arrays.copyOfRange(buffer, position - length, position);
   }
 
   public String text() {
-    byte[] bytes = bytes();
-    checkRange(bytes.length, MAX_TEXT_BYTES);
-    return new String(bytes, UTF_8);
+    return text(MAX_TEXT_BYTES);
+  }
+
+  public String text(int maxBytes) {
+    int length = (int) checkRange(skip(), maxBytes);
+    return new String(buffer, position - length, length, UTF_8);
+  }
+
+  /** Passes over bytes or a text, and returns how long that was. */
+  public int skip() {
+    int length = (int) checkRange(number(), buffer.length - position);
+    position += length;
+    return length;
   }
 
   public <T> List<T> list(Supplier<T> item) {

@@ -5,6 +5,11 @@ import java.util.List;
 
 /** What a shipper asks of the ledger. Any request may be repeated. */
 public sealed interface HostRequest {
+  /** A request that is moot once its run has been deleted. */
+  sealed interface OfRun extends HostRequest {
+    String run();
+  }
+
   /** From now on, every run waits at its finish for this host's list. */
   record Register(String host) implements HostRequest {}
 
@@ -18,8 +23,8 @@ public sealed interface HostRequest {
    *     run may be unfinished: a host also lists before it retires
    */
   record ListHistories(String run, String host, List<RunFacts.Listed> histories, boolean complete)
-      implements HostRequest {}
+      implements OfRun {}
 
   /** The rest of a history will never arrive. */
-  record ReportLoss(String run, RunFacts.Loss loss) implements HostRequest {}
+  record ReportLoss(String run, RunFacts.Loss loss) implements OfRun {}
 }

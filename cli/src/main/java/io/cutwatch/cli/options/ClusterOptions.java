@@ -7,7 +7,6 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -46,14 +45,5 @@ public final class ClusterOptions {
 
   public Debugger connect() throws IOException {
     return new ClusterClient(addresses(), credential.load(), patience.duration);
-  }
-
-  /** How long a cluster may stay out of reach. */
-  public static final class PatienceOption {
-    @Option(
-        names = "--patience",
-        paramLabel = "DURATION",
-        description = "How long to keep trying while no node can answer. Default: 20s.")
-    public Duration duration = Duration.ofSeconds(20);
   }
 }

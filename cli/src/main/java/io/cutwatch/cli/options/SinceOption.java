@@ -4,6 +4,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Watch;
+import io.cutwatch.wire.Clock;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -27,7 +28,7 @@ public final class SinceOption {
       return null;
     }
     if (time.equals("now")) {
-      return nowMicros();
+      return Clock.SYSTEM.wallMicros();
     }
     if (time.matches("-?[0-9]{1,15}(\\.[0-9]+)?")) {
       return new BigDecimal(time).movePointRight(3).longValue();
@@ -48,10 +49,6 @@ public final class SinceOption {
     return watches.stream()
         .map(watch -> new WatchSpec(watch.spec().name(), watch.spec().condition(), since))
         .toList();
-  }
-
-  public static long nowMicros() {
-    return micros(Instant.now());
   }
 
   private static long micros(Instant instant) {

@@ -9,7 +9,6 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.PacedListeners;
 import io.cutwatch.ledger.raft.LedgerStatus.Role;
 import io.cutwatch.ledger.transport.Acceptor;
-import io.cutwatch.ledger.transport.Frame;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.DirectoryLock;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 public final class RaftLedger implements Ledger {
-  private static final Duration DISMISS_PATIENCE = Duration.ofSeconds(5);
-  private static final Duration DISMISS_PAUSE = Duration.ofMillis(100);
-
-  /** The spare may be dead, and must not keep another node from leaving. */
-  private static final Duration SUCCESSION = Duration.ofSeconds(6);
 
   private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
 
@@ -49,7 +42,7 @@ public final class RaftLedger implements Ledger {
   private final Rpc rpc;
   private final Submitter submitter;
   private final Forwarder forwarder;
-  private final Courier courier;
+  private final Reception reception;
   private final Barriers barriers;
   private final Replica replica;
   private final PacedListeners listeners = new PacedListeners();
@@ -65,7 +58,7 @@ public final class RaftLedger implements Ledger {
     rpc = new Rpc(config.credential(), dial);
     submitter = new Submitter(this::send);
     forwarder = new Forwarder(rpc);
-    courier = new Courier(rpc, submitter);
+    var courier = new Courier(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
     replica.state().addListener(listeners);
@@ -73,6 +66,7 @@ public final class RaftLedger implements Ledger {
     acquaintances = new Acquaintances(config, rpc);
     supervisor =
         new Supervisor(config, replica, acquaintances, rpc, courier, submitter::resendAll, stop);
+    reception = new Reception(supervisor, acquaintances, submitter, courier);
   }
 
   /** Returns once the ledger listens. It finds its cluster in the background. */
@@ -86,7 +80,7 @@ public final class RaftLedger implements Ledger {
     config.peers().forEach(peer -> Credential.requireBeyondLoopback(peer, config.credential()));
     var ledger = new RaftLedger(config, lock(config.directory()), dial);
     try {
-      ledger.acceptor = new Acceptor(config.self().ledger(), config.credential(), ledger::answer);
+      ledger.acceptor = new Acceptor(config.self().ledger(), config.credential(), ledger.reception);
     } catch (IOException e) {
       ledger.close();
       throw new BadInputException(
@@ -157,80 +151,20 @@ public final class RaftLedger implements Ledger {
    * Refused for the only voter.
    */
   public CompletableFuture<Void> removeNode(Address node) {
-    var done = new CompletableFuture<Void>();
-    if (voters().addresses().equals(List.of(node))) {
-      done.completeExceptionally(onlyVoter(node));
-      return done;
-    }
-    // In this order, or the node would be offered the seat that it has just left.
-    CompletableFuture<Void> removed = submit(new Command.RemoveMember(node.toString()));
-    removed.whenComplete((ignored, failure) -> dismiss(node, done));
-    done.whenComplete((ignored, failure) -> removed.cancel(false));
-    return done;
-  }
-
-  private void dismiss(Address node, CompletableFuture<Void> done) {
-    if (stop.isRaised() || done.isDone()) {
-      done.cancel(false);
-      return;
-    }
-    rpc.call(
-            supervisor.leader().orElse(self),
-            new Request.Dismiss(node),
-            Boolean.class,
-            DISMISS_PATIENCE)
-        .whenComplete(
-            (dismissed, failure) -> {
-              if (failure != null) {
-                CompletableFuture.delayedExecutor(DISMISS_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(() -> dismiss(node, done));
-              } else if (dismissed) {
-                awaitSuccessor(
-                    node,
-                    done.completeOnTimeout(null, SUCCESSION.toMillis(), TimeUnit.MILLISECONDS));
-              } else {
-                done.completeExceptionally(onlyVoter(node));
-              }
-            });
-  }
-
-  /** Until a spare has the seat, the cluster cannot afford the next step of a rolling change. */
-  private void awaitSuccessor(Address gone, CompletableFuture<Void> done) {
-    Voters voters = voters();
-    int seats = Math.min(Leadership.wantedVoters(view()), view().members().size());
-    if (voters.previous().isEmpty()
-        && !voters.addresses().contains(gone)
-        && voters.current().size() >= seats) {
-      done.complete(null);
-    } else if (!done.isDone()) {
-      CompletableFuture.delayedExecutor(DISMISS_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
-          .execute(() -> awaitSuccessor(gone, done));
-    }
-  }
-
-  private static BadInputException onlyVoter(Address node) {
-    return new BadInputException(node + " is the only node that holds the ledger");
+    return new Removal(this, supervisor, rpc, stop, node).start();
   }
 
   public LedgerStatus status() {
-    Optional<Voter> voter = voter().filter(Voter::hasFullVote);
+    Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();
     String waitingFor = supervisor.candidacy().waitingFor();
     return new LedgerStatus(
         voter.map(v -> v.leads() ? Role.LEADER : Role.VOTER).orElse(Role.OBSERVER),
         voter.map(v -> v.identity().seat().id()).orElse(null),
         leader.orElse(null),
-        voters().addresses(),
+        supervisor.voters().addresses(),
         replica.applied(),
         waitingFor.isEmpty() && leader.isEmpty() ? "a leader" : waitingFor);
-  }
-
-  private Optional<Voter> voter() {
-    return supervisor.office().map(Supervisor.Office::voter);
-  }
-
-  private Voters voters() {
-    return voter().filter(Voter::isSeated).map(Voter::voters).orElseGet(acquaintances::voters);
   }
 
   /** The leader itself if Raft connects this node to it, or else the voter that it observes. */
@@ -243,7 +177,7 @@ public final class RaftLedger implements Ledger {
   private CompletableFuture<?> send(UUID request, byte[] entry) throws IOException {
     Address hop = nextHop().orElseThrow(() -> new IOException("no leader is known"));
     if (hop.equals(self)) {
-      return office().voter().append(entry);
+      return supervisor.requireOffice().voter().append(entry);
     }
     var append = new Request.Append(request, entry, supervisor.raftLeader().isEmpty());
     return forwarder.send(hop, append);
@@ -258,67 +192,6 @@ public final class RaftLedger implements Ledger {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private byte[] answer(Frame frame) throws IOException, InterruptedException {
-    return frame.kind() == Frame.Kind.REQUEST
-        ? Rpc.serve(frame, this::answer)
-        : office().voter().answer(frame);
-  }
-
-  private CompletableFuture<?> answer(Request request) throws IOException, InterruptedException {
-    if (request instanceof Request.Greet greet) {
-      return CompletableFuture.completedFuture(answerGreeting(greet));
-    }
-    Supervisor.Office office = office();
-    Voter voter = office.voter();
-    if (request instanceof Request.Append append) {
-      return append(append, voter);
-    } else if (request instanceof Request.AppendAll all) {
-      List<CompletableFuture<Boolean>> commits = new ArrayList<>();
-      for (Request.Append append : all.appends()) {
-        commits.add(append(append, voter));
-      }
-      return CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new))
-          .thenApply(done -> true);
-    } else if (request instanceof Request.Collect collect) {
-      if (!collect.group().equals(voter.identity().group())) {
-        throw new IOException("this is another cluster");
-      }
-      return courier.answer();
-    } else if (request instanceof Request.Fetch fetch) {
-      return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
-    } else if (request instanceof Request.ReadSnapshot read) {
-      return CompletableFuture.completedFuture(voter.snapshots().read(read));
-    } else if (request instanceof Request.Apply apply) {
-      return office.leadership().apply(apply);
-    }
-    return office.leadership().dismiss(((Request.Dismiss) request).address());
-  }
-
-  private CompletableFuture<Boolean> append(Request.Append append, Voter voter) throws IOException {
-    return append.relay() && !voter.leads() && supervisor.raftLeader().isPresent()
-        ? submitter
-            .submit(append.request(), append.entry())
-            .orTimeout(Forwarder.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-            .thenApply(refusal -> true)
-        : voter.append(append.entry());
-  }
-
-  private PeerState answerGreeting(Request.Greet greeting) throws IOException {
-    supervisor.office().ifPresent(office -> office.leadership().greeted());
-    UUID group = greeting.group();
-    if (group != null && acquaintances.group() == null) {
-      acquaintances.learn(group, greeting.voters());
-    }
-    return voter()
-        .map(voter -> voter.describe(acquaintances.seen()))
-        .or(supervisor.candidacy()::state)
-        .orElseThrow(() -> new IOException("still reading its disk"));
-  }
-
-  private Supervisor.Office office() throws IOException {
-    return supervisor.office().orElseThrow(() -> new IOException(self + " does not vote"));
   }
 
   @Override

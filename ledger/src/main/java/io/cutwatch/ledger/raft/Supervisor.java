@@ -69,6 +69,10 @@ final class Supervisor implements Runnable {
     return raftLeader().isPresent() || candidacy.state().isEmpty();
   }
 
+  Address self() {
+    return self;
+  }
+
   Observer observer() {
     return observer;
   }
@@ -81,12 +85,25 @@ final class Supervisor implements Runnable {
     return Optional.ofNullable(office);
   }
 
+  Office requireOffice() throws IOException {
+    return office().orElseThrow(() -> new IOException(self + " does not vote"));
+  }
+
+  Optional<Voter> voter() {
+    return office().map(Office::voter);
+  }
+
+  /** As its own Raft server has them if that has a seat, and otherwise as it last heard. */
+  Voters voters() {
+    return voter().filter(Voter::isSeated).map(Voter::voters).orElseGet(acquaintances::voters);
+  }
+
   /**
    * The leader that this node's own Raft server hears from. One without a seat runs no election
    * timer, so it would name for ever a leader that was deposed while seating it.
    */
   Optional<Address> raftLeader() {
-    return office().map(Office::voter).filter(Voter::isSeated).flatMap(Voter::leader);
+    return voter().filter(Voter::isSeated).flatMap(Voter::leader);
   }
 
   Optional<Address> leader() {

@@ -1,10 +1,9 @@
 package io.cutwatch.node.histories;
 
-import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
-import io.cutwatch.ledger.Run;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
@@ -14,7 +13,6 @@ import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -80,43 +78,19 @@ public final class StoredHistories implements Histories, LedgerListener {
 
   private ClusterView viewOf(LedgerView source) {
     long version = source.version();
-    List<ClusterView.Run> runs = new ArrayList<>();
-    for (Run run : source.runs()) {
-      var state =
-          run.facts().finished() ? ClusterView.RunState.FINISHED : ClusterView.RunState.RUNNING;
-      runs.add(new ClusterView.Run(run.name(), state, run.facts().unconfirmedHosts()));
-    }
-    for (String run : source.deletedRuns()) {
-      runs.add(new ClusterView.Run(run, ClusterView.RunState.DELETED, List.of()));
-    }
+    List<ClusterView.Run> runs = DataPath.runsOf(source);
     return new ClusterView(Long.toHexString(source.clusterId()), version, members.get(), runs);
   }
 
-  private static CompletableFuture<?> submit(Ledger ledger, HostRequest request) {
-    if (request instanceof HostRequest.Register register) {
-      return submit(ledger, new Command.RegisterHost(register.host()));
-    } else if (request instanceof HostRequest.Retire retire) {
-      return submit(ledger, new Command.RetireHost(retire.host()));
-    } else if (request instanceof HostRequest.ListHistories list) {
-      var command =
-          new Command.ListHistories(list.run(), list.host(), list.histories(), list.complete());
-      return submitUnlessDeleted(ledger, list.run(), command);
-    }
-    var loss = (HostRequest.ReportLoss) request;
-    return submitUnlessDeleted(ledger, loss.run(), new Command.Lose(loss.run(), loss.loss()));
-  }
-
   /** The shipper repeats its request, so one that cannot commit must not stay open for ever. */
-  private static CompletableFuture<Void> submit(Ledger ledger, Command command) {
-    return ledger.submit(command).orTimeout(5, TimeUnit.SECONDS);
-  }
-
-  private static CompletableFuture<?> submitUnlessDeleted(
-      Ledger ledger, String run, Command command) {
-    return submit(ledger, command)
+  private static CompletableFuture<?> submit(Ledger ledger, HostRequest request) {
+    return ledger
+        .submit(DataPath.commandFor(request))
+        .orTimeout(5, TimeUnit.SECONDS)
         .exceptionallyCompose(
             failure ->
-                ledger.view().deletedRuns().contains(run)
+                request instanceof HostRequest.OfRun moot
+                        && ledger.view().deletedRuns().contains(moot.run())
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(failure));
   }

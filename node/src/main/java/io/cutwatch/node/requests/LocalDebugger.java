@@ -11,6 +11,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Slices;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.Subscription;
@@ -29,9 +30,8 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -82,7 +82,7 @@ public class LocalDebugger implements Debugger {
             Inputs.roster(start.roster()),
             start.hosts(),
             Inputs.watches(start.watches()),
-            nowMicros(),
+            Clock.SYSTEM.wallMicros(),
             start.onlyTheseHosts(),
             start.retainMillis()));
     if (start.spread() > 1) {
@@ -92,7 +92,9 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void finishRun(String run, RunFinish finish) {
-    commit(new Command.FinishRun(run, Inputs.roster(finish.roster()), finish.hosts(), nowMicros()));
+    commit(
+        new Command.FinishRun(
+            run, Inputs.roster(finish.roster()), finish.hosts(), Clock.SYSTEM.wallMicros()));
   }
 
   @Override
@@ -170,17 +172,16 @@ public class LocalDebugger implements Debugger {
   @Override
   public boolean awaitVerdicts(String run, Duration timeout) {
     LedgerView view = caughtUp();
-    long startNanos = System.nanoTime();
-    Duration left = timeout;
-    do {
-      Duration slice = left.compareTo(WAIT_SLICE) < 0 ? left : WAIT_SLICE;
-      if (parts.changes().await(() -> Reports.isSettled(view.run(run)), slice)) {
-        return true;
-      }
-      failIfHopeless(run);
-      left = timeout.minusNanos(System.nanoTime() - startNanos);
-    } while (!left.isNegative());
-    return false;
+    return Slices.await(
+        timeout,
+        WAIT_SLICE,
+        slice -> {
+          boolean settled = parts.changes().await(() -> Reports.isSettled(view.run(run)), slice);
+          if (!settled) {
+            failIfHopeless(run);
+          }
+          return settled;
+        });
   }
 
   /** Throws if waiting for the run's verdicts is of no use. */
@@ -300,9 +301,5 @@ public class LocalDebugger implements Debugger {
 
   public void commit(Command command) {
     Threads.await(ledger.submit(requestIds.get(), command), WRITE_PATIENCE);
-  }
-
-  private static long nowMicros() {
-    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 }

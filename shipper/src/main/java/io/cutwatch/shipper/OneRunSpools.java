@@ -1,0 +1,33 @@
+package io.cutwatch.shipper;
+
+import java.util.List;
+
+/** Spools in memory. They hold one run, for one cluster, and no history starts after its finish. */
+public abstract class OneRunSpools implements Spools, Spools.Run {
+  protected final String run;
+
+  protected OneRunSpools(String run) {
+    this.run = run;
+  }
+
+  /** Whether it has never had a history, or has been deleted. */
+  protected abstract boolean isEmpty();
+
+  @Override
+  public final List<String> runNames(boolean fresh) {
+    return isEmpty() ? List.of() : List.of(run);
+  }
+
+  @Override
+  public final Run run(String name) {
+    return this;
+  }
+
+  @Override
+  public final boolean claimFor(String cluster) {
+    return true;
+  }
+
+  @Override
+  public final void markFinished() {}
+}
