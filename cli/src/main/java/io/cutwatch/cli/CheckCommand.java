@@ -130,6 +130,9 @@ final class CheckCommand implements Callable<Integer> {
       Terminal.tell(traceFile + ": the trace is empty");
     }
     trace.checkWatches(watches);
+    if (since.time != null) {
+      trace.checkTimesForSince(watches);
+    }
     return trace;
   }
 

@@ -86,6 +86,16 @@ class CheckCommandTest {
   }
 
   @Test
+  void sinceRefusesAWatchedProcessThatHasNoTime() throws IOException {
+    String untimedC = HANDOVER.replace(",\"t\":100", "");
+    assertThat(check(untimedC, "w: leader[17]@b AND leader[17]@c", "--since", "0").expect(2).err())
+        .contains(":12: ", "--since", "a line of c");
+    check(untimedC, "w: leader[17]@b AND NOT busy@relay", "--since", "0").expect(2);
+    check(untimedC, "w: leader[17]@b", "--since", "0").expect(1);
+    check(HANDOVER, PAIRS, "--since", "0").expect(1);
+  }
+
+  @Test
   void aFlagThatNoLineSetsIsFalseAndGetsAHint() throws IOException {
     assertThat(check(HANDOVER, "w: laeder[17]@a").expect(0).out()).contains("did you mean leader?");
     check(HANDOVER, "w: NOT absent@a").expect(1);

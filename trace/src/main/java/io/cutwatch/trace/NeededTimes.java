@@ -12,10 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/**
- * Checks that a trace has the times that a watch with WITHIN compares: one on each change of a flag
- * that it watches, and one by the end of each interval that holds from the start.
- */
+/** Checks that a trace has the times that a watch compares. Each check needs a new instance. */
 final class NeededTimes {
   private final Trace trace;
   private final Watch watch;
@@ -49,7 +46,11 @@ final class NeededTimes {
     }
   }
 
-  void check() {
+  /**
+   * One on each change of a watched flag, and one by the end of an interval that holds from the
+   * start.
+   */
+  void checkForWithin() {
     Steps steps = trace.steps();
     for (int step = 0; step < steps.size(); step++) {
       Timeline timeline = timelines.get(steps.process(step));
@@ -63,10 +64,29 @@ final class NeededTimes {
       } else if ((op == Op.RAISE || op == Op.LOWER)
           && changesWatchedFlag(timeline, steps.subject(step), op == Op.RAISE)
           && !hasTime) {
-        throw refusal(timeline, "this change of " + trace.flags().get(steps.subject(step)));
+        throw refusal(
+            timeline, "WITHIN", "this change of " + trace.flags().get(steps.subject(step)));
       }
     }
     timelines.forEach(this::requireSomeTime);
+  }
+
+  /** One on each process that has an interval. Without it, none could match, whatever happened. */
+  void checkForSince() {
+    Steps steps = trace.steps();
+    for (int step = 0; step < steps.size(); step++) {
+      Timeline timeline = timelines.get(steps.process(step));
+      timeline.timed |= steps.micros(step) != Steps.NO_TIME;
+      timeline.lastLine = steps.line(step);
+      if (!timeline.timed && steps.op(step) == Op.RAISE) {
+        changesWatchedFlag(timeline, steps.subject(step), true);
+      }
+    }
+    for (Timeline timeline : timelines) {
+      if (!timeline.timed && (!timeline.raised.isEmpty() || timeline.holdsFromTheStart())) {
+        throw refusal(timeline, "--since", "a line of " + Names.spell(timeline.process));
+      }
+    }
   }
 
   private boolean changesWatchedFlag(Timeline timeline, int flag, boolean value) {
@@ -81,11 +101,12 @@ final class NeededTimes {
 
   private void requireSomeTime(Timeline timeline) {
     if (!timeline.timed && timeline.holdsFromTheStart()) {
-      throw refusal(timeline, "a line of " + Names.spell(timeline.process) + " up to here");
+      throw refusal(
+          timeline, "WITHIN", "a line of " + Names.spell(timeline.process) + " up to here");
     }
   }
 
-  private BadInputException refusal(Timeline timeline, String what) {
+  private BadInputException refusal(Timeline timeline, String feature, String what) {
     return InputFiles.refusal(
         trace.file(),
         timeline.lastLine,
@@ -93,7 +114,9 @@ final class NeededTimes {
             + Names.excerpt(watch.spec().name())
             + " ("
             + watch.origin()
-            + ") uses WITHIN, so "
+            + ") uses "
+            + feature
+            + ", so "
             + what
             + " needs a time \"t\"");
   }

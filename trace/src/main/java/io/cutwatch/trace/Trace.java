@@ -64,9 +64,14 @@ public final class Trace {
     for (Watch watch : watches) {
       watch.checkRoster(members);
       if (watch.condition().withinMicros() != null) {
-        new NeededTimes(this, watch).check();
+        new NeededTimes(this, watch).checkForWithin();
       }
     }
+  }
+
+  /** Refuses to limit watches to a later time if a process that they depend on has no times. */
+  public void checkTimesForSince(List<Watch> watches) {
+    watches.forEach(watch -> new NeededTimes(this, watch).checkForSince());
   }
 
   String file() {
