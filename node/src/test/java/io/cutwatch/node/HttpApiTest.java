@@ -74,6 +74,13 @@ class HttpApiTest {
   }
 
   @Test
+  void takesARunsNameInNfcAsProbesDo() throws IOException {
+    assertThat(ask("POST /api/runs?run=e%CC%81", "{}")).contains(" 204 ");
+    assertThat(ask("GET /api/report?run=e%CC%81", "")).contains(" 200 ");
+    assertThat(cluster.client.runs()).extracting(RunInfo::name).contains("\u00e9");
+  }
+
+  @Test
   void refusesBadInputWithItsCause() throws IOException {
     assertThat(ask("GET /api/report", "")).contains(" 400 ", "run", "is missing");
     assertThat(ask("GET /api/report?run=nope", "")).contains(" 400 ", "there is no run");

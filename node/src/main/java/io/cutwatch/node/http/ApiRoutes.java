@@ -4,6 +4,7 @@ import static io.cutwatch.node.http.Routes.answer;
 import static io.cutwatch.node.http.Routes.body;
 import static io.cutwatch.node.http.Routes.count;
 import static io.cutwatch.node.http.Routes.number;
+import static io.cutwatch.node.http.Routes.run;
 import static io.cutwatch.node.http.Routes.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -150,10 +151,6 @@ public final class ApiRoutes implements Routes {
       }
       handler.handle(request);
     };
-  }
-
-  private static String run(Context request) {
-    return text(request, "run");
   }
 
   private static int limit(Context request) {

@@ -39,7 +39,7 @@ public final class DetectionStream implements Routes {
   }
 
   private void serve(Context request) {
-    String run = Routes.text(request, "run");
+    String run = Routes.run(request);
     String lastEventId = request.header("Last-Event-ID");
     long after =
         lastEventId == null

@@ -25,6 +25,11 @@ interface Routes {
     return value;
   }
 
+  /** In NFC, as probes and commands spell it. */
+  static String run(Context request) {
+    return Names.normalize(text(request, "run"), "a run's name");
+  }
+
   static long number(Context request, String name) {
     return parseNumber(name, text(request, name));
   }
@@ -53,10 +58,7 @@ interface Routes {
       throw new BadInputException("give one of the query parameters \"detection\" and \"watch\"");
     }
     return new Question(
-        text(request, "run"),
-        watch,
-        number(request, "detection", 0),
-        request.queryParams("process"));
+        run(request), watch, number(request, "detection", 0), request.queryParams("process"));
   }
 
   static <T> T body(Context request, Class<T> type) throws IOException {
@@ -90,7 +92,7 @@ interface Routes {
     long offset = number(request, "offset", 0);
     long length = number(request, "length");
     Inputs.checkStretch(offset, length);
-    byte[] bytes = reader.read(text(request, "run"), history, offset, (int) length);
+    byte[] bytes = reader.read(run(request), history, offset, (int) length);
     request.contentType(ContentType.OCTET_STREAM).result(bytes);
   }
 }
