@@ -3,12 +3,12 @@
 **Problem.** Find the earliest consistent cut for each instance of each watch, online, with memory
 that stays flat while a process is paused, and with no answer lost when a checker dies.
 
-**Options**, from the published summaries. Only the first was built, so there are no rival numbers.
+**Options**, from the published summaries. Only the first was built then, so there are no rival numbers here.
 
 | option | why not |
 | --- | --- |
 | Garg and Waldecker's elimination, one checker for each instance | chosen |
-| Garg and Chase's token | Its gain is to keep each queue next to its process. Ours are in the store, and a lost token needs a recovery protocol that a pure function does not. It may still win for one watch too busy for a core |
+| Garg and Chase's token | Its gain is to keep each queue next to its process. Ours are in the store, and a lost token needs a recovery protocol that a pure function does not. It was [built and raced](token.md) later, for one watch too busy for a core |
 | Hurfin and others, on application messages | It runs inside the application, and waits for traffic to carry the news |
 | Slicing | It finds all matches; users need the earliest |
 | Pruning the queues (Chiou and Korfhage) | A paused process can wake to match any waiting interval, so nothing can be dropped |

@@ -64,4 +64,4 @@ shipper's tick. Two alternating pairs of runs, with 600 histories on one host at
 
 It was left at 10 ms, because checking and the ledger need the rest of the 25 ms allowed for the delay.
 
-[Making it cheaper](cheaper-data-path.md) has what was done about that.
+[Making it cheaper](cheaper-data-path.md) has what was done about the cost, and why the tick is now 12 ms.

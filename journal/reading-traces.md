@@ -35,6 +35,7 @@ Since any message may be received never, late, twice or by anyone, every stamp i
 | Is `is leader` a flag, without quotes? | Yes | In a JSON string of its own, it cannot mean anything else |
 | Is `*` inside quotes a wildcard? | In an `ALL` term, yes; `\*` is a star | Otherwise `"worker pool *"` would match nothing |
 | May `msg` be an integer? | Yes | Ids often are, and there is one way to read it |
+| `--since` on a process with no `t`? | Refused | It was first let through, and gave `never-held`: no interval without a time can count |
 | An empty watches file? | Refused | Exit status 0 would tell a CI job that something had been checked |
 
 ## A large ShiViz log

@@ -65,7 +65,7 @@ unless it had heard of all that was trimmed. Holding history for every process t
 - **Starting again at different times is enough.** At scale 1, on a machine loaded six times over, detections came up to 78 s late. The run
   was not repeated without a retention, so the cause is not proved; but on three machines of two cores, at 1.5M messages a second
   with a retention of 60 s and nodes failing, nearly every base stalled detections for 2 to 8 s, and up to 25 s around a lost node (0.7 s
-  without a retention). Bases took about 5.8 MB/s of traffic there. A checker now starts again only while another keeps up; that run has not been repeated.
+  without a retention). Bases took about 5.8 MB/s of traffic there. A checker now starts again only while another keeps up. [A later run](load.md#on-many-machines) had no stalls, but also larger nodes and a longer retention.
   At half that load on one machine, no base stalled detections, with or without faults, until the machine was starved of CPU.
 - **A checker that is not behind covers the run.** It may be level only with a store that is being repaired, or about to lose its base. Peers that
   did not answer counted as cover too. Reading the code showed all three; with CPU to spare, one run before the stricter rule and one after were alike,

@@ -66,5 +66,5 @@ starts from a peer's fresh checkpoint: 415 and 475 ms.
 3.9 cores against 2: the application's rise 1.2 to 1.8, two checkers 1.1, three stores 0.8, Raft 0.2,
 the shipper 0.15. The stores' and shipper's profiles are flat, and their cost follows histories times
 ticks, so a slower tick would trade it for a p50 that is already at its limit. Dropping the second
-checker would save 0.5 cores, and put a pause into every failure. Another transport for Ratis was
-not tried.
+checker would save 0.5 cores, and put a pause into every failure. What came of each part since:
+[the probe](probe-cost.md), [the checkers](checker-cost.md), [the stores](cheaper-data-path.md), [Raft](ledger-transport.md).
