@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param hosts hosts that take part, besides those whose shippers the cluster knows
  * @param onlyTheseHosts the run waits for no other host, whatever shippers the cluster knows
  * @param retainMillis history older than this is trimmed once no watch needs it; null to trim none
- * @param spread above 1, the run is checked in lanes from its start, so many of them keyed. A
- *     cluster spreads a run by itself when it must
+ * @param spread above 1, the run is checked in so many lanes from its start. A cluster spreads a
+ *     run by itself when it must
  */
 public record RunStart(
     @Nullable List<String> roster,

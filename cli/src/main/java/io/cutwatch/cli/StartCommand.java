@@ -42,7 +42,7 @@ final class StartCommand implements Callable<Integer> {
       names = "--spread",
       paramLabel = "N",
       description =
-          "Check it in lanes from the start, N of them for keyed watches."
+          "Share its watches and keys out over N lanes from the start."
               + " A cluster does so by itself for a run that needs it.")
   int spread = 1;
 

@@ -184,7 +184,7 @@ final class RunRecord {
 
   void raiseSpread(int wanted) {
     Refusals.checkCount("shares", wanted, Run.MAX_SPREAD);
-    // Lanes and indexers read a run from its start, so one that is trimmed is never spread.
+    // A base is made from one checker's needs, so a run that is trimmed is never spread.
     spread = retention == null ? Math.max(spread, wanted) : spread;
   }
 

@@ -9,6 +9,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.Borrower;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Holders;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.MemoryBudget;
 import io.cutwatch.node.checking.Oversight;
@@ -23,7 +24,6 @@ import io.cutwatch.node.http.Metrics;
 import io.cutwatch.node.http.PeerRoutes;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
-import io.cutwatch.node.post.PostOffice;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.retention.Retainer;
@@ -56,7 +56,7 @@ public final class Node implements AutoCloseable {
   private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
-  private final PostOffice post;
+  private final Holders holders = new Holders();
   private final CheckerHost host;
   private final Retainer retainer;
   private final Oversight oversight;
@@ -78,8 +78,7 @@ public final class Node implements AutoCloseable {
         new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
-    post = new PostOffice(self, config.credential());
-    store.divertCorrespondents(post::admit);
+
     var insights = new Insights(ledger, checkers, data.checkers());
     var local =
         new LocalPeer(
@@ -103,7 +102,7 @@ public final class Node implements AutoCloseable {
             plans::holdBack,
             new Borrower(plans::likelyLenders, peers),
             true,
-            new Worker.Cluster(post, peers));
+            new Worker.Cluster(peers, holders));
     host = resources.add(new CheckerHost(checkers, setting, oversight::jobs));
 
     retainer =
@@ -189,7 +188,7 @@ public final class Node implements AutoCloseable {
       if (!entered) {
         membership.enter();
         store.followLedger();
-        tellPost();
+        updateHolders();
         host.start();
         retainer.start();
         entered = true;
@@ -199,7 +198,7 @@ public final class Node implements AutoCloseable {
         LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
       }
       if (!membership.wasRemoved()) {
-        tellPost();
+        updateHolders();
         oversight.review(System.nanoTime());
         host.clusterChanged();
       } else {
@@ -216,8 +215,8 @@ public final class Node implements AutoCloseable {
     return ledger;
   }
 
-  private void tellPost() {
-    post.clusterIs(Long.toHexString(ledger.view().clusterId()), stores(membership));
+  private void updateHolders() {
+    holders.membersAre(stores(membership), System.nanoTime());
   }
 
   /**

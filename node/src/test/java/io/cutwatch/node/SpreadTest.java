@@ -7,7 +7,6 @@ import static io.cutwatch.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Report;
@@ -20,7 +19,6 @@ import io.cutwatch.api.WatchReport;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
-import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Borrower;
 import io.cutwatch.node.checkpoints.Workspace;
@@ -48,7 +46,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Spread runs on four real nodes, so that no node holds every history. */
+/** Spread runs on four real nodes, so that each lane must mirror some histories. */
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SpreadTest {
@@ -101,7 +99,7 @@ class SpreadTest {
         app.playRound();
         eventually(
             "the new node has lanes",
-            () -> parts(app.run).stream().filter(parts -> parts.size() > 1).count() > NODES);
+            () -> parts(app.run).stream().filter(parts -> !parts.isEmpty()).count() > NODES);
         awaitLevel(app.run);
         app.playRound();
         client.removeMember(address);
@@ -125,7 +123,7 @@ class SpreadTest {
             () ->
                 parts(app.run).stream()
                     .flatMap(List::stream)
-                    .allMatch(part -> part.equals("index") || part.endsWith("/" + spread)));
+                    .allMatch(part -> part.endsWith("/" + spread)));
         app.playRound();
       }
       Status.Run status = client.status().runs().get(0);
@@ -136,38 +134,11 @@ class SpreadTest {
           .singleElement()
           .satisfies(watch -> assertThat(watch.checkers()).hasSizeBetween(2, 3));
       app.finish();
-      eventually(
-          "the lanes and indexers have ended",
-          () -> parts(app.run).stream().allMatch(List::isEmpty));
+      eventually("the lanes have ended", () -> parts(app.run).stream().allMatch(List::isEmpty));
       assertThat(client.explainDetection(app.run, 1, List.of()).excerpt().lanes())
           .hasSizeGreaterThanOrEqualTo(2);
       assertThat(client.explainWatch(app.run, "handed-over").excerpt().lanes())
           .hasSizeGreaterThanOrEqualTo(2);
-    }
-  }
-
-  /** The lanes' checkpoints then know of more history than anyone can tell them about. */
-  @Test
-  void lanesConcludeOnceHistoriesWithNoCopyLeftAreAbandoned(@TempDir Path root) throws Exception {
-    try (var small = new TestCluster(root, 1, null)) {
-      small.startShipper();
-      small.client.startRun(
-          "gone",
-          new RunStart(ROSTER.subList(0, 2), List.of(), WATCHES.subList(0, 1)).withSpread(2));
-      for (String process : ROSTER.subList(0, 2)) {
-        try (Probe probe = small.probe("gone", process)) {
-          IntStream.range(0, 8).forEach(key -> probe.keyedFlag("lock").set(key, true));
-        }
-      }
-      eventually("all is found", () -> small.run("gone").detections() == 8);
-      small.stopShipper();
-      small.stop(0);
-      Directories.deleteTree(small.directory(0).resolve("store"));
-      Job.indexing("gone").workspace(small.directory(0).resolve("checkers")).erase();
-      small.start(0, NodeConfig.Start.RESTART);
-      small.client.finishRun("gone", RunFinish.of(null));
-      small.client.abandon("gone", new Abandon(Abandon.Kind.HOST, "host"));
-      assertThat(small.finalReport("gone").watches().get(0).gaps()).anyMatch(Gap::lost);
     }
   }
 
@@ -182,7 +153,7 @@ class SpreadTest {
   }
 
   private void assertALaneIsLent(String run, Path root) {
-    var lane = new Job(run, 3, "keys-1");
+    var lane = new Job(run, 3, 1);
     Workspace workspace = lane.workspace(root);
     Address first = cluster.addresses.get(0);
     try (var peers = new Peers(first, new RemotePeer(new HttpNode(first, null)), List::of, null)) {

@@ -93,7 +93,7 @@ public final class StatusText {
     for (Status.Node node : nodes) {
       List<Status.Job> jobs =
           node.jobs().stream().filter(job -> job.run().equals(run.name())).toList();
-      String lanes = parts(jobs.stream().filter(job -> !job.part().equals("index")));
+      String lanes = parts(jobs.stream());
       String behind = parts(jobs.stream().filter(Status.Job::behind));
       if (!lanes.isEmpty() || !behind.isEmpty()) {
         table.add(node.address(), lanes, behind);

@@ -2,7 +2,6 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
-import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
@@ -123,12 +122,11 @@ final class CheckSession implements AutoCloseable {
   }
 
   private void add(Watch watch) {
-    Split.placeIn(job, watch.spec())
+    Split.shareOf(job, watch)
         .ifPresent(
-            place -> {
+            share -> {
               outbox.open(watch.name(), watch.id());
-              checker.addWatch(
-                  new Assignment(watch.spec(), watch.id(), place.share(), place.shares()));
+              checker.addWatch(share);
             });
   }
 
@@ -160,7 +158,7 @@ final class CheckSession implements AutoCloseable {
     return checker.explain(watch);
   }
 
-  /** After a step that left nothing to do: it has no backlog, here or at the indexers. */
+  /** After a step that left nothing to do: it has no backlog. */
   boolean isLevel() {
     return outbox.isEmpty() && checker.isLevel();
   }

@@ -52,9 +52,7 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
   public void start() {
     setting.ledger().addListener(this);
     checkers.whenAsked(this::clusterChanged);
-    if (setting.cluster() != null) {
-      setting.cluster().post().whenAsked(this::clusterChanged);
-    }
+
     thread.scheduleWithFixedDelay(this::reconcile, 0, RECONCILE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -109,14 +107,9 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
       // With no checkpoint to open again, explaining the run later would mean reading all of it.
       wanted.addAll(checkers.jobs());
     }
-    if (setting.cluster() != null) {
-      setting.cluster().post().askedRuns().forEach(run -> wanted.add(Job.indexing(run)));
-    }
+
     for (Run run : runs.stream().filter(Placement::needsChecking).toList()) {
       wanted.addAll(placedHere.apply(run));
-      if (run.spread() > 1) {
-        wanted.add(Job.indexing(run.name()));
-      }
     }
     Set<String> names = runs.stream().map(Run::name).collect(Collectors.toSet());
     wanted.removeIf(job -> !names.contains(job.run()));
@@ -124,17 +117,15 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
   }
 
   private void begin(Job job) {
-    if (job.isWhole()) {
-      setting.histories().mirror(job.run(), true);
-    }
-    checkers.add(job.isIndexing() ? new RunIndexer(job, setting) : new RunChecker(job, setting));
+    setting.histories().mirror(job.run(), true);
+    checkers.add(new RunChecker(job, setting));
   }
 
   private void stop(Job job) {
     Worker worker = checkers.remove(job);
     worker.stop();
     ending.put(job, worker);
-    if (job.isWhole()) {
+    if (checkers.jobs().stream().map(Job::run).noneMatch(job.run()::equals)) {
       setting.histories().mirror(job.run(), false);
     }
   }

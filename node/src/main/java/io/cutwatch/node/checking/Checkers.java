@@ -16,31 +16,31 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The workers of this node, by job. It passes them the store's news. */
+/** The checkers of this node, by job. It passes them the store's news. */
 public final class Checkers implements GrowthListener {
   private static final Duration PROGRESS_PATIENCE = Duration.ofMillis(500);
 
   /** One question mostly leads to another. */
   private static final long KEEP_OPEN_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private final Map<Job, Worker> byJob = new ConcurrentHashMap<>();
+  private final Map<Job, RunChecker> byJob = new ConcurrentHashMap<>();
   private final Map<Job, Long> askedNanos = new ConcurrentHashMap<>();
-  private volatile Map<String, List<Worker>> readersByRun = Map.of();
+  private volatile Map<String, List<RunChecker>> readersByRun = Map.of();
   private volatile Runnable whenAsked = () -> {};
 
   @Override
   public void historyGrew(String run, long history, long length, long aliveMicros) {
-    for (Worker reader : readersByRun.getOrDefault(run, List.of())) {
+    for (RunChecker reader : readersByRun.getOrDefault(run, List.of())) {
       reader.historyGrew(run, history, length, aliveMicros);
     }
   }
 
   void runIsNow(Run run) {
-    workersOf(run.name()).forEach(worker -> worker.runIsNow(run));
+    checkersOf(run.name()).forEach(checker -> checker.runIsNow(run));
   }
 
-  private Stream<Worker> workersOf(String run) {
-    return byJob.values().stream().filter(worker -> worker.job.run().equals(run));
+  private Stream<RunChecker> checkersOf(String run) {
+    return byJob.values().stream().filter(checker -> checker.job.run().equals(run));
   }
 
   /** Has the job's checker kept, or started, for the sake of questions. */
@@ -59,38 +59,34 @@ public final class Checkers implements GrowthListener {
   }
 
   public @Nullable RunChecker find(Job job) {
-    return byJob.get(job) instanceof RunChecker checker ? checker : null;
+    return byJob.get(job);
   }
 
   Set<Job> jobs() {
     return Set.copyOf(byJob.keySet());
   }
 
-  void add(Worker worker) {
-    byJob.put(worker.job, worker);
+  void add(RunChecker checker) {
+    byJob.put(checker.job, checker);
     listReaders();
   }
 
-  Worker remove(Job job) {
-    Worker removed = Objects.requireNonNull(byJob.remove(job));
+  RunChecker remove(Job job) {
+    RunChecker removed = Objects.requireNonNull(byJob.remove(job));
     listReaders();
     return removed;
   }
 
   private void listReaders() {
     readersByRun =
-        byJob.values().stream()
-            .filter(worker -> !worker.job.isLane())
-            .collect(Collectors.groupingBy(worker -> worker.job.run()));
+        byJob.values().stream().collect(Collectors.groupingBy(checker -> checker.job.run()));
   }
 
   /** Of every share of a watch that is checked here. */
   public List<WatchProgress> progress(String run) {
     List<CompletableFuture<List<WatchProgress>>> asked =
-        workersOf(run)
-            .filter(RunChecker.class::isInstance)
-            .map(worker -> ((RunChecker) worker).progress(PROGRESS_PATIENCE))
-            .toList();
+        checkersOf(run).map(checker -> checker.progress(PROGRESS_PATIENCE)).toList();
+
     return asked.stream().flatMap(answer -> answer.join().stream()).toList();
   }
 
@@ -103,6 +99,6 @@ public final class Checkers implements GrowthListener {
   }
 
   public List<NodeHealth.Checking> health() {
-    return byJob.values().stream().map(Worker::health).toList();
+    return byJob.values().stream().map(RunChecker::health).toList();
   }
 }

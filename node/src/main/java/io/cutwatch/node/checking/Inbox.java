@@ -19,7 +19,6 @@ final class Inbox implements GrowthListener {
   private long lastInputNanos = System.nanoTime();
   private @Nullable Run run;
   private boolean runChanged;
-  private @Nullable Runnable bell;
 
   /** Takes the news of a history. */
   interface Reader {
@@ -54,15 +53,6 @@ final class Inbox implements GrowthListener {
     wake();
   }
 
-  /** For a thread that waits for its links instead of here. The bell must not block. */
-  synchronized void ringAlso(@Nullable Runnable bell) {
-    this.bell = bell;
-  }
-
-  synchronized boolean isWoken() {
-    return woken;
-  }
-
   synchronized void wake() {
     if (!called) {
       called = true;
@@ -79,22 +69,14 @@ final class Inbox implements GrowthListener {
   private void ring() {
     woken = true;
     notifyAll();
-    if (bell != null) {
-      bell.run();
-    }
-  }
-
-  /** The thread is about to look at all that it could have been woken for. */
-  synchronized void awake() {
-    woken = false;
-    called = false;
   }
 
   /** Passes on the growth since the last call. */
   void drainInto(Reader reader) {
     Growth taken;
     synchronized (this) {
-      awake();
+      woken = false;
+      called = false;
       if (filling.lengths.isEmpty()) {
         return;
       }

@@ -5,11 +5,11 @@ import io.cutwatch.node.peers.Job;
 /**
  * Shares half of the heap between the workers of a node. A share is fixed while its worker is open,
  * so each takes half of what is left, and the first, often the only one, gets the most. Lanes start
- * together, so they divide a third of the budget evenly.
+ * together, so they get equal shares.
  */
 public final class MemoryBudget {
   private static final long LEAST_BYTES = 16L << 20;
-  private static final long LEAST_LANE_BYTES = 4L << 20;
+
   private static final long MOST_BYTES = 1L << 30;
 
   private final long allBytes = Runtime.getRuntime().maxMemory() / 2;
@@ -21,11 +21,8 @@ public final class MemoryBudget {
   }
 
   synchronized long take(Job job) {
-    long share =
-        job.isLane()
-            ? Math.max(LEAST_LANE_BYTES, Math.min(leftBytes / 2, allBytes / 3 / lanes))
-            : Math.max(LEAST_BYTES, leftBytes / 2);
-    share = Math.min(MOST_BYTES, share);
+    long fair = job.isLane() ? Math.min(leftBytes / 2, allBytes / (lanes + 1)) : leftBytes / 2;
+    long share = Math.min(MOST_BYTES, Math.max(LEAST_BYTES, fair));
     leftBytes -= share;
     return share;
   }

@@ -57,7 +57,7 @@ public final class Placement {
   /** Whether a node must do a job, given how the nodes ahead of it are doing. */
   static boolean mustCheck(Job job, List<Standing> ahead) {
     int keepingUp = Collections.frequency(ahead, Standing.KEEPING_UP);
-    // Lanes that are all behind wait for the same indexers, which one more would slow further.
+    // A third racer of a lane that is behind everywhere would take a core from another lane.
     int most = job.isLane() && keepingUp == 0 ? RACERS : MAX_CHECKERS;
     return keepingUp < RACERS && ahead.size() - Collections.frequency(ahead, Standing.DOWN) < most;
   }

@@ -14,8 +14,7 @@ import java.util.Objects;
  * The order in which nodes take each job of a run. All nodes derive it alike. Immutable.
  *
  * <p>It is rendezvous hashing with bounded loads: a job's racers are the nodes ranked best for it
- * among those that do not yet have their part. Keyed lanes are dealt first, so they are even by
- * themselves, and stay where they are when other watches come and go.
+ * among those that do not yet have their part.
  */
 public final class Plan {
   private final Split split;
@@ -25,14 +24,13 @@ public final class Plan {
   public Plan(Run run, List<Address> members) {
     this.split = new Split(run);
     this.members = members;
-    Map<Address, Integer> loads = new HashMap<>();
-    deal(split.jobs().stream().filter(split::isKeyed).toList(), loads);
-    deal(split.jobs().stream().filter(job -> !split.isKeyed(job)).toList(), loads);
+    deal(split.jobs());
   }
 
-  private void deal(List<Job> jobs, Map<Address, Integer> loads) {
+  private void deal(List<Job> jobs) {
+    Map<Address, Integer> loads = new HashMap<>();
     int racers = Math.min(Placement.RACERS, members.size());
-    int seats = racers * (rankings.size() + jobs.size());
+    int seats = racers * jobs.size();
     int most = (seats + members.size() - 1) / Math.max(1, members.size());
     for (Job job : jobs) {
       List<Address> ranking = new ArrayList<>(Placement.ranked(job, members));

@@ -1,11 +1,11 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.Checker;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.peers.Job;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -13,14 +13,14 @@ import java.util.function.Supplier;
 record Resumption(Job job, long cluster, long base, Workspace workspace, DiskPageFile pages) {
   private static final System.Logger LOG = System.getLogger(Resumption.class.getName());
 
-  <T> T restoreOrStart(Function<Workspace.Checkpoint, T> restore, Supplier<T> start)
+  Checker restoreOrStart(Function<Workspace.Checkpoint, Checker> restore, Supplier<Checker> start)
       throws IOException {
     try {
       Workspace.Checkpoint saved = workspace.load();
       if (saved != null && saved.cluster() == cluster && saved.base() == base) {
         return restore.apply(saved);
       }
-    } catch (HistoryUnreadable | CancellationException e) {
+    } catch (HistoryUnreadable e) {
       // A store that has just restarted has yet to learn again how much is confirmed.
       pages.close();
       throw e;

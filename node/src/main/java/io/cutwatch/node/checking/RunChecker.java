@@ -9,7 +9,6 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.Lender;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.post.Mailbox;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -91,28 +89,13 @@ public final class RunChecker extends Worker {
       setting.borrow().accept(job, workspace);
     }
     do {
-      try (Feed feed = openFeed();
-          var session = new CheckSession(job, setting, inbox, feed, footing, memoryBytes)) {
+      var feed = new Feed(job.run(), chooseBase(), setting.histories(), inbox);
+      try (var session = new CheckSession(job, setting, inbox, feed, footing, memoryBytes)) {
         check(session, feed);
       } finally {
         questions.rewind();
       }
     } while (footing.mustLeave() && !stopped());
-  }
-
-  private Feed openFeed() {
-    if (job.isWhole()) {
-      return new StoreFeed(job.run(), chooseBase(), setting.histories(), inbox);
-    }
-    var overreach = new Overreach(setting, job.run());
-    BooleanSupplier calledOff =
-        () -> {
-          overreach.check();
-          return isCalledOff();
-        };
-    Mailbox mailbox =
-        Objects.requireNonNull(setting.cluster()).post().mailbox(job.run(), calledOff);
-    return new PostFeed(mailbox, inbox, overreach);
   }
 
   private Base chooseBase() {

@@ -27,7 +27,7 @@ final class Spreader {
 
   private static final int PROCESSES_PER_LANE = 600;
 
-  /** A keyed lane has two racers, and stores, indexers and other lanes need as much again. */
+  /** A lane has two racers, and their nodes' stores need as much again. */
   private static final int CORES_PER_LANE = 4;
 
   private static final long READING_NANOS = Duration.ofSeconds(20).toNanos();
@@ -76,7 +76,7 @@ final class Spreader {
     trends = revised;
   }
 
-  /** With no more nodes than copies, each would still index every history. */
+  /** The lanes would crowd the heaps of a cluster that has no node to spare. */
   private boolean maySpread(Run run) {
     return plans.nodes() > COPIES
         && run.spread() == 1
@@ -112,7 +112,7 @@ final class Spreader {
   private void spread(Job job) {
     int bySize = (gauges.histories().applyAsInt(job) + PROCESSES_PER_LANE - 1) / PROCESSES_PER_LANE;
     int byCores = Math.min(Run.MAX_SPREAD, plans.nodes() * gauges.cores() / CORES_PER_LANE);
-    int spread = Math.max(2, Math.min(bySize, byCores));
+    int spread = Math.max(2, Math.min(plans.nodes(), Math.min(bySize, byCores)));
     LOG.log(
         Level.WARNING,
         "One checker cannot hold {0}, so it is spread {1} ways",

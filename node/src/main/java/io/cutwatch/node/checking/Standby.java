@@ -143,7 +143,7 @@ final class Standby {
   private static List<Job> heirs(Job outdated, Run run, Split split) {
     return run.watches().stream()
         .filter(Placement::needsChecking)
-        .filter(watch -> Split.placeIn(outdated, watch.spec()).isPresent())
+        .filter(watch -> Split.shareOf(outdated, watch).isPresent())
         .map(Watch::name)
         .flatMap(watch -> split.jobsOf(watch).stream())
         .distinct()

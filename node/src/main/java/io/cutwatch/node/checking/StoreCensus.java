@@ -26,7 +26,7 @@ final class StoreCensus {
         () -> {
           List<Address> nodes = cluster.peers().addresses();
           var answers = cluster.peers().ask(nodes, peer -> peer.histories(run));
-          return of(answers, nodes.size(), cluster.post()::holders);
+          return of(answers, nodes.size(), cluster.holders()::of);
         },
         task -> Daemons.named("census").newThread(task).start());
   }

@@ -40,11 +40,8 @@ final class Survey {
     return nodes.stream().map(node -> standing(answers.get(node), job)).toList();
   }
 
-  /** A lane reads nothing from its own node's store. */
   static Standing standing(@Nullable NodeHealth node, Job job) {
-    if (node == null
-        || !node.quorum().inTouch()
-        || (job.isWhole() && node.store().problem() != null)) {
+    if (node == null || !node.quorum().inTouch() || node.store().problem() != null) {
       return Standing.DOWN;
     }
     NodeHealth.Checking checking = node.checking(job);
@@ -53,7 +50,7 @@ final class Survey {
       // last.
       return checking.failures() == 0 ? Standing.BEHIND : Standing.DOWN;
     }
-    boolean supplied = job.isLane() || node.store().missingCopies() == 0;
+    boolean supplied = node.store().missingCopies() == 0;
     return checking != null && !checking.behind() && supplied
         ? Standing.KEEPING_UP
         : Standing.BEHIND;

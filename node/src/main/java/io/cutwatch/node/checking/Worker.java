@@ -7,14 +7,12 @@ import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
-import io.cutwatch.node.post.PostOffice;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.store.GrowthListener;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,16 +39,13 @@ public abstract class Worker implements GrowthListener {
   /** A minute's worth. Bytes that a checkpoint rests on may be gone for good. */
   private static final int UNREADABLE_TRIES = 300;
 
-  /** A lane that is waiting for a letter has so long to end its step and leave a checkpoint. */
-  private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
-
   /**
    * What a node's workers share.
    *
    * @param holdBack how long to leave a detection for another checker to commit
    * @param borrow may put another node's checkpoint of a job into its workspace
    * @param checkpoints false on a node that never restarts
-   * @param cluster null on a node that spreads no run
+   * @param cluster null on a node that is alone for good
    */
   public record Setting(
       Ledger ledger,
@@ -63,7 +58,7 @@ public abstract class Worker implements GrowthListener {
       @Nullable Cluster cluster) {}
 
   /** The ways to the other nodes. */
-  public record Cluster(PostOffice post, Peers peers) {}
+  public record Cluster(Peers peers, Holders holders) {}
 
   final Job job;
   final Setting setting;
@@ -73,7 +68,7 @@ public abstract class Worker implements GrowthListener {
 
   private final CountDownLatch stop = new CountDownLatch(1);
   private final AtomicInteger failures = new AtomicInteger();
-  private volatile long stoppedNanos;
+
   private volatile @Nullable Thread thread;
   private volatile long caughtUpNanos = System.nanoTime() - BEHIND_NANOS;
   private volatile @Nullable String problem;
@@ -120,7 +115,7 @@ public abstract class Worker implements GrowthListener {
 
   /** Asks the thread to leave a checkpoint and end. */
   synchronized void stop() {
-    stoppedNanos = System.nanoTime();
+
     stop.countDown();
     inbox.wake();
   }
@@ -150,10 +145,6 @@ public abstract class Worker implements GrowthListener {
     return stop.getCount() == 0;
   }
 
-  boolean isCalledOff() {
-    return stopped() && System.nanoTime() - stoppedNanos >= GRACE_NANOS;
-  }
-
   void ensureThread() {
     if (thread == null) {
       startThread();
@@ -162,7 +153,7 @@ public abstract class Worker implements GrowthListener {
 
   private synchronized void startThread() {
     if (thread == null && !stopped()) {
-      String name = job.isLane() ? "lane-" + job.lane() : job.isWhole() ? "checker" : "indexer";
+      String name = job.isLane() ? "lane-" + job.lane() : "checker";
       Thread started = Daemons.named(name).newThread(this::runThread);
       thread = started;
       started.start();
@@ -203,12 +194,8 @@ public abstract class Worker implements GrowthListener {
         startAfresh(e);
         mayBorrow = true;
       }
-    } catch (Overreach.Found e) {
-      startAfresh(e);
     } catch (IOException | RuntimeException | Error e) {
-      if (e instanceof CancellationException && stopped()) {
-        return true;
-      }
+
       LOG.log(Level.ERROR, "The work on " + job.describe() + " failed, and starts afresh", e);
       problem = "the checker failed: " + e;
       failures.incrementAndGet();
@@ -240,7 +227,7 @@ public abstract class Worker implements GrowthListener {
 
   /** The run's spread has been raised since this job was part of it. */
   boolean isOutdated(Run run) {
-    return !job.isIndexing() && job.spread() < run.spread();
+    return job.spread() < run.spread();
   }
 
   /** Says so at once, so that no other checker leaves its base on the strength of this one. */

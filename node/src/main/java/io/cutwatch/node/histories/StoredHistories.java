@@ -11,13 +11,10 @@ import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
-import io.cutwatch.wire.Link;
-import io.cutwatch.wire.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +39,6 @@ public final class StoredHistories implements Histories, LedgerListener {
 
   public Address address() {
     return store.address();
-  }
-
-  /** Hands over the links on the store's port that are for letters. */
-  public void divertCorrespondents(BiFunction<Link, Message.Correspond, Link.Handler> to) {
-    store.divertCorrespondents(to);
   }
 
   /** Lets the store start its work. Call it once the ledger has caught up. */

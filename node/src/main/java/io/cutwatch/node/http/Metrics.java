@@ -48,8 +48,7 @@ public final class Metrics implements Routes {
         gauges.add("node_missing_copies", "Histories that it lacks", labels, node.missingCopies());
         for (Status.Job job : node.jobs()) {
           Labels of = labels.add("run", job.run()).add("part", job.part());
-          gauges.add(
-              "job_behind", "1 if a checker, lane or indexer is behind", of, job.behind() ? 1 : 0);
+          gauges.add("job_behind", "1 if a checker or lane is behind", of, job.behind() ? 1 : 0);
         }
       }
     }
@@ -66,7 +65,7 @@ public final class Metrics implements Routes {
   private static void addRun(Status.Run run, Gauges gauges) {
     gauges.add(
         "run_spread",
-        "Its keyed lanes; 1 if it is not spread",
+        "Its lanes; 1 if it is not spread",
         Labels.of("run", run.name()),
         run.spread());
     gauges.add(

@@ -47,6 +47,6 @@ public final class PeerRoutes implements Routes {
 
   private static Job job(Context request) {
     int spread = Routes.count(request, "spread", 1);
-    return new Job(text(request, "run"), spread, spread > 1 ? text(request, "lane") : "");
+    return new Job(text(request, "run"), spread, Routes.count(request, "lane", 0));
   }
 }

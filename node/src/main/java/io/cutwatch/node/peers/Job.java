@@ -13,29 +13,19 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * What one thread of a node does for a run: check all of it, check one lane of it, or index the
- * node's own histories for the lanes.
+ * What one thread of a node does for a run: check all of it, or one lane of it.
  *
- * @param spread the split of the run that it is part of; 0 for the indexer, which serves them all
- * @param lane empty unless it is a lane
+ * @param spread how many lanes the run was split into; 1 for all of it
+ * @param lane from 0
  */
-public record Job(String run, int spread, String lane) {
+public record Job(String run, int spread, int lane) {
   public static Job whole(String run) {
-    return new Job(run, 1, "");
-  }
-
-  public static Job indexing(String run) {
-    return new Job(run, 0, "");
+    return new Job(run, 1, 0);
   }
 
   @JsonIgnore
   public boolean isWhole() {
     return spread == 1;
-  }
-
-  @JsonIgnore
-  public boolean isIndexing() {
-    return spread == 0;
   }
 
   @JsonIgnore
@@ -45,13 +35,13 @@ public record Job(String run, int spread, String lane) {
 
   /** Tells it from the run's other jobs. */
   public String part() {
-    return isLane() ? lane + "/" + spread : isWhole() ? "whole" : "index";
+    return isLane() ? "lane-" + lane + "/" + spread : "whole";
   }
 
   /** For messages. */
   public String describe() {
     String of = "run " + Names.excerpt(run);
-    return isLane() ? "lane " + part() + " of " + of : isWhole() ? of : "the index of " + of;
+    return isLane() ? part() + " of " + of : of;
   }
 
   public Workspace workspace(Path root) {

@@ -52,7 +52,7 @@ final class Explanations {
       throw new BadInputException(
           "run " + Names.excerpt(run.name()) + " has no detection " + question.detection());
     }
-    Insight insight = ask(plan, anyJob(run, plan), question);
+    Insight insight = ask(plan, plan.split().jobs().get(0), question);
     var latest = new Reported(question.detection(), Objects.requireNonNull(insight.detection()));
     return new Explanation(latest, null, insight.parts(), insight.excerpt());
   }
@@ -68,13 +68,6 @@ final class Explanations {
         && shares.hasNext()
         && System.nanoTime() - startNanos < SHARES_PATIENCE.toNanos());
     return insight;
-  }
-
-  /** Any checker can explain a detection, even one with no watches. Keyed lanes are the busiest. */
-  private static Job anyJob(Run run, Plan plan) {
-    return plan.split().jobs().stream()
-        .min(Comparator.comparing(plan.split()::isKeyed))
-        .orElse(new Job(run.name(), run.spread(), run.spread() > 1 ? "questions" : ""));
   }
 
   private Insight ask(Plan plan, Job job, Question question) {

@@ -103,7 +103,7 @@ final class StatusSurvey {
 
   private Status.Run run(Run run) {
     var split = new Split(run);
-    List<Address> checkers = nodesDoing(job -> job.run().equals(run.name()) && !job.isIndexing());
+    List<Address> checkers = nodesDoing(job -> job.run().equals(run.name()));
     Map<String, WatchProgress> progress = peers.progress(run.name(), checkers);
     List<Peer.Held> histories = peers.histories(run.name(), health.keySet());
     return new Status.Run(

@@ -162,7 +162,7 @@ class CheckSessionTest {
         Job.whole("r"),
         setting,
         inbox,
-        new StoreFeed("r", Base.START, histories, inbox),
+        new Feed("r", Base.START, histories, inbox),
         new Footing(() -> {}),
         16 << 20);
   }

@@ -85,7 +85,7 @@ class PlacementTest {
   }
 
   @Test
-  void keyedLanesAreDealtEvenly() {
+  void lanesAreDealtEvenly() {
     raise(30);
     join(15);
     for (Address node : members) {
@@ -163,12 +163,12 @@ class PlacementTest {
   }
 
   @Test
-  void aRunIsSpreadNoFurtherThanThereAreCores() {
+  void aRunGetsNoMoreLanesThanThereAreNodes() {
     histories = 10_000;
     behind = (node, job) -> true;
     lagGrowth = 1;
     pass(45);
-    assertThat(run().spread()).isEqualTo(10);
+    assertThat(run().spread()).isEqualTo(members.size());
   }
 
   @Test
