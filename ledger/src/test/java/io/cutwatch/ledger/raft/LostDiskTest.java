@@ -8,12 +8,15 @@ import io.cutwatch.ledger.transport.Frame;
 import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -141,16 +144,17 @@ class LostDiskTest extends ClusterFixture {
     cluster.found(3);
     String before = cluster.seated(1);
     cluster.assertComplete(1);
-    byte[] oldLog = Files.readAllBytes(cluster.files(1, "log_inprogress_0").get(0));
+    Map<Path, byte[]> oldLog = readLog(1);
     cluster.record(1, 100);
     awaitWitness(2, before, cluster.node(1).status().applied());
     cluster.stop(0, 1, 2);
 
-    Path log = cluster.files(1, "log_(0-.*|inprogress_0)").get(0);
     for (Path segment : cluster.files(1, "log_.*")) {
       Files.delete(segment);
     }
-    Files.write(log.resolveSibling("log_inprogress_0"), oldLog);
+    for (Map.Entry<Path, byte[]> segment : oldLog.entrySet()) {
+      Files.write(segment.getKey(), segment.getValue());
+    }
     Files.deleteIfExists(cluster.directory(1).resolve("peers"));
     cluster.start(1, false);
     cluster.start(2, false);
@@ -214,6 +218,24 @@ class LostDiskTest extends ClusterFixture {
     byte[] bytes = Files.readAllBytes(file);
     bytes[(int) offset] ^= 0x10;
     Files.write(file, bytes);
+  }
+
+  /** Each election closes a segment and renames it, which may happen while they are being read. */
+  private Map<Path, byte[]> readLog(int node) {
+    Map<Path, byte[]> segments = new HashMap<>();
+    cluster.until(
+        () -> {
+          segments.clear();
+          try {
+            for (Path segment : cluster.files(node, "log_.*")) {
+              segments.put(segment, Files.readAllBytes(segment));
+            }
+            return !segments.isEmpty();
+          } catch (IOException | UncheckedIOException renamed) {
+            return false;
+          }
+        });
+    return segments;
   }
 
   private void awaitThreeVoters(int node) {

@@ -28,7 +28,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -196,14 +198,20 @@ final class TestCluster implements AutoCloseable {
   }
 
   int leader(int asSeenBy) {
-    until(() -> node(asSeenBy).status().leader() != null);
-    return addresses.indexOf(node(asSeenBy).status().leader());
+    return addresses.indexOf(status(asSeenBy, status -> status.leader() != null).leader());
   }
 
   /** Waits until the node votes, and returns its identity. */
   String seated(int node) {
-    until(() -> node(node).status().memberId() != null && node(node).status().leader() != null);
-    return Objects.requireNonNull(node(node).status().memberId());
+    return Objects.requireNonNull(
+        status(node, status -> status.memberId() != null && status.leader() != null).memberId());
+  }
+
+  /** The very status that met the condition: an election may undo it at any moment. */
+  private LedgerStatus status(int node, Predicate<LedgerStatus> condition) {
+    var last = new AtomicReference<LedgerStatus>();
+    until(() -> condition.test(last.updateAndGet(before -> node(node).status())));
+    return last.get();
   }
 
   /** Commits the next detections. */
