@@ -68,6 +68,9 @@ class ClusterTest {
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
   private static final WatchSpec SPLIT = new WatchSpec("split", "leader@a AND leader@b", null);
 
+  /** A checker takes no new checkpoint until nobody has read the last for a while. */
+  private static final Duration OUTLASTS_A_LOAN = Duration.ofSeconds(4);
+
   private TestCluster cluster;
   private Debugger client;
 
@@ -151,13 +154,11 @@ class ClusterTest {
       Peer anyNode = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
       try (var peers = new Peers(outsider, anyNode, () -> cluster.addresses, null)) {
         Workspace workspace = new Workspace(root, "loan");
-        eventually(
-            "a checker lends",
-            () -> {
-              new Borrower(job -> cluster.addresses, peers).accept(Job.whole("loan"), workspace);
-              return workspace.hasCheckpoint();
-            });
-        assertThat(detectionsOnRestoring(workspace, "loan")).isEmpty();
+        // The lender may be the slower racer, or be lending an earlier checkpoint to the other.
+        for (int tries = 1; !borrowsPastTheDetection(peers, workspace, "loan"); tries++) {
+          assertThat(tries).as("loans from before the detection").isLessThan(3);
+          Thread.sleep(OUTLASTS_A_LOAN.toMillis());
+        }
         for (Address node : cluster.addresses) {
           assertThat(peers.at(node).pages(Job.whole("loan"), 1, 0)).isEmpty();
         }
@@ -165,6 +166,13 @@ class ClusterTest {
       app.clash(2);
       assertThat(app.nextDetection().detection().bindings()).containsEntry("k", "2");
     }
+  }
+
+  private boolean borrowsPastTheDetection(Peers peers, Workspace workspace, String run)
+      throws IOException {
+    workspace.erase();
+    new Borrower(job -> cluster.addresses, peers).accept(Job.whole(run), workspace);
+    return workspace.hasCheckpoint() && detectionsOnRestoring(workspace, run).isEmpty();
   }
 
   /** A checker that starts afresh would find the run's detections again. */
