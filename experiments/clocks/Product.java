@@ -1,10 +1,11 @@
 package io.cutwatch.benchmarks.checker;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.causality.Starts;
-import io.cutwatch.checker.index.LocalIndex;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 
@@ -12,7 +13,7 @@ import io.cutwatch.checker.scratch.Scratch;
 final class Product implements Way {
   private static final long MEMORY_BYTES = 256 << 20;
 
-  private final LocalIndex run;
+  private final RunIndex run;
   private final Cones cones;
   private final Handoffs handoffs;
   private final boolean useHandoffs;
@@ -21,7 +22,7 @@ final class Product implements Way {
 
   Product(Histories histories, PageFile scratch, boolean useHandoffs) {
     this.useHandoffs = useHandoffs;
-    run = new LocalIndex(histories::read, new Scratch(scratch, MEMORY_BYTES / 2), MEMORY_BYTES / 2);
+    run = new RunIndex(Base.START, histories::read, new Scratch(scratch, MEMORY_BYTES / 2), MEMORY_BYTES / 2);
     handoffs = new Handoffs(run);
     cones = handoffs.cones();
     starts = new Starts(cones);

@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * Races ways to check an {@code ALL} watch on a run from {@link Pulses}, in turn. All must give the
  * same answers. Arguments: the directory, the number of rounds after one to warm up, and entries
- * such as {@code single}, {@code token:SHARDS:HOP_MICROS} or {@code lane:SHARDS:HOP_MICROS}.
+ * such as {@code single} or {@code token:SHARDS:HOP_MICROS}.
  */
 public final class TokenRace {
   private final Recording recording;
@@ -44,7 +44,6 @@ public final class TokenRace {
     switch (words[0]) {
       case "single" -> new SingleChecker(track);
       case "token" -> new TokenRing(track, Integer.parseInt(words[1]));
-      case "lane" -> new Lane(track, Integer.parseInt(words[1]));
       default -> throw new IllegalArgumentException("no such entry: " + entry);
     }
     Track.Finish finish = track.run();

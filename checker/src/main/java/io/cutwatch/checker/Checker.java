@@ -5,10 +5,8 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
-import io.cutwatch.checker.index.LocalIndex;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.lane.LaneIndex;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
 import io.cutwatch.checker.match.NeedsSurvey;
@@ -48,39 +46,23 @@ public final class Checker {
   private long gapsVersion = -1;
 
   public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    this(indexAt(Base.START, source, file, memoryBytes), findings);
+    this(Base.START, source, file, memoryBytes, findings);
   }
 
-  private Checker(LocalIndex run, Findings findings) {
-    this(run, new Handoffs(run), findings);
-  }
-
-  private Checker(RunIndex run, Handoffs handoffs, Findings findings) {
-    this.run = run;
-    this.handoffs = handoffs;
+  private Checker(
+      Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
     this.findings = findings;
-    scratch = run.scratch();
-  }
-
-  private static LocalIndex indexAt(Base base, HistorySource source, PageFile file, long bytes) {
-    return new LocalIndex(base, source, new Scratch(file, bytes - bytes / 3), bytes / 3);
-  }
-
-  /**
-   * A checker that reads no history, but asks the run's {@link Indexer indexers}. Any call that
-   * needs an answer waits for it. Step it whenever a letter has come.
-   */
-  public static Checker lane(Post post, PageFile file, long memoryBytes, Findings findings) {
-    LaneIndex run = new LaneIndex(post, new Scratch(file, memoryBytes / 2), memoryBytes / 4);
-    return new Checker(run, run.handoffs(), findings);
+    scratch = new Scratch(file, memoryBytes - memoryBytes / 3);
+    run = new RunIndex(base, source, scratch, memoryBytes / 3);
+    handoffs = new Handoffs(run);
   }
 
   /** Makes a checker that reads no history before the base. */
   public static Checker at(
       Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    LocalIndex run = indexAt(base, source, file, memoryBytes);
-    run.takePreludes();
-    return new Checker(run, findings);
+    Checker checker = new Checker(base, source, file, memoryBytes, findings);
+    checker.run.takePreludes();
+    return checker;
   }
 
   /**
@@ -101,35 +83,28 @@ public final class Checker {
       PageFile file,
       long memoryBytes,
       Findings findings) {
-    LocalIndex run = indexAt(base, source, file, memoryBytes);
-    Checker checker = new Checker(run, findings).load(checkpoint);
-    run.takePreludes();
+    Checker checker = new Checker(base, source, file, memoryBytes, findings);
+    checker.load(checkpoint);
+    checker.run.takePreludes();
     return checker;
   }
 
-  /** As {@link #restore}, for a {@link #lane}. */
-  public static Checker restoreLane(
-      byte[] checkpoint, Post post, PageFile file, long memoryBytes, Findings findings) {
-    return lane(post, file, memoryBytes, findings).load(checkpoint);
-  }
-
-  private Checker load(byte[] checkpoint) {
+  private void load(byte[] checkpoint) {
     Loader in = new Loader(checkpoint);
     scratch.load(in);
     run.load(in);
     for (int left = in.nextInt(); left > 0; left--) {
       assign(Assignment.load(in)).load(in);
     }
-    return this;
   }
 
   /**
-   * So many bytes of a history are confirmed. Not for a lane.
+   * So many bytes of a history are confirmed.
    *
    * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
    */
   public void historyGrew(long history, long confirmedLength, long aliveMicros) {
-    ((LocalIndex) run).grew(history, confirmedLength, aliveMicros);
+    run.grew(history, confirmedLength, aliveMicros);
   }
 
   public void factsChanged(RunFacts facts) {
@@ -144,13 +119,6 @@ public final class Checker {
   /** Whether a loss does not count yet, because the stores may hold more of that history. */
   public boolean lacksLostHistory() {
     return run.lacksLostHistory();
-  }
-
-  /** By history, how many bytes it or its indexers have read. The map is the caller's. */
-  public Map<Long, Long> lengthsRead() {
-    Map<Long, Long> lengths = new LinkedHashMap<>();
-    run.all().forEach(timeline -> lengths.put(timeline.history(), timeline.supply().readBytes()));
-    return lengths;
   }
 
   public void addWatch(WatchSpec spec) {
@@ -194,17 +162,17 @@ public final class Checker {
     boolean more = run.read(busy, nowNanos);
     busy = false;
     for (WatchChecker watch : watches.values()) {
-      busy |= !run.isFinishing() && watch.step(nowNanos, run.ripeness());
+      busy |= watch.step(nowNanos, run.ripeness());
     }
     if (run.facts().finished() && !run.hasBacklog()) {
       watches.forEach(this::concludeIfSettled);
     }
-    return run.endStep() || busy || more;
+    return busy || more;
   }
 
-  /** Whether it has been through what the cluster had a moment ago. */
+  /** Whether it has been through all the history that it has been told of. */
   public boolean isLevel() {
-    return !busy && run.isLevel();
+    return !busy && !run.hasBacklog();
   }
 
   private void concludeIfSettled(String name, WatchChecker watch) {

@@ -88,23 +88,36 @@ class DamageTest {
     private final Recording recording;
     private final Judge judge;
     private final Set<List<Object>> found = new HashSet<>();
+    private final boolean onlyLate;
     private boolean anythingLost;
+
+    /** Nothing counts as missed until every share has had its turn. */
+    private boolean isLastShare;
 
     Trial(Scenario scenario, StampKind kind, RandomFaults faults) {
       this.scenario = scenario;
       this.kind = kind;
       recording = new Recording(scenario, kind, faults);
       judge = new Judge(scenario);
-      anythingLost = !faults.kinds().equals(LATENESS);
+      onlyLate = faults.kinds().equals(LATENESS);
     }
 
     void run(long seed) {
+      int shares = seed % 5 == 0 ? 2 : 1;
+      for (int share = 0; share < shares; share++) {
+        run(seed, new Host.Share(share, shares));
+      }
+    }
+
+    private void run(long seed, Host.Share share) {
+      anythingLost = !onlyLate;
+      isLastShare = share.index() == share.of() - 1;
       Consumer<Detection> judging = this::detected;
       Host host =
           new Host(
               Seeds.random(seed),
               recording,
-              new Host.Share(0, 1),
+              share,
               judging.andThen(Runs.verifying(scenario, recording)));
       host.onConclusion(this::concluded);
       List<RunFacts> facts = Runs.facts(recording);
@@ -159,7 +172,7 @@ class DamageTest {
 
     private Stream<Match> missed(String watch) {
       return judge.answer(watch).matches().stream()
-          .filter(match -> !found.contains(List.of(watch, match.instance())));
+          .filter(match -> isLastShare && !found.contains(List.of(watch, match.instance())));
     }
 
     /** No fault is in the past of a start. A watch on wall times needs the ends too. */

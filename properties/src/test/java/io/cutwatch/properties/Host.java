@@ -28,8 +28,7 @@ import java.util.function.Function;
 
 /**
  * An awkward but lawful host for one checker. Bytes, facts and watches come in any order and at any
- * boundary, memory is small, room for findings comes and goes, and the checker crashes. Some
- * checkers are lanes, among awkward {@link Indexers}.
+ * boundary, memory is small, room for findings comes and goes, and the checker crashes.
  */
 final class Host implements Findings {
   /** Turns a checker that never goes idle into a failure. */
@@ -37,18 +36,12 @@ final class Host implements Findings {
 
   private static final long[] MEMORY_BYTES = {1 << 16, 1 << 20, 64 << 20};
 
-  /** {@code -Dspread=1} makes every checker a lane. */
-  private static final int SPREAD_ONE_IN = Integer.getInteger("spread", 3);
-
   /** Which slice of every watch's instances this checker takes. */
   record Share(int index, int of) {}
 
   private final Random random;
   private final Recording recording;
   private final Share share;
-
-  /** Null unless the checker is a lane. */
-  private final Indexers indexers;
 
   private final Consumer<Detection> detections;
   private final Map<Long, Integer> confirmed = new LinkedHashMap<>();
@@ -72,16 +65,10 @@ final class Host implements Findings {
     this.recording = recording;
     this.share = share;
     this.detections = detections;
-    indexers = random.nextInt(SPREAD_ONE_IN) == 0 ? new Indexers(random, recording) : null;
     checker = start(null);
   }
 
   private Checker start(byte[] checkpoint) {
-    if (indexers != null) {
-      return checkpoint == null
-          ? Checker.lane(indexers, scratch, memoryBytes(), this)
-          : Checker.restoreLane(checkpoint, indexers, scratch, memoryBytes(), this);
-    }
     return checkpoint == null
         ? new Checker(this::read, scratch, memoryBytes(), this)
         : Checker.restore(checkpoint, this::read, scratch, memoryBytes(), this);
@@ -128,11 +115,8 @@ final class Host implements Findings {
   /** Steps until the checker has stayed idle for a while. */
   void settle() {
     int idle = 0;
-    for (int steps = 0; idle < (indexers == null ? 30 : Indexers.STEPS_TO_MEND); steps++) {
+    for (int steps = 0; idle < 30; steps++) {
       assertThat(steps).as("steps without going idle").isLessThan(MAX_STEPS);
-      if (indexers != null) {
-        indexers.calm(steps >= 10);
-      }
       idle = step() || !checker.isLevel() ? 0 : idle + 1;
       if (steps < 10 && random.nextInt(40) == 0) {
         upset();
@@ -165,11 +149,10 @@ final class Host implements Findings {
     checker.storesHold(stored);
   }
 
-  /** Whether the checker has been told of every byte; for a lane, each indexer of its own. */
+  /** Whether the checker has been told of every byte. */
   boolean hasEverything() {
     return recording.histories().stream()
-            .allMatch(history -> confirmed.getOrDefault(history.id(), 0) == history.bytes().length)
-        && (indexers == null || indexers.haveAllThatGrew());
+        .allMatch(history -> confirmed.getOrDefault(history.id(), 0) == history.bytes().length);
   }
 
   /** The conclusion for the latest facts, or null. */
@@ -210,11 +193,7 @@ final class Host implements Findings {
   }
 
   private void announce(long history, int length) {
-    if (indexers != null) {
-      indexers.grew(history, length);
-    } else {
-      checker.historyGrew(history, length, recording.history(history).aliveMicros(length));
-    }
+    checker.historyGrew(history, length, recording.history(history).aliveMicros(length));
   }
 
   private void addWatch(WatchSpec spec) {
@@ -223,7 +202,7 @@ final class Host implements Findings {
   }
 
   private boolean step() {
-    nowNanos = indexers == null ? nowNanos + 10_000_000 : indexers.tick();
+    nowNanos += 10_000_000;
     if (!watches.isEmpty() && random.nextInt(20) == 0) {
       assertThat(checker.progress(watches.get(0).name()).lagBytes()).isNotNegative();
     }

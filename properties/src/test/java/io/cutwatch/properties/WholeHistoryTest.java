@@ -146,7 +146,7 @@ class WholeHistoryTest {
 
     void run() {
       Consumer<Detection> judging = this::detected;
-      int shares = random.nextInt(4) == 0 ? 3 : 1;
+      int shares = random.nextInt(3) == 0 ? 2 + random.nextInt(2) : 1;
       for (int share = 0; share < shares; share++) {
         boolean last = share == shares - 1;
         host =

@@ -85,8 +85,8 @@ public final class Store {
     return new Undecided(first -> open(link, first));
   }
 
-  /** As {@link #accept}, once the first message has come. Null if it has closed the link. */
-  Link.@Nullable Handler open(Link link, Message first) {
+  /** Deals with the first message. Null if it has closed the link. */
+  private Link.@Nullable Handler open(Link link, Message first) {
     HostViews current = views;
     if (current == null) {
       link.close();

@@ -5,10 +5,7 @@ import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.HostControl;
-import io.cutwatch.wire.Link;
-import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Transport;
-import io.cutwatch.wire.Undecided;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +28,6 @@ public final class StoreServer implements AutoCloseable {
   private final Store store;
   private final Address address;
   private volatile @Nullable Throwable failure;
-  private volatile @Nullable BiFunction<Link, Message.Correspond, Link.Handler> correspondents;
 
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
       throws IOException {
@@ -41,7 +36,7 @@ public final class StoreServer implements AutoCloseable {
     try {
       var world = new Store.Environment(Clock.SYSTEM, disk, transport, this::newWorker, transport);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
-      address = transport.listen(config.listen(), this::accept);
+      address = transport.listen(config.listen(), store::accept);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -57,22 +52,6 @@ public final class StoreServer implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the store in " + config.directory(), e);
     }
-  }
-
-  /** Links that open with {@link Message.Correspond} only share the store's port. */
-  public void divertCorrespondents(BiFunction<Link, Message.Correspond, Link.Handler> to) {
-    correspondents = to;
-  }
-
-  private Link.Handler accept(Link link) {
-    return new Undecided(first -> open(link, first));
-  }
-
-  private Link.@Nullable Handler open(Link link, Message first) {
-    var diversion = correspondents;
-    return diversion != null && first instanceof Message.Correspond opening
-        ? diversion.apply(link, opening)
-        : store.open(link, first);
   }
 
   private Worker newWorker(String name) {

@@ -11,8 +11,6 @@ import java.util.List;
  *   store:  Welcome, then View, Mirroring, Holdings, Reply
  * follower: Follow, then Follow, Fetch
  *   store:  Welcome, then Declare, Holdings, Fetched
- * lane:     Correspond, then Letter
- *   node:   Welcome, then Letter
  * </pre>
  *
  * <p>A link names a history by its <em>slot</em>: the number of histories declared on it before.
@@ -70,12 +68,6 @@ public sealed interface Message {
 
   /** A shipper's account of its spools. */
   record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes) implements Message {}
-
-  /** Opens a lane's link to a run's indexer. Nothing more is sent until the {@link Welcome}. */
-  record Correspond(String run) implements Message {}
-
-  /** From a lane to an indexer, or back. Only the checker knows what it means. */
-  record Letter(byte[] bytes) implements Message {}
 
   /**
    * Bytes of a history, perhaps none.

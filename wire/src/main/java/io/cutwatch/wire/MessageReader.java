@@ -5,7 +5,6 @@ import io.cutwatch.wire.ClusterView.RunState;
 
 /** Decodes what {@link MessageWriter} encodes. */
 public final class MessageReader {
-  private static final MessageType[] TYPES = MessageType.values();
   private static final RunState[] RUN_STATES = RunState.values();
   private static final long MAX_HISTORY_ID = (1L << 48) - 1;
   private static final int MAX_PORT = 65_535;
@@ -28,8 +27,17 @@ public final class MessageReader {
     return message;
   }
 
+  private MessageType type() {
+    int number = in.upTo(Integer.MAX_VALUE);
+    MessageType type = MessageType.numbered(number);
+    if (type == null) {
+      throw new MalformedException("no message has the type " + number);
+    }
+    return type;
+  }
+
   private Message message() {
-    return switch (TYPES[in.upTo(TYPES.length - 1)]) {
+    return switch (type()) {
       case SHIP -> new Message.Ship(versioned().text());
       case FOLLOW ->
           new Message.Follow(
@@ -57,8 +65,6 @@ public final class MessageReader {
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case REPLY -> new Message.Reply(in.number(), in.text());
-      case CORRESPOND -> new Message.Correspond(versioned().text());
-      case LETTER -> new Message.Letter(in.bytes());
       case SPOOL_USE -> new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length());
     };
   }

@@ -1,23 +1,40 @@
 package io.cutwatch.wire;
 
-/** A frame's first field is the position of its type here, so add new types at the end. */
+import org.jspecify.annotations.Nullable;
+
+/** A frame's first field is the number of its type. A number never changes, nor is it reused. */
 enum MessageType {
-  SHIP,
-  FOLLOW,
-  WELCOME,
-  VIEW,
-  DECLARE,
-  APPEND,
-  HOLDINGS,
-  FETCH,
-  FETCHED,
-  REGISTER,
-  RETIRE,
-  LIST_HISTORIES,
-  REPORT_LOSS,
-  REPLY,
-  SPOOL_USE,
-  CORRESPOND,
-  LETTER,
-  MIRRORING
+  SHIP(0),
+  FOLLOW(1),
+  WELCOME(2),
+  VIEW(3),
+  DECLARE(4),
+  APPEND(5),
+  HOLDINGS(6),
+  FETCH(7),
+  FETCHED(8),
+  REGISTER(9),
+  RETIRE(10),
+  LIST_HISTORIES(11),
+  REPORT_LOSS(12),
+  REPLY(13),
+  SPOOL_USE(14),
+  MIRRORING(17);
+
+  private static final MessageType[] ALL = values();
+
+  final int number;
+
+  MessageType(int number) {
+    this.number = number;
+  }
+
+  static @Nullable MessageType numbered(int number) {
+    for (MessageType type : ALL) {
+      if (type.number == number) {
+        return type;
+      }
+    }
+    return null;
+  }
 }

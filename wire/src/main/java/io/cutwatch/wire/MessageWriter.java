@@ -27,10 +27,6 @@ public final class MessageWriter {
   private void message(Message message) {
     if (message instanceof Message.Append m) {
       pieces(MessageType.APPEND, m.pieces());
-    } else if (message instanceof Message.Letter m) {
-      type(MessageType.LETTER).bytes(m.bytes());
-    } else if (message instanceof Message.Correspond m) {
-      type(MessageType.CORRESPOND).number(VERSION).text(m.run());
     } else if (message instanceof Message.Holdings m) {
       type(MessageType.HOLDINGS).list(m.holdings(), this::holding);
     } else if (message instanceof Message.Fetch m) {
@@ -107,7 +103,7 @@ public final class MessageWriter {
   }
 
   private Encoder type(MessageType type) {
-    return out.number(type.ordinal());
+    return out.number(type.number);
   }
 
   private Encoder slot(int slot) {

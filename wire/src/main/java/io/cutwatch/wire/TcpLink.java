@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleState;
@@ -12,7 +11,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,27 +67,6 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     ByteBuf frame = to.alloc().ioBuffer(Integer.BYTES + length);
     to.writeAndFlush(
         frame.writeInt(length).writeBytes(encoder.array(), 0, length), to.voidPromise());
-  }
-
-  /** Runs a task on the thread of a link that was accepted, unless it has closed by then. */
-  void onItsThread(Runnable task) {
-    EventLoop loop = Objects.requireNonNull(channel).eventLoop();
-    if (!loop.isShuttingDown()) {
-      loop.execute(
-          () -> {
-            if (!closed) {
-              task.run();
-            }
-          });
-    }
-  }
-
-  /** Gives up the channel, which stays open. */
-  Channel release() {
-    Channel released = Objects.requireNonNull(channel);
-    closed = true;
-    channel = null;
-    return released;
   }
 
   boolean isClosed() {

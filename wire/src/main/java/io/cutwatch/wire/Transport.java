@@ -8,7 +8,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -60,16 +59,10 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private int handshakes;
 
   public Transport(String threadName, @Nullable Credential credential) {
-    this(
-        threadName,
-        credential,
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory()));
-  }
-
-  Transport(String threadName, @Nullable Credential credential, EventLoopGroup group) {
     this.credential = credential;
-    this.group = group;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
     loop = group.next();
     lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-lookup", true));
     handshakeWork =
@@ -105,35 +98,6 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     }
     return new Address(
         address.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
-  }
-
-  /**
-   * Takes over a link that another transport has accepted, while the far end waits for an answer.
-   * Any thread may call it. The link is then of no use, and {@code accept} gets a new one. If it
-   * has closed, nothing happens.
-   */
-  public void adopt(Link accepted, Function<Link, Link.Handler> accept) {
-    TcpLink old = (TcpLink) accepted;
-    old.onItsThread(() -> move(old, accept));
-  }
-
-  private void move(TcpLink old, Function<Link, Link.Handler> accept) {
-    Channel channel = old.release();
-    // Its timers belong to the old thread.
-    channel.pipeline().remove(IdleStateHandler.class);
-    ChannelFutureListener moved =
-        registered -> {
-          if (registered.isSuccess()) {
-            TcpLink link = new TcpLink(encoder);
-            channel.pipeline().addFirst(idleTimers()).replace(old, null, link);
-            link.attach(channel, accept.apply(link));
-          }
-        };
-    channel.deregister().addListener(done -> loop.register(channel).addListener(moved));
-  }
-
-  private static IdleStateHandler idleTimers() {
-    return new IdleStateHandler(SILENCE_MILLIS, PULSE_MILLIS, 0, MILLISECONDS);
   }
 
   /** Call it on the transport's thread. */
@@ -183,7 +147,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private void configure(Channel channel, TcpLink link, boolean client) {
     channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
     channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 1 << 18));
-    channel.pipeline().addLast(idleTimers());
+    channel.pipeline().addLast(new IdleStateHandler(SILENCE_MILLIS, PULSE_MILLIS, 0, MILLISECONDS));
     if (credential != null) {
       SSLEngine engine = credential.sslContext().createSSLEngine();
       engine.setUseClientMode(client);

@@ -45,8 +45,6 @@ class MessageCodecTest {
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
           new Message.Request(
               5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
-          new Message.Correspond("a"),
-          new Message.Letter(new byte[] {1, 2}),
           new Message.Reply(5, "no majority"),
           new Message.SpoolUse(600, 1L << 33, 12));
 

@@ -10,7 +10,7 @@ import io.cutwatch.checker.index.Timeline;
  * A guess at why a flag rose: because of the last message received, which was sent because of its
  * sender's last, and so on.
  */
-public final class Chains {
+final class Chains {
   /** How many records to look through at each hop. The second is often a busy go-between. */
   private static final int[] WINDOWS = {8, 2048, 64, 64};
 
@@ -26,7 +26,7 @@ public final class Chains {
     for (int i = 0; i < WINDOWS.length && Heard.time(heard) > least; i++) {
       Timeline timeline = run.numbered(Heard.timeline(heard));
       heard = hop(timeline, Heard.time(heard), target.number(), least, WINDOWS[i]);
-      if (arrives(heard, target.number(), least)) {
+      if (Heard.timeline(heard) == target.number() && Heard.time(heard) >= least) {
         return Heard.time(heard);
       }
     }
@@ -37,7 +37,7 @@ public final class Chains {
    * What the timeline had heard from the target by this time, if that is recent and enough; or else
    * the last thing that it had heard; or else 0.
    */
-  public static long hop(Timeline timeline, long at, int target, long least, int window) {
+  private static long hop(Timeline timeline, long at, int target, long least, int window) {
     if (at > timeline.known()) {
       return 0;
     }
@@ -57,10 +57,5 @@ public final class Chains {
       }
       block = blocks.get(block.number() - 1);
     }
-  }
-
-  /** Whether a {@link Heard} word that a hop gave ends the chain. */
-  public static boolean arrives(long heard, int target, long least) {
-    return Heard.timeline(heard) == target && Heard.time(heard) >= least;
   }
 }

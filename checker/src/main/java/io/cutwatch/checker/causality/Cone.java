@@ -1,7 +1,13 @@
 package io.cutwatch.checker.causality;
 
+import io.cutwatch.checker.index.Block;
+import io.cutwatch.checker.index.Blocks;
+import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -9,56 +15,289 @@ import org.jspecify.annotations.Nullable;
 /**
  * The causal past of some points: the join of their vector clocks, completed only as far as the
  * questions need. Causes that came by a damaged stamp are not seen here: see {@link HiddenCauses}.
+ *
+ * <p>It scans what each process had heard, newest first, and never below the time in question,
+ * since a cause has a lower Lamport time than its effect. No record is scanned twice, and none
+ * behind a summary at all. With {@code direct} stamps every sender is scanned in turn; with {@code
+ * vector} stamps a point's own history already has its whole clock.
  */
-public interface Cone {
-  void clear();
+public final class Cone {
+  /**
+   * How many records of one process are scanned before a newer stretch gets its turn. Short turns
+   * find a near cause soonest; but each costs several cache misses, so they grow as a search goes.
+   */
+  private static final int FIRST_TURN_RECORDS = 32;
+
+  private static final int MAX_GROWING_TURNS = 256;
+  private static final int TURN_EFFORT = 50;
+
+  private static final int MAX_WITNESSES = 8;
+
+  private final RunIndex run;
+  private final Frontier frontier;
+  private final long[] witnesses = new long[MAX_WITNESSES];
+  private final LongConsumer following = this::follow;
+  private final LongConsumer noting = this::note;
+  private final Stretches unscanned = new Stretches();
+
+  /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
+  private long[] reached = {};
+
+  private long[] queued = {};
+  private int[] touched = {};
+  private int touchedCount;
+
+  /** Those that the cone reaches further into than has been read. */
+  private final List<Timeline> dangling = new ArrayList<>();
+
+  private long danglingVersion;
+  private long newestPoint;
+
+  private int turns;
+
+  /** Anything before this time may be in the cone, by way of records that a spool dropped. */
+  private long droppedBefore;
+
+  private @Nullable Timeline awaited;
+  private @Nullable LongConsumer explorer;
+
+  public Cone(RunIndex run) {
+    this.run = run;
+    frontier = run.frontier();
+  }
+
+  public void clear() {
+    for (int i = 0; i < touchedCount; i++) {
+      reached[touched[i]] = 0;
+      queued[touched[i]] = 0;
+    }
+    touchedCount = 0;
+    unscanned.clear();
+    dangling.clear();
+    newestPoint = 0;
+    turns = 0;
+    droppedBefore = 0;
+  }
 
   /** Whether clearing it and adding the latest points again would free much memory. */
-  boolean isCluttered();
+  public boolean isCluttered() {
+    return unscanned.size() > 4 * reached.length + 1024;
+  }
 
   /** Adds a point, which must have been read, with its past. */
-  void add(Timeline timeline, long time);
+  public void add(Timeline timeline, long time) {
+    refresh();
+    if (time > newestPoint) {
+      newestPoint = time;
+      turns = 0;
+    }
+    reach(timeline.number(), time);
+    enqueue(timeline.number(), time);
+  }
 
   /** Whether the records read so far put this time of the timeline in the cone. */
-  boolean reaches(Timeline timeline, long time);
-
-  /** As {@link #reaches}, but says NO only if no missing record could change that. */
-  Answer contains(Timeline timeline, long time);
+  public boolean reaches(Timeline timeline, long time) {
+    refresh();
+    int target = timeline.number();
+    if (reached[target] < time && time <= frontier.lastHeard(target)) {
+      search(target, time);
+    }
+    return reached[target] >= time;
+  }
 
   /**
    * Scans a little more, newest first, with no question in mind. Tells {@code found} of each {@link
-   * Heard point} that moves the cone further along its timeline. False if nothing was left to scan,
-   * or if this kind of cone cannot do that cheaply.
+   * Heard point} that moves the cone further along its timeline. False if nothing was left to scan.
    */
-  default boolean explore(LongConsumer found) {
-    return false;
+  public boolean explore(LongConsumer found) {
+    refresh();
+    if (unscanned.topNewest() == 0) {
+      return false;
+    }
+    explorer = found;
+    scanNewest(0);
+    explorer = null;
+    return true;
   }
 
-  /** Looks again for records that had not arrived, though it has not been told that they have. */
-  default void retryMissing() {}
-
-  /** Whether it has a use for {@link #startSearch}. */
-  default boolean searchesInRounds() {
-    return false;
+  private void search(int target, long time) {
+    int witnessCount = -1;
+    while (reached[target] < time && unscanned.topNewest() > time) {
+      witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
+      scanNewest(time);
+      for (int i = 0; i < witnessCount; i++) {
+        if (reached[Heard.timeline(witnesses[i])] >= Heard.time(witnesses[i])) {
+          follow(target, frontier.lastHeard(target));
+        }
+      }
+    }
   }
 
   /**
-   * Starts a little searching above this time, which other cones can do meanwhile too. False if
-   * nothing is left there.
+   * A process that fell silent long ago is hard to find by going back. Whoever heard its last word
+   * is easy to find, unless that one fell silent too, and so on.
    */
-  default boolean startSearch(long floor) {
-    return false;
+  private int findWitnesses(int target) {
+    int count = 0;
+    long witness = frontier.lastHearer(target);
+    while (count < MAX_WITNESSES && Heard.time(witness) <= newestPoint) {
+      int hearer = Heard.timeline(witness);
+      if (!run.numbered(hearer).isDirect()) {
+        break;
+      }
+      witnesses[count++] = witness;
+      if (frontier.lastHeard(hearer) < Heard.time(witness)) {
+        break;
+      }
+      witness = frontier.lastHearer(hearer);
+    }
+    return count;
   }
 
-  /** Call after {@link #startSearch}, before anything else. */
-  default void endSearch() {}
+  /** As {@link #reaches}, but says NO only if no missing record could change that. */
+  public Answer contains(Timeline timeline, long time) {
+    if (reaches(timeline, time)) {
+      return Answer.YES;
+    }
+    if (newestPoint <= run.wholeThrough()) {
+      return Answer.NO;
+    }
+    scanAbove(time);
+    return missingAbove(time);
+  }
+
+  /** Whatever a missing record refers to is older than the record. */
+  private Answer missingAbove(long time) {
+    Answer answer = droppedBefore > time ? Answer.LOST : Answer.NO;
+    for (int i = 0; i < dangling.size() && answer != Answer.LOST; i++) {
+      Timeline timeline = dangling.get(i);
+      if (reached[timeline.number()] > time) {
+        answer = timeline.isSpent() ? Answer.LOST : Answer.LATE;
+        awaited = timeline;
+      }
+    }
+    return answer;
+  }
 
   /** The history that the last LATE was waiting for. */
-  @Nullable Timeline awaited();
+  public @Nullable Timeline awaited() {
+    return awaited;
+  }
 
   /** The latest time of the timeline that has been found in the cone so far. */
-  long reached(Timeline timeline);
+  public long reached(Timeline timeline) {
+    refresh();
+    return reached[timeline.number()];
+  }
 
   /** Finds all of the cone that can be found, and returns the timelines that it touches. */
-  List<Timeline> complete();
+  public List<Timeline> complete() {
+    refresh();
+    scanAbove(0);
+    return Arrays.stream(touched, 0, touchedCount).mapToObj(run::numbered).toList();
+  }
+
+  private void scanAbove(long time) {
+    while (unscanned.topNewest() > time) {
+      scanNewest(time);
+    }
+  }
+
+  /** Catches up with what has been read since the last question. */
+  private void refresh() {
+    int timelines = run.all().size();
+    if (timelines > reached.length) {
+      reached = Arrays.copyOf(reached, timelines);
+      queued = Arrays.copyOf(queued, timelines);
+      touched = Arrays.copyOf(touched, timelines);
+    }
+    if (danglingVersion != run.version()) {
+      danglingVersion = run.version();
+      dangling.forEach(timeline -> enqueue(timeline.number(), reached[timeline.number()]));
+      dangling.removeIf(timeline -> reached[timeline.number()] <= timeline.known());
+    }
+  }
+
+  private void reach(int timeline, long time) {
+    if (time > reached[timeline]) {
+      if (reached[timeline] == 0) {
+        touched[touchedCount++] = timeline;
+      }
+      reached[timeline] = time;
+      if (explorer != null) {
+        explorer.accept(Heard.of(timeline, time));
+      }
+    }
+  }
+
+  private void note(long heard) {
+    reach(Heard.timeline(heard), Heard.time(heard));
+  }
+
+  private void follow(long heard) {
+    follow(Heard.timeline(heard), Heard.time(heard));
+  }
+
+  private void follow(int sender, long time) {
+    long before = reached[sender];
+    if (time > before) {
+      reach(sender, time);
+      if (time > frontier.known(sender) && before <= frontier.known(sender)) {
+        dangling.add(run.numbered(sender));
+      }
+      enqueue(sender, time);
+    }
+  }
+
+  private void enqueue(int timeline, long time) {
+    long newest = Math.min(time, frontier.known(timeline));
+    if (newest > queued[timeline]) {
+      unscanned.add(timeline, queued[timeline], newest);
+      queued[timeline] = newest;
+    }
+  }
+
+  /** Scans the newest stretch for one turn, stopping at the time in question. */
+  private void scanNewest(long floor) {
+    Timeline timeline = run.numbered(unscanned.topTimeline());
+    long after = unscanned.topAfter();
+    long newest = unscanned.topNewest();
+    unscanned.removeTop();
+    turns = Math.min(turns + 1, MAX_GROWING_TURNS);
+    run.effort().spend(TURN_EFFORT + turns);
+    boolean direct = timeline.isDirect();
+    if (direct && newest > run.wholeThrough()) {
+      droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
+    }
+    Blocks blocks = timeline.blocks();
+    Block block = blocks.at(newest);
+    int left = FIRST_TURN_RECORDS + 8 * turns;
+    long previous = 0;
+    for (int end = block.heardThrough(newest); ; end = block.heardCount()) {
+      for (int i = end - 1; i >= 0; i--) {
+        long at = block.heardAt(i);
+        if (at <= after) {
+          return;
+        }
+        // The entries of one vector clock share a time, and a turn cannot end among them.
+        if ((left-- <= 0 || at <= floor) && at != previous) {
+          unscanned.add(timeline.number(), after, at);
+          return;
+        }
+        previous = at;
+        if (direct) {
+          follow(block.heard(i));
+        } else {
+          note(block.heard(i));
+        }
+      }
+      if (block.startTime() < after) {
+        return;
+      }
+      if (blocks.readSummary(block, direct ? following : noting)) {
+        return;
+      }
+      block = blocks.get(block.number() - 1);
+    }
+  }
 }

@@ -3,9 +3,6 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Quick ways to show that one point follows another, for the commonest question: whether a key's
@@ -17,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Handoffs {
   private static final int ANSWER_BITS = 14;
 
-  private final @Nullable Chains chains;
-  private final @Nullable Consumer<Forecast> forecaster;
+  private final Chains chains;
   private final Cones cones;
 
   /** The last point that needed a search. Going on with that is cheaper than guessing again. */
@@ -27,18 +23,9 @@ public final class Handoffs {
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
-  /** For an index that has every history. */
   public Handoffs(RunIndex run) {
     chains = new Chains(run);
-    cones = new Cones(() -> new IndexedCone(run), Cones.KEPT);
-    forecaster = null;
-  }
-
-  /** For a lane, where a chain takes as many round trips as a search, unless it is foreseen. */
-  public Handoffs(Cones cones, Consumer<Forecast> forecaster) {
-    chains = null;
-    this.cones = cones;
-    this.forecaster = forecaster;
+    cones = new Cones(run);
   }
 
   /** Where it searches when the quick ways fail. A run's watches share these too. */
@@ -51,12 +38,12 @@ public final class Handoffs {
     if (from == target || least >= time) {
       return from == target && least <= time;
     }
-    if (least == 0 || earlierAnswer(from, time, target, least) > 0) {
+    if (least == 0 || wasShownEarlier(from, time, target, least)) {
       return true;
     }
     long point = Heard.of(from.number(), time);
     boolean guess = from.isDirect() && point != searched;
-    long found = guess && chains != null ? chains.follow(from, time, target, least) : 0;
+    long found = guess ? chains.follow(from, time, target, least) : 0;
     if (found == 0) {
       searched = point;
       Cone past = cones.of(from, time);
@@ -69,34 +56,19 @@ public final class Handoffs {
     return true;
   }
 
-  /** Whether it pays to {@link #foresee} questions, many at a time. */
-  public boolean needsNotice() {
-    return forecaster != null;
-  }
-
-  /** Has it worked out by the next step. */
-  public void foresee(Forecast forecast) {
-    for (Forecast.Handoff each : forecast.handoffs()) {
-      each.show(earlierAnswer(each.riser(), each.rise(), each.holder(), each.end()));
-    }
-    Objects.requireNonNull(forecaster).accept(forecast);
-  }
-
   /** The point has this time of the target in its past. */
-  public void learn(Timeline from, long time, Timeline target, long found) {
+  private void learn(Timeline from, long time, Timeline target, long found) {
     int slot = slot(from, target);
     answers[slot] = Heard.of(from.number(), time);
     answers[slot + 1] = Heard.of(target.number(), found);
   }
 
-  private long earlierAnswer(Timeline from, long time, Timeline target, long least) {
+  private boolean wasShownEarlier(Timeline from, long time, Timeline target, long least) {
     int slot = slot(from, target);
-    boolean covers =
-        Heard.timeline(answers[slot]) == from.number()
-            && Heard.time(answers[slot]) <= time
-            && Heard.timeline(answers[slot + 1]) == target.number()
-            && Heard.time(answers[slot + 1]) >= least;
-    return covers ? Heard.time(answers[slot + 1]) : 0;
+    return Heard.timeline(answers[slot]) == from.number()
+        && Heard.time(answers[slot]) <= time
+        && Heard.timeline(answers[slot + 1]) == target.number()
+        && Heard.time(answers[slot + 1]) >= least;
   }
 
   private static int slot(Timeline from, Timeline target) {

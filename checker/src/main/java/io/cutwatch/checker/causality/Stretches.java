@@ -3,35 +3,35 @@ package io.cutwatch.checker.causality;
 import java.util.Arrays;
 
 /** A heap of stretches of history that are yet to be scanned, the newest on top. */
-public final class Stretches {
+final class Stretches {
   private long[] newest = new long[16];
   private long[] after = new long[16];
   private int[] timelines = new int[16];
   private int size;
 
-  public int size() {
+  int size() {
     return size;
   }
 
-  public void clear() {
+  void clear() {
     size = 0;
   }
 
   /** The top stretch's latest time, or 0 if there is none. */
-  public long topNewest() {
+  long topNewest() {
     return size == 0 ? 0 : newest[0];
   }
 
   /** The time that the top stretch follows. */
-  public long topAfter() {
+  long topAfter() {
     return after[0];
   }
 
-  public int topTimeline() {
+  int topTimeline() {
     return timelines[0];
   }
 
-  public void add(int timeline, long afterTime, long newestTime) {
+  void add(int timeline, long afterTime, long newestTime) {
     if (size == newest.length) {
       newest = Arrays.copyOf(newest, 2 * size);
       after = Arrays.copyOf(after, 2 * size);
@@ -46,7 +46,7 @@ public final class Stretches {
     timelines[at] = timeline;
   }
 
-  public void removeTop() {
+  void removeTop() {
     int last = --size;
     int at = 0;
     for (int child = 1; child < last; child = 2 * at + 1) {

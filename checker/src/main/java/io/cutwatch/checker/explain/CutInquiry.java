@@ -1,7 +1,6 @@
 package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.explain.Receives.Hop;
-import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -114,7 +113,7 @@ public final class CutInquiry extends Inquiry {
         return add(entry, entry.open() ? Holding.OPEN : timeline.timeAfter(entry.until() - 1));
       }
       if (cursor == null) {
-        cursor = new BlockCursor(timeline, entry.until() - 1);
+        cursor = new EventCursor(timeline, entry.until() - 1);
       }
       run.effort().spend(8L * EVENTS_PER_TURN);
       for (int i = 0; i < EVENTS_PER_TURN; i++, cursor.skip()) {

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.explain;
 
-import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Timeline;
@@ -33,7 +32,7 @@ final class Events {
   /** Those from one position to another, both included. */
   List<Event> between(Timeline timeline, long first, long last) {
     List<Event> events = new ArrayList<>();
-    var cursor = new BlockCursor(timeline, Math.max(0, first - 1));
+    var cursor = new EventCursor(timeline, Math.max(0, first - 1));
     for (; cursor.hasNext() && timeline.positionAt(cursor.time()) <= last; cursor.skip()) {
       long time = cursor.time();
       events.add(

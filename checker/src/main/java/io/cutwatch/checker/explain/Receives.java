@@ -28,7 +28,20 @@ final class Receives {
   void forEach(Timeline receiver, long after, long through, LongConsumer action) {
     run.effort().spend(SCAN_EFFORT);
     LongConsumer counted = action.andThen(heard -> run.effort().spend(2));
-    receiver.blocks().scanBack(after, through, after, Integer.MAX_VALUE, counted);
+    Blocks blocks = receiver.blocks();
+    Block block = blocks.at(through);
+    for (int end = block.heardThrough(through); ; end = block.heardCount()) {
+      for (int i = end - 1; i >= 0; i--) {
+        if (block.heardAt(i) <= after) {
+          return;
+        }
+        counted.accept(block.heard(i));
+      }
+      if (block.startTime() < after || blocks.readSummary(block, counted)) {
+        return;
+      }
+      block = blocks.get(block.number() - 1);
+    }
   }
 
   /** The first record that has this time of the sender or a later one. One must exist by then. */

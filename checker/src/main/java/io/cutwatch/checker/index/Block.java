@@ -79,20 +79,14 @@ public final class Block {
   }
 
   void addEvent(int type, int flag, HistoryDecoder record, long wallBefore) {
-    long detail = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
-    addEvent(type, flag, record.time(), record.wall(), detail, record.text());
-  }
-
-  /** The text counts only as the key of a keyed flag whose detail says so. */
-  void addEvent(int type, int flag, long time, long wall, long detail, String text) {
     makeRoom(EVENT_WORDS);
     int at = wordOf(eventCount);
-    words[at] = time;
-    words[at + WALL] = wall;
+    words[at] = record.time();
+    words[at + WALL] = record.wall();
     words[at + KIND] = (long) flag << TYPE_BITS | type;
-    words[at + DETAIL] = detail;
-    if (FlagNames.isKeyed(flag) && detail == HistoryDecoder.TEXT_KEY) {
-      keys = with(keys, text);
+    words[at + DETAIL] = type == HistoryFormat.RESTART ? wallBefore : record.keyNumber();
+    if (FlagNames.isKeyed(flag) && record.keyNumber() == HistoryDecoder.TEXT_KEY) {
+      keys = with(keys, record.text());
     }
     if (nextNote != null) {
       notes = with(notes, nextNote);
@@ -148,7 +142,7 @@ public final class Block {
     return usedWords() > WORDS - EVENT_WORDS && nextNote == null;
   }
 
-  public long bytes() {
+  long bytes() {
     return OWN_BYTES + (long) words.length * Long.BYTES + textBytes;
   }
 
@@ -164,16 +158,6 @@ public final class Block {
 
   boolean isEvicted() {
     return evicted;
-  }
-
-  /** How many events earlier blocks hold. */
-  public long startPosition() {
-    return start.position();
-  }
-
-  /** Later blocks hold no record up to this time. */
-  public long endTime() {
-    return endTime;
   }
 
   public long number() {
@@ -234,7 +218,7 @@ public final class Block {
     return 0;
   }
 
-  public int eventCount() {
+  int eventCount() {
     return eventCount;
   }
 

@@ -11,10 +11,6 @@ import io.cutwatch.probe.internal.HistoryFormat;
 public final class Breaks {
   public static final long NEVER = Long.MAX_VALUE;
 
-  static final int LISTS = 3;
-
-  private static final int MAX_SENT_AT_ONCE = 10_000;
-
   private final Scratch scratch;
   private final Lists pairs;
 
@@ -129,44 +125,6 @@ public final class Breaks {
 
   public long splitCount() {
     return pairs.size(splits);
-  }
-
-  /**
-   * Writes what another node has not been sent, and returns false if that is too much for now.
-   *
-   * @param sent for each of the {@link #LISTS}, how many entries it has had
-   */
-  boolean writeNews(Saver out, long[] sent) {
-    long[] lists = {splits, holes, damages};
-    boolean whole = true;
-    for (int i = 0; i < LISTS; i++) {
-      // The last hole may have come to its end.
-      long from = Math.max(0, sent[i] - 1);
-      sent[i] = Math.min(pairs.size(lists[i]), from + MAX_SENT_AT_ONCE);
-      whole &= sent[i] == pairs.size(lists[i]);
-      out.put(from).put(sent[i]);
-      for (long entry = from; entry < sent[i]; entry++) {
-        out.put(pairs.get(lists[i], entry, 0)).put(pairs.get(lists[i], entry, 1));
-      }
-    }
-    out.put(NEVER - taintedAfter).put(NEVER - firstHole);
-    return whole;
-  }
-
-  /** Each copy's node sends the same entries, some sooner than others. */
-  void readNews(Loader in) {
-    for (long list : new long[] {splits, holes, damages}) {
-      for (long entry = in.nextLong(), end = in.nextLong(); entry < end; entry++) {
-        long time = in.nextLong();
-        if (entry == pairs.size(list)) {
-          scratch.set(pairs.append(list, time) + 1, NEVER);
-        }
-        long second = pairs.entry(list, entry) + 1;
-        scratch.set(second, Math.min(scratch.get(second), in.nextLong()));
-      }
-    }
-    taint(NEVER - in.nextLong());
-    firstHole = Math.min(firstHole, NEVER - in.nextLong());
   }
 
   void save(Saver out) {

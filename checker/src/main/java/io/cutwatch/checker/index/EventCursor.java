@@ -4,22 +4,41 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.probe.internal.HistoryFormat;
 
-/** Walks forward over events of an opened timeline. The getters describe the next event. */
-public abstract class EventCursor {
+/** Walks forward over the events of an opened timeline. The getters describe the next event. */
+public final class EventCursor {
   private static final int TOUCHED_TOGETHER = 16;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  protected Block block;
-  protected int event;
+  private final Timeline timeline;
+  private Block block;
+  private int event;
 
-  protected EventCursor(Block block) {
-    this.block = block;
+  /** Starts after so many events. If the next ones were lost, it starts with the first known. */
+  public EventCursor(Timeline timeline, long position) {
+    this.timeline = timeline;
+    block = timeline.blocks().after(position);
+    event = (int) Math.min(position - block.start.position(), block.eventCount());
   }
 
-  /** False if no further event is at hand just now. */
-  public abstract boolean hasNext();
+  /** Starts with the first event after this time. */
+  public static EventCursor after(Timeline timeline, long time) {
+    return new EventCursor(timeline, time == 0 ? 0 : timeline.positionAt(time));
+  }
+
+  /** False if no further event has been read yet. */
+  public boolean hasNext() {
+    while (event == block.eventCount()) {
+      if (block.isLast()) {
+        return false;
+      }
+      Blocks blocks = timeline.blocks();
+      block = blocks.after(blocks.endPosition(block));
+      event = 0;
+    }
+    return true;
+  }
 
   public void skip() {
     if (++event % TOUCHED_TOGETHER == 1) {
@@ -28,11 +47,8 @@ public abstract class EventCursor {
   }
 
   /** Every event up to this time has been passed. */
-  public abstract long through();
-
-  /** Events after this time exist but are not at hand, so it is best not to pass it elsewhere. */
-  public long lackingAfter() {
-    return Long.MAX_VALUE;
+  public long through() {
+    return hasNext() ? time() - 1 : timeline.known();
   }
 
   public long time() {
@@ -74,11 +90,19 @@ public abstract class EventCursor {
     return loaded().type(event) == HistoryFormat.GAP;
   }
 
-  protected Block loaded() {
+  private Block loaded() {
+    if (block.isEvicted()) {
+      block = timeline.blocks().get(block.number);
+    }
     return block;
   }
 
-  public abstract void save(Saver out);
+  public void save(Saver out) {
+    out.put(block.number).put(event);
+  }
 
-  public abstract void load(Loader in);
+  public void load(Loader in) {
+    block = timeline.blocks().get(in.nextLong());
+    event = in.nextInt();
+  }
 }

@@ -52,11 +52,6 @@ public final class Frontier {
     words[index] ^= (words[index] ^ value) & mask;
   }
 
-  /** Another node has read a record that refers to this time of the sender. */
-  public void heardElsewhere(int sender, long sentAt) {
-    words[WORDS * sender + LAST_HEARD] = Math.max(lastHeard(sender), sentAt);
-  }
-
   void readThrough(int timeline, long time) {
     int row = WORDS * timeline;
     words[row + KNOWN] = time;

@@ -11,29 +11,29 @@ final class Intake {
   private static final int CHUNK_BYTES = 4096;
   private static final int TOUCHED_TOGETHER = 32;
 
-  private final LocalIndex run;
+  private final RunIndex run;
   private final byte[] chunk = new byte[CHUNK_BYTES];
   private final BitSet unread = new BitSet();
-  private final List<IndexedTimeline> grown = new ArrayList<>();
+  private final List<Timeline> grown = new ArrayList<>();
 
   /** Those with more than a chunk to read. The oldest goes first, so that they stay level. */
-  private final PriorityQueue<IndexedTimeline> backlog =
+  private final PriorityQueue<Timeline> backlog =
       new PriorityQueue<>(
-          Comparator.comparingLong(IndexedTimeline::known).thenComparingInt(Timeline::number));
+          Comparator.comparingLong(Timeline::known).thenComparingInt(Timeline::number));
 
   private long surveyedVersion = -1;
-  private final RoundRipeness ripeness;
+  private final Ripeness ripeness;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  Intake(LocalIndex run) {
+  Intake(RunIndex run) {
     this.run = run;
-    ripeness = new RoundRipeness(run);
+    ripeness = new Ripeness(run);
   }
 
   void grew(long history, long confirmedLength, long aliveMicros) {
-    IndexedTimeline timeline = run.timeline(history);
+    Timeline timeline = run.timeline(history);
     if (timeline.supply().grew(confirmedLength, aliveMicros)) {
       run.changed();
     }
@@ -66,7 +66,7 @@ final class Intake {
         backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), backlog.size(), nowNanos);
   }
 
-  private void readChunk(IndexedTimeline timeline) {
+  private void readChunk(Timeline timeline) {
     timeline.readMore(chunk);
     run.changed();
     if (timeline.supply().unreadBytes() > 0) {

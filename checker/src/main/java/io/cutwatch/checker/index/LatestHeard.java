@@ -1,16 +1,14 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /** Of the {@link Heard} words that it is given, keeps the latest of each sender. */
-public final class LatestHeard implements LongConsumer {
+final class LatestHeard {
   private long[] latest = {};
   private int[] senders = {};
   private int size;
 
-  @Override
-  public void accept(long heard) {
+  void add(long heard) {
     int sender = Heard.timeline(heard);
     if (sender >= latest.length) {
       latest = Arrays.copyOf(latest, 2 * sender + 1);
@@ -24,7 +22,7 @@ public final class LatestHeard implements LongConsumer {
     }
   }
 
-  public int size() {
+  int size() {
     return size;
   }
 
@@ -36,7 +34,7 @@ public final class LatestHeard implements LongConsumer {
     return earliest;
   }
 
-  public long remove() {
+  long remove() {
     int sender = senders[--size];
     long heard = Heard.of(sender, latest[sender]);
     latest[sender] = 0;

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
@@ -15,10 +16,22 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The timelines of one run, which all of its watches share. */
-public abstract class RunIndex {
+public final class RunIndex {
   /** When a process first raised a flag. */
   public record FirstRaise(Timeline timeline, int flag, long time) {}
 
+  private static final int BACKLOG_CHUNKS = 64;
+
+  /** Reading far ahead of a busy watch would push its blocks out of memory. */
+  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
+
+  private static final int HISTORIES_PER_SCALE = 2048;
+
+  private final Base base;
+  private final HistorySource source;
+  private final BlockCache cache;
+  private final Summaries summaries;
+  private final Intake intake = new Intake(this);
   private final Scratch scratch;
   private final Effort effort;
   private final FlagNames flagNames = new FlagNames();
@@ -37,54 +50,46 @@ public abstract class RunIndex {
   private long version;
   private long wholeThrough;
 
-  protected RunIndex(Scratch scratch) {
+  /** It reads a prelude in place of each history's bytes before the base. */
+  public RunIndex(Base base, HistorySource source, Scratch scratch, long cacheBytes) {
+    this.base = base;
+    this.source = base.over(source);
     this.scratch = scratch;
     effort = new Effort(scratch);
+    cache = new BlockCache(cacheBytes);
+    summaries = new Summaries(scratch, effort);
   }
 
-  protected abstract Timeline newTimeline(long history, int number);
+  /** So many bytes of a history are confirmed. */
+  public void grew(long history, long confirmedLength, long aliveMicros) {
+    intake.grew(history, base.length(history, confirmedLength), aliveMicros);
+  }
+
+  /** Call once, after any checkpoint has been loaded. */
+  public void takePreludes() {
+    base.cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
+  }
 
   /**
    * Takes in some of what has come, and returns whether more is at hand.
    *
    * @param busy whether a watch has yet to get through what was read before
    */
-  public abstract boolean read(boolean busy, long nowNanos);
+  public boolean read(boolean busy, long nowNanos) {
+    // A step has a cost for each history, which a large run spreads over more reading.
+    int scale = 1 + timelines.size() / HISTORIES_PER_SCALE;
+    intake.read(scale * (busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS), nowNanos);
+    return intake.hasBacklog();
+  }
 
-  /** Whether the cluster is known to have history that the watches have not been shown. */
-  public abstract boolean hasBacklog();
+  /** Whether some confirmed history has yet to be read. */
+  public boolean hasBacklog() {
+    return intake.hasBacklog();
+  }
 
   /** Which of the events that have been read are best taken now. */
-  public abstract Ripeness ripeness();
-
-  /** Whether the watches have been shown what the cluster had a moment ago. */
-  public abstract boolean isLevel();
-
-  /** A cursor that starts after this time, and meets at least the events of interest. */
-  public abstract EventCursor follow(Timeline timeline, long after, Interest interest);
-
-  /** A watch is waiting for this history to go on, even if no flag changes. */
-  public void await(Timeline timeline) {}
-
-  /**
-   * Sees to it that cursors soon have all that the cluster had at this time, and returns the latest
-   * time for which that is so now.
-   */
-  public long catchUp(long nanos) {
-    return nanos;
-  }
-
-  /** Says that the blocks at these {@link Heard points} will soon be needed. */
-  public void expectBlocks(long[] points) {}
-
-  /** Whether the run has finished, though {@link #facts} do not say so yet. Watches then wait. */
-  public boolean isFinishing() {
-    return false;
-  }
-
-  /** The watches have had their turns. Returns whether more has come meanwhile. */
-  public boolean endStep() {
-    return false;
+  public Ripeness ripeness() {
+    return intake.ripeness();
   }
 
   /** About how much confirmed history has yet to be read. */
@@ -98,7 +103,7 @@ public abstract class RunIndex {
       if (timelines.size() == Heard.MAX_TIMELINES) {
         throw new IllegalStateException("a run can have " + Heard.MAX_TIMELINES + " histories");
       }
-      timeline = newTimeline(history, timelines.size());
+      timeline = new Timeline(this, history, timelines.size());
       timelines.add(timeline);
       byHistory.put(history, timeline);
       frontier.ensure(timelines.size());
@@ -133,11 +138,6 @@ public abstract class RunIndex {
     return firstRaises;
   }
 
-  void firstRaised(FirstRaise first) {
-    firstRaises.add(first);
-    first.timeline.firstRaises.add(first);
-  }
-
   void noteHole(long time) {
     firstHole = Math.min(firstHole, time);
   }
@@ -147,7 +147,7 @@ public abstract class RunIndex {
   }
 
   public void setFacts(RunFacts newFacts) {
-    facts = newFacts;
+    facts = base.apply(newFacts);
     for (RunFacts.Listed listed : facts.listed()) {
       timeline(listed.history()).supply().list(listed.length(), listed.aliveMicros());
     }
@@ -169,7 +169,7 @@ public abstract class RunIndex {
   /** The most that the stores may hold of a history. */
   long storedLength(long history) {
     return stored.isCertain().test(history)
-        ? base().length(history, stored.byHistory().getOrDefault(history, 0L))
+        ? base.length(history, stored.byHistory().getOrDefault(history, 0L))
         : Long.MAX_VALUE;
   }
 
@@ -198,7 +198,7 @@ public abstract class RunIndex {
     return version;
   }
 
-  public void changed() {
+  void changed() {
     version++;
   }
 
@@ -230,6 +230,23 @@ public abstract class RunIndex {
     return scratch;
   }
 
+  /** Where its histories start. */
+  public Base base() {
+    return base;
+  }
+
+  Summaries summaries() {
+    return summaries;
+  }
+
+  HistorySource source() {
+    return source;
+  }
+
+  BlockCache cache() {
+    return cache;
+  }
+
   public void save(Saver out) {
     flagNames.save(out);
     out.put(timelines.size());
@@ -253,12 +270,7 @@ public abstract class RunIndex {
     frontier.load(in);
     firstHole = in.nextLong();
     for (int left = in.nextInt(); left > 0; left--) {
-      firstRaised(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
+      firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
-  }
-
-  /** Where its histories start. */
-  public Base base() {
-    return Base.START;
   }
 }

@@ -29,7 +29,7 @@ final class Summaries {
 
   /** Adds to the summary that is being made. */
   void include(long heard) {
-    latest.accept(heard);
+    latest.add(heard);
   }
 
   /**

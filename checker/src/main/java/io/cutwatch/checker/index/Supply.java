@@ -63,7 +63,7 @@ public final class Supply {
     return read >= sightedLength ? sighted : alive;
   }
 
-  public long readBytes() {
+  long readBytes() {
     return read;
   }
 
@@ -96,24 +96,6 @@ public final class Supply {
 
   @Nullable String lossCause() {
     return corruption.isEmpty() ? loss : "history is unreadable: " + corruption;
-  }
-
-  void writeNews(Saver out) {
-    long sighting = lastSighting();
-    out.put(read).put(tried - read).put(confirmed - read).put(corruption);
-    out.put(sighting == HistoryFormat.NO_WALL ? 0 : sighting);
-  }
-
-  /** Takes on what another node has read, and returns false if that is less than was known. */
-  boolean readNews(Loader in) {
-    long theirs = in.nextLong();
-    tried = Math.max(tried, theirs + in.nextLong());
-    confirmed = Math.max(confirmed, theirs + in.nextLong());
-    String cause = in.nextText();
-    corruption = cause.isEmpty() ? corruption : cause;
-    sight(theirs, in.nextLong());
-    read = Math.max(read, theirs);
-    return read == theirs;
   }
 
   void save(Saver out) {

@@ -1,58 +1,162 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.checker.index.RunIndex.FirstRaise;
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
+import static io.cutwatch.probe.internal.HistoryFormat.PEER;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
+import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
+
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a checker knows of one history. It exists as soon as any stamp names the history, and has a
  * process name once its first record has been read. Times are Lamport times.
  */
-public abstract class Timeline {
-  final RunIndex run;
+public final class Timeline {
+  private final RunIndex run;
   private final long history;
   private final int number;
   private final Supply supply = new Supply();
   private final Breaks breaks;
+  private final HistoryDecoder record = new HistoryDecoder();
+  private final Blocks blocks;
 
-  String process = "";
-  boolean opened;
-  boolean scripted;
-  boolean direct;
-  boolean ended;
-  long known;
-  long position;
-  long wall;
-  long unstamped;
+  private String process = "";
+  private boolean opened;
+  private boolean scripted;
+  private boolean direct;
+  private boolean ended;
+  private long known;
+  private long position;
+  private long wall;
+  private long unstamped;
 
   /** For each flag, how often it was raised, then how often lowered. */
-  long[] changes = {};
+  private long[] changes = {};
 
-  final List<FirstRaise> firstRaises = new ArrayList<>(0);
-
-  protected Timeline(RunIndex run, long history, int number) {
+  Timeline(RunIndex run, long history, int number) {
     this.run = run;
     this.history = history;
     this.number = number;
     breaks = new Breaks(run.scratch());
+    blocks = new Blocks(run, history, number);
   }
 
-  void count(int flag, boolean raised, long more) {
+  /**
+   * Loads what {@link #readMore} will need into the processor's cache, which is cold again at each
+   * tick. In a short loop over many timelines, the misses overlap. The result means nothing.
+   */
+  long touch() {
+    return known + changes.length + record.time() + record.offset() + blocks.touch();
+  }
+
+  /** Reads the next unread bytes, as many as fit the buffer. */
+  void readMore(byte[] buffer) {
+    int length = (int) Math.min(buffer.length, supply.unreadBytes());
+    blocks.prefetch(length);
+    run.source().read(history, supply.readBytes(), buffer, length);
+    record.feed(buffer, 0, length);
+    Frontier frontier = run.frontier();
+    int accepted = 0;
+    long wallBefore = record.wall();
+    try {
+      for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
+        if (type == HistoryDecoder.HEARD) {
+          frontier.heard(blocks.addHeard(record), record.sentAt(), number, record.heardAt());
+        } else {
+          take(type, blocks.add(type, record, wallBefore));
+          wallBefore = record.wall();
+        }
+        if (type != SKIP) {
+          blocks.addReceives(record, frontier);
+        }
+        accepted = record.offset();
+        known = record.time();
+        // Positions jump at a SKIP, and must be consecutive within a block.
+        if (blocks.tailIsFull() || type == SKIP) {
+          blocks.startBlock(supply.readBytes() + accepted, record);
+        }
+      }
+    } catch (CorruptHistoryException e) {
+      supply.corrupt(String.valueOf(e.getMessage()));
+      // A record that was refused is no sign of life.
+      record.resume(record.direct(), known, positionAt(known), wallBefore);
+    }
+    supply.advance(accepted, length);
+    position = record.position();
+    wall = record.wall();
+    frontier.readThrough(number, known);
+  }
+
+  private void take(int type, int flag) {
+    switch (type) {
+      case OPEN -> {
+        process = record.text();
+        opened = true;
+        direct = record.direct();
+        scripted = (record.argument() & OPEN_SCRIPTED) != 0;
+        blocks.open(record.offset(), record);
+        run.opened(this);
+      }
+      case PEER -> blocks.addPeer(run.timeline(record.id()).number());
+      case FLAG -> blocks.addFlag(run.flagNames().declare(record.text()));
+      case RAISE, RAISE_KEY -> {
+        if (changeCount(flag, true) == 0) {
+          run.firstRaises().add(new RunIndex.FirstRaise(this, flag, record.time()));
+        }
+        count(flag, true);
+      }
+      case LOWER, LOWER_KEY -> count(flag, false);
+      case DAMAGE -> breaks.damaged(record.time(), record.wall());
+      case TAINT -> breaks.taint(record.time());
+      case GAP, RESUME, RESTART -> {
+        breaks.split(record.time(), type);
+        run.noteHole(breaks.firstHole());
+        ended = false;
+      }
+      case SKIP -> breaks.skippedTo(record.time());
+      case MARK -> ended |= record.argument() != MARK_ALIVE;
+      case UNSTAMPED -> unstamped += record.argument();
+      default -> {
+        // A note goes with its event.
+      }
+    }
+  }
+
+  private void count(int flag, boolean raised) {
     int index = 2 * flag + (raised ? 0 : 1);
     if (index >= changes.length) {
       changes = Arrays.copyOf(changes, index + 1);
     }
-    changes[index] += more;
+    changes[index]++;
   }
 
   public long changeCount(int flag, boolean raised) {
     int index = 2 * flag + (raised ? 0 : 1);
     return index < changes.length ? changes[index] : 0;
+  }
+
+  /** Whether it has declared the name with this plain flag. */
+  public boolean declares(int flag) {
+    return blocks.hasFlag(flag);
   }
 
   public long history() {
@@ -141,11 +245,8 @@ public abstract class Timeline {
     return supply;
   }
 
-  public abstract Blocks blocks();
-
-  /** The same blocks, though perhaps without what they heard. */
-  protected Blocks events() {
-    return blocks();
+  public Blocks blocks() {
+    return blocks;
   }
 
   public Breaks breaks() {
@@ -154,7 +255,7 @@ public abstract class Timeline {
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */
   public long positionAt(long time) {
-    Block block = events().at(time + 1);
+    Block block = blocks.at(time + 1);
     return block.start.position() + block.eventsThrough(time);
   }
 
@@ -164,7 +265,7 @@ public abstract class Timeline {
 
   /** The time of the event after so many; if that is lost or unread, the least possible. */
   public long timeAfter(long passed) {
-    Block block = events().after(passed);
+    Block block = blocks.after(passed);
     long event = passed - block.start.position();
     if (event < block.eventCount()) {
       return block.time((int) event);
@@ -174,20 +275,20 @@ public abstract class Timeline {
 
   /** The wall time of the last event at or before this time, or a later one that it had reached. */
   public long wallAt(long time) {
-    Block block = events().at(time);
+    Block block = blocks.at(time);
     int count = block.eventsThrough(time);
     return count == 0 ? block.start.wall() : block.wall(count - 1);
   }
 
   /** The last moment at which what the event at this time ends is known to have held. */
   public long lastAliveBefore(long eventTime) {
-    Block block = events().at(eventTime);
+    Block block = blocks.at(eventTime);
     int count = block.eventsThrough(eventTime);
     return count == 0 ? block.start.wall() : block.lastAlive(count - 1);
   }
 
   public @Nullable String noteAt(long eventTime) {
-    Block block = events().at(eventTime);
+    Block block = blocks.at(eventTime);
     return block.note(block.eventsThrough(eventTime) - 1);
   }
 
@@ -197,6 +298,7 @@ public abstract class Timeline {
     out.put(changes, changes.length);
     supply.save(out);
     breaks.save(out);
+    blocks.save(out);
   }
 
   void load(Loader in) {
@@ -212,10 +314,9 @@ public abstract class Timeline {
     changes = in.nextLongs();
     supply.load(in);
     breaks.load(in);
-  }
-
-  /** Whether it may have declared the name with this plain flag. */
-  public boolean declares(int flag) {
-    return true;
+    if (opened) {
+      record.resume(direct, known, position, wall);
+    }
+    blocks.load(in, supply.readBytes());
   }
 }

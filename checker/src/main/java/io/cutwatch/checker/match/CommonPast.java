@@ -1,8 +1,6 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Cone;
-import io.cutwatch.checker.causality.IndexedCone;
-import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -48,7 +46,7 @@ final class CommonPast {
       return;
     }
     Timeline pivot = pivot(sources);
-    Cone past = new IndexedCone(run);
+    Cone past = new Cone(run);
     Timeline slowest = pivot;
     long point = seenThrough.applyAsLong(pivot);
     for (Timeline source : sources) {
@@ -115,7 +113,7 @@ final class CommonPast {
     if (time >= party.known()) {
       return time;
     }
-    EventCursor event = new BlockCursor(party, party.positionAt(time));
+    EventCursor event = new EventCursor(party, party.positionAt(time));
     for (int left = MAX_EVENTS_PASSED; left > 0 && event.hasNext(); left--, event.skip()) {
       if (event.time() > time && (event.splits() || flags.get(event.flag()))) {
         break;

@@ -183,7 +183,7 @@ final class Elimination {
       if (part.isOpen()
           && (isInPrelude(part)
               || (limits.any() && limits.excludesAlive(part.aliveWall(), latestStartWall)))) {
-        await(part.timeline());
+        awaited = part.timeline();
         proved = false;
       }
       if (parts.size() > 1 && mayEnd(part)) {
@@ -217,16 +217,9 @@ final class Elimination {
       part.drop();
       changed = true;
     } else if (endPrecedesAStart != Answer.NO) {
-      await(endPrecedesAStart == Answer.LATE ? starts.awaited() : part.timeline());
+      awaited = endPrecedesAStart == Answer.LATE ? starts.awaited() : part.timeline();
     }
     return endPrecedesAStart == Answer.NO;
-  }
-
-  private void await(@Nullable Timeline timeline) {
-    awaited = timeline;
-    if (timeline != null) {
-      watch.run().await(timeline);
-    }
   }
 
   private static boolean mayEnd(Intervals part) {

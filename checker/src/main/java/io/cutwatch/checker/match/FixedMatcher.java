@@ -36,7 +36,7 @@ final class FixedMatcher implements Matcher {
     List<List<Literal>> literals = instance.parts();
     drops = new Drops(literals.size());
     for (List<Literal> part : literals) {
-      parts.add(new StreamedIntervals(part, run, drops, parts.size()));
+      parts.add(new StreamedIntervals(part, run.effort(), drops, parts.size()));
     }
     elimination = new Elimination(watch);
     chase = Chase.suits(parts) ? new Chase(run, parts, elimination) : null;

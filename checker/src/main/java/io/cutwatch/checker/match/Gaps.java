@@ -42,8 +42,7 @@ public final class Gaps {
         found.listedNames.put(loss.history(), loss.process());
       }
     }
-    // Looking up a wall time can make a lane hear of more timelines.
-    for (Timeline timeline : List.copyOf(run.all())) {
+    for (Timeline timeline : run.all()) {
       present.add(found.nameOf(timeline));
       found.addHoles(timeline, Long.MAX_VALUE);
       found.addDamage(timeline);

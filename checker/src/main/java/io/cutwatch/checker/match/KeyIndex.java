@@ -22,7 +22,6 @@ final class KeyIndex {
   private final Succession succession;
   private final Turns turns;
   private final Prefetch prefetch;
-  private final Foresight foresight;
   private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
@@ -38,8 +37,7 @@ final class KeyIndex {
     prefetch = new Prefetch(run.scratch());
     tracks = new Tracks(run, groups, plan.choosesKeys());
     lastMiss = new LastMiss(run, groups);
-    foresight = new Foresight(watch);
-    newcomer = new Newcomer(watch, tracks, lastMiss, foresight);
+    newcomer = new Newcomer(watch, tracks, lastMiss);
     succession = new Succession(run.scratch(), groups, tracks, newcomer);
     turns = new Turns(run, tracks, succession, newcomer);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
@@ -63,21 +61,6 @@ final class KeyIndex {
     prefetch.follow(Turns.NOTES);
     prefetch.load(0);
     prefetch.load(Turns.CHUNK_WORDS - 1);
-    foresight.prepare(changes, contested, this::latestHolds);
-  }
-
-  /** False while the questions that a lane has foreseen for the last batch wait to be asked. */
-  boolean isReady() {
-    return foresight.isReady();
-  }
-
-  private List<Foresight.Hold> latestHolds(int flag, Key key) {
-    long group = groups.find(flag, key);
-    if (group == NULL) {
-      return List.of();
-    }
-    Foresight.Hold turn = turns.latest(group);
-    return turn != null ? List.of(turn) : succession.latestHolds(group);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.BlockCursor;
+import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -78,7 +78,7 @@ final class LastMiss {
 
   private List<Literal> holderAndRise() {
     Timeline process = run.numbered(riser);
-    var rise = new BlockCursor(process, process.positionAt(riseTime) - 1);
+    var rise = new EventCursor(process, process.positionAt(riseTime) - 1);
     return List.of(
         literal(run.numbered(holder), false, groups.flag(group), groups.key(group)),
         literal(process, false, rise.flag(), rise.key()));

@@ -2,8 +2,6 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Hashes;
-import io.cutwatch.checker.index.Interest;
-import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
@@ -16,10 +14,6 @@ record Literal(Timeline process, boolean negated, int flag, String flagName, Str
     int kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
     long start = Hashes.mix(seed + (process.history() << 2) + kind);
     return Hashes.of(Hashes.of(start, flagName), key);
-  }
-
-  Interest.Flag interest() {
-    return new Interest.Flag(flag, FlagNames.isKeyed(flag) ? Key.of(key) : null, false);
   }
 
   static List<String> spell(List<Literal> literals) {

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
-import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
@@ -32,16 +31,16 @@ final class MergedEvents {
     long rank;
     boolean queued;
 
-    Feed(int number, Timeline timeline, EventCursor cursor) {
+    Feed(int number, FirstRaise first) {
       this.number = number;
-      this.timeline = timeline;
-      this.cursor = cursor;
+      timeline = first.timeline();
+      cursor = EventCursor.after(timeline, first.time() - 1);
     }
   }
 
   private final RunIndex run;
   private final BitSet flags;
-  private final Interest interest;
+  private final Share share;
   private final boolean byWall;
   private final List<Feed> feeds = new ArrayList<>();
   private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
@@ -50,11 +49,8 @@ final class MergedEvents {
   private long polledVersion = -1;
   private int firstRaisesSeen;
 
-  /** Some feed has events after this time that are not at hand. */
-  private long lackingAfter = Long.MAX_VALUE;
-
-  MergedEvents(RunIndex run, BitSet flags, Interest interest, boolean byWall) {
-    this.interest = interest;
+  MergedEvents(RunIndex run, BitSet flags, Share share, boolean byWall) {
+    this.share = share;
     this.byWall = byWall;
     this.run = run;
     this.flags = flags;
@@ -62,15 +58,13 @@ final class MergedEvents {
 
   /** Notices what has been read since the last call. */
   void poll(Ripeness ripeness) {
-    if (polledVersion != run.version() || lackingAfter != Long.MAX_VALUE) {
+    if (polledVersion != run.version()) {
       polledVersion = run.version();
       addFeeds(run.firstRaises().size());
-      lackingAfter = Long.MAX_VALUE;
       for (Feed feed : feeds) {
         if (!feed.queued && seek(feed)) {
           unripe.add(feed.number, feed.rank);
         }
-        lackingAfter = Math.min(lackingAfter, feed.cursor.lackingAfter());
       }
     }
     if (!unripe.isEmpty()) {
@@ -84,11 +78,7 @@ final class MergedEvents {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
       if (flags.get(first.flag()) && !byTimeline.containsKey(first.timeline().number())) {
-        Feed feed =
-            new Feed(
-                feeds.size(),
-                first.timeline(),
-                run.follow(first.timeline(), first.time() - 1, interest));
+        Feed feed = new Feed(feeds.size(), first);
         feeds.add(feed);
         byTimeline.put(feed.timeline.number(), feed);
       }
@@ -137,12 +127,12 @@ final class MergedEvents {
         (byWall && run.facts().finished())
             ? ripeness.isAllRipe()
             : ripeness.isRipe(feed.timeline, feed.nextTime);
-    (isRipe && feed.nextTime <= lackingAfter ? ripe : unripe).add(feed.number, feed.rank);
+    (isRipe ? ripe : unripe).add(feed.number, feed.rank);
   }
 
   private boolean isOfInterest(EventCursor event) {
     int flag = event.flag();
-    return flag == FlagNames.NONE ? event.clearsFlags() : flags.get(flag);
+    return flag == FlagNames.NONE ? event.clearsFlags() : flags.get(flag) && share.needs(event);
   }
 
   long through(Timeline timeline) {

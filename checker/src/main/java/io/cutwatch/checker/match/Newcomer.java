@@ -10,33 +10,26 @@ final class Newcomer {
   private final WallLimits limits;
   private final Tracks tracks;
   private final LastMiss lastMiss;
-
   private final Handoffs handoffs;
-  private final Foresight foresight;
   private @Nullable Timeline process;
   private long start;
   private long wall;
 
-  Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss, Foresight foresight) {
-    this.foresight = foresight;
+  Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss) {
     this.lastMiss = lastMiss;
     this.tracks = tracks;
     limits = watch.limits();
-
     handoffs = watch.handoffs();
   }
 
   void arrive(Timeline timeline, long time) {
     process = timeline;
     start = time;
-    foresight.arrive(timeline, time);
-
     wall = limits.wallAt(timeline, time);
   }
 
   boolean follows(Timeline timeline, long time) {
-    return foresight.shows(timeline, time)
-        || handoffs.follows(Objects.requireNonNull(process), start, timeline, time);
+    return handoffs.follows(Objects.requireNonNull(process), start, timeline, time);
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */

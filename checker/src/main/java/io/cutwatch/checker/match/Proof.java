@@ -3,7 +3,6 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
-import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.CutEntry;
@@ -13,7 +12,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes out matching heads with their vector clocks, in positions instead of Lamport times. */
@@ -36,8 +34,6 @@ public final class Proof {
     this.cones = cones;
     this.run = run;
     this.heads = heads;
-    expectBlocks(heads, Intervals::start);
-    expectBlocks(heads, Intervals::end);
     List<Intervals> sorted = new ArrayList<>(heads);
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
     for (int i = 0; i < sorted.size(); i++) {
@@ -49,13 +45,6 @@ public final class Proof {
       long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
       members.add(new Member(sorted.get(i), label, until));
     }
-  }
-
-  private void expectBlocks(List<? extends Intervals> heads, ToLongFunction<Intervals> time) {
-    run.expectBlocks(
-        heads.stream()
-            .mapToLong(head -> Heard.of(head.timeline().number(), time.applyAsLong(head)))
-            .toArray());
   }
 
   private static boolean hasName(List<Intervals> heads, int index, String name) {
@@ -72,7 +61,6 @@ public final class Proof {
     }
     Cone past = cones.create();
     members.forEach(member -> past.add(member.head.timeline(), member.head.start()));
-    searchSideBySide(List.of(past));
     return clockOf(members, past);
   }
 
@@ -103,12 +91,9 @@ public final class Proof {
   }
 
   private void addClocks() {
-    List<Member> some =
-        members.subList(cut.size(), Math.min(members.size(), cut.size() + CLOCKS_AT_ONCE));
-    List<Cone> pasts = some.stream().map(this::pastOf).toList();
-    searchSideBySide(pasts);
-    for (int i = 0; i < some.size(); i++) {
-      cut.add(entry(some.get(i), clockOf(List.of(some.get(i)), pasts.get(i))));
+    for (int left = CLOCKS_AT_ONCE; left > 0 && hasClocksLeft(); left--) {
+      Member member = members.get(cut.size());
+      cut.add(entry(member, clockOf(List.of(member), pastOf(member))));
     }
   }
 
@@ -119,26 +104,6 @@ public final class Proof {
     Cone past = cones.create();
     past.add(member.head.timeline(), member.head.start());
     return past;
-  }
-
-  /** In a lane, does most of the searching that the clocks need in a few round trips. */
-  private void searchSideBySide(List<Cone> pasts) {
-    List<Cone> searched = pasts.stream().filter(Cone::searchesInRounds).toList();
-    searched.forEach(Cone::retryMissing);
-    Cones.searchSideBySide(searched, this::floorOf);
-    List<Intervals> heads = members.stream().map(Member::head).toList();
-    searched.forEach(past -> expectBlocks(heads, head -> past.reached(head.timeline())));
-  }
-
-  /** The oldest time at which a member may yet be found to have been heard from again. */
-  private long floorOf(Cone past) {
-    long floor = Long.MAX_VALUE;
-    for (Member member : members) {
-      long seen = past.reached(member.head.timeline());
-      boolean unsure = seen < member.head.start() || members.size() > MAX_FULL_CLOCKS;
-      floor = unsure ? Math.min(floor, seen) : floor;
-    }
-    return floor;
   }
 
   private CutEntry entry(Member member, Map<String, Long> clock) {
@@ -171,7 +136,6 @@ public final class Proof {
   private Map<String, Long> clockOf(List<Member> starts, Cone past) {
     boolean tainted = false;
     for (Member start : starts) {
-
       tainted |= start.head.timeline().breaks().isTainted(start.head.start());
     }
     bound = false;

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 
-import io.cutwatch.checker.index.Interest;
+import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.Key;
 import java.util.BitSet;
 import java.util.Objects;
@@ -15,10 +15,8 @@ final class Share {
   private final WatchContext watch;
   private final int variable;
 
-  /** The flags whose key is always that variable. */
+  /** The flags whose key is always that variable. None if there is only one share. */
   private final BitSet sharedOut = new BitSet();
-
-  private final Interest interest;
 
   Share(WatchContext watch, Pattern pattern) {
     this.watch = watch;
@@ -28,29 +26,26 @@ final class Share {
             .filter(key -> key != NO_VARIABLE)
             .findFirst()
             .orElse(NO_VARIABLE);
-    pattern.atoms().forEach(atom -> sharedOut.set(atom.flag()));
-    pattern.atoms().stream()
-        .filter(atom -> variable == NO_VARIABLE || atom.keyVariable() != variable)
-        .forEach(atom -> sharedOut.clear(atom.flag()));
-    interest =
-        watch.interestIn(
-            pattern.atoms().stream()
-                .map(atom -> new Interest.Flag(atom.flag(), null, sharedOut.get(atom.flag())))
-                .distinct()
-                .toList());
+    if (variable != NO_VARIABLE && !watch.ownsAll()) {
+      pattern.atoms().forEach(atom -> sharedOut.set(atom.flag()));
+      pattern.atoms().stream()
+          .filter(atom -> atom.keyVariable() != variable)
+          .forEach(atom -> sharedOut.clear(atom.flag()));
+    }
   }
 
-  Interest interest() {
-    return interest;
-  }
-
-  boolean needs(Change change) {
-    return !sharedOut.get(change.flag()) || interest.owns(change.key());
+  /** False for a change of another share's key. */
+  boolean needs(EventCursor change) {
+    return sharedOut.isEmpty() || !sharedOut.get(change.flag()) || owns(Key.at(change));
   }
 
   boolean owns(Instance instance, Binding binding) {
     return variable == NO_VARIABLE
         ? watch.owns(instance.idHigh())
-        : interest.owns(Key.of(Objects.requireNonNull(binding.text(variable))));
+        : owns(Key.of(Objects.requireNonNull(binding.text(variable))));
+  }
+
+  private boolean owns(Key key) {
+    return watch.ownsAll() || watch.owns(key.hash(0));
   }
 }

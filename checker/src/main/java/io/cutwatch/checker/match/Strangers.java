@@ -6,7 +6,6 @@ import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
-import io.cutwatch.checker.index.BlockCursor;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -117,7 +116,7 @@ final class Strangers {
     if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {
       return NO_START;
     }
-    EventCursor event = new BlockCursor(process, process.positionAt(Math.max(0, after)));
+    EventCursor event = new EventCursor(process, process.positionAt(Math.max(0, after)));
     for (; event.hasNext(); event.skip()) {
       if (event.time() > after && event.raises() && flags.contains(event.flag())) {
         return event.time();

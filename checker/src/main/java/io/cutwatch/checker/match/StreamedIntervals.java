@@ -3,8 +3,6 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
-import io.cutwatch.checker.index.Interest;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -29,13 +27,13 @@ final class StreamedIntervals implements Intervals {
   private long start = NONE;
   private long end = NONE;
 
-  StreamedIntervals(List<Literal> part, RunIndex run, Drops drops, int index) {
+  StreamedIntervals(List<Literal> part, Effort effort, Drops drops, int index) {
     this.drops = drops;
     this.index = index;
-    effort = run.effort();
+    this.effort = effort;
     literals = part.toArray(Literal[]::new);
     timeline = literals[0].process();
-    cursor = run.follow(timeline, 0, Interest.in(part.stream().map(Literal::interest).toList()));
+    cursor = new EventCursor(timeline, 0);
     raised = new boolean[literals.length];
     startIfHolding(0);
   }

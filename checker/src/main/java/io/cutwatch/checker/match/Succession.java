@@ -4,8 +4,6 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
@@ -98,21 +96,6 @@ final class Succession {
         || (only == scratch.get(word(group, BARRIER_TRACK))
             && scratch.get(only + Tracks.SUCCESSION) == END
             && senseInWhichItIsOver(only) == BY_CAUSE);
-  }
-
-  /** The last intervals of a few of the active tracks. */
-  List<Foresight.Hold> latestHolds(long group) {
-    List<Foresight.Hold> holds = new ArrayList<>(FEW);
-    long active = groups.holders(group) == 0 ? NULL : scratch.get(word(group, FIRST_ACTIVE));
-    for (;
-        holds.size() < FEW && active != NULL && active != END;
-        active = scratch.get(active + Tracks.SUCCESSION)) {
-      boolean up = tracks.isUp(active);
-      long start = tracks.time(active, tracks.count(active) - (up ? 1 : 2));
-      holds.add(
-          new Foresight.Hold(tracks.timeline(active), start, up ? 0 : tracks.lastTime(active)));
-    }
-    return holds;
   }
 
   /** Every other holder of the track's key went down before this start of it. */

@@ -2,8 +2,6 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
-import io.cutwatch.checker.index.Interest;
-import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -108,9 +106,8 @@ final class Tally {
     for (; firstRaisesSeen < firstRaises; firstRaisesSeen++) {
       RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen);
       Timeline process = first.timeline();
-      if (term.key() instanceof Name key && first.flag() == flag() && covers(process.process())) {
-        var wanted = new Interest.Flag(flag(), Key.of(key.text()), false);
-        cursors.add(run.follow(process, first.time() - 1, Interest.in(List.of(wanted))));
+      if (first.flag() == flag() && covers(process.process())) {
+        cursors.add(EventCursor.after(process, first.time() - 1));
       }
     }
   }

@@ -12,7 +12,6 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
 import org.agrona.collections.LongHashSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The intervals of a key whose holders are taking strict turns, before they go into tracks.
@@ -97,17 +96,6 @@ final class Turns {
       scratch.set(group + LATEST_END, time);
     }
     return true;
-  }
-
-  /** Null if the group has no turn. */
-  Foresight.@Nullable Hold latest(long group) {
-    long latest = scratch.get(group + LATEST);
-    return scratch.get(group + COUNT) == 0
-        ? null
-        : new Foresight.Hold(
-            run.numbered(Heard.timeline(latest)),
-            Heard.time(latest),
-            scratch.get(group + LATEST_END));
   }
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */

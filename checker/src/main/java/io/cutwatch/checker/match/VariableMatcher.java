@@ -46,10 +46,7 @@ final class VariableMatcher implements Matcher {
       triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
     }
     boolean byWall = watch.limits().withinMicros() != null;
-    var events = new MergedEvents(run, flags, share.interest(), byWall);
-    changes =
-        new ChangeQueue(
-            run, events, share, watch.handoffs().needsNotice() ? new Holdback(run, byWall) : null);
+    changes = new ChangeQueue(run, new MergedEvents(run, flags, share, byWall));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
 
@@ -81,7 +78,7 @@ final class VariableMatcher implements Matcher {
   }
 
   private void takeChanges(Ripeness ripeness) {
-    while (!run.effort().exhausted() && watch.hasRoom() && index.isReady()) {
+    while (!run.effort().exhausted() && watch.hasRoom()) {
       if (changes.hasDrawn()) {
         take(changes.take());
       } else if (changes.draw(ripeness)) {

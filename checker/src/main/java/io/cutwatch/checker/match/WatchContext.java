@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.HashIndex;
@@ -68,8 +67,8 @@ final class WatchContext {
     return !run.base().isEmpty() && findings.isCommitted(assignment.spec().name(), instance.id());
   }
 
-  Interest interestIn(List<Interest.Flag> flags) {
-    return new Interest(flags, assignment.share(), assignment.shares());
+  boolean ownsAll() {
+    return assignment.shares() == 1;
   }
 
   /** Whether this checker has the instances with this hash. */

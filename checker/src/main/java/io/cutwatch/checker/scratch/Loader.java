@@ -18,10 +18,6 @@ public final class Loader {
     }
   }
 
-  public boolean hasMore() {
-    return bytes.remaining() > Integer.BYTES;
-  }
-
   public long nextLong() {
     long zigzag = 0;
     for (int shift = 0, next = -1; next < 0; shift += 7) {

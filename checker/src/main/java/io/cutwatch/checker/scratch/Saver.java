@@ -4,10 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Writes a letter, or the heap's part of a checkpoint, for a {@link Loader} to read in order. */
+/** Writes the heap's part of a checkpoint, for a {@link Loader} to read in the same order. */
 public final class Saver {
   /** A checkpoint is a cache: one of another version is dropped, and the run checked again. */
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   private static final int MAX_NUMBER_BYTES = 10;
 
@@ -47,22 +47,10 @@ public final class Saver {
     return this;
   }
 
-  public int size() {
-    return bytes.position();
-  }
-
-  /** Takes back all that was written since it had this size. */
-  public void truncate(int size) {
-    bytes.position(size);
-  }
-
-  /** Returns what was written, and starts again. */
   public byte[] finish() {
     int checksum = checksum(bytes.array(), bytes.position());
     room(Integer.BYTES).putInt(checksum);
-    byte[] whole = Arrays.copyOf(bytes.array(), bytes.position());
-    truncate(Integer.BYTES);
-    return whole;
+    return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
   /** Adds all that another has been given. */
