@@ -3,8 +3,7 @@ package io.cutwatch.wire;
 import java.util.List;
 
 /**
- * What travels on a link to a store. The end that dials is a shipper, a following store, or a node
- * whose lanes have letters for this node's indexers.
+ * What travels on a link to a store. The end that dials is a shipper or a following store.
  *
  * <pre>
  * shipper:  Ship, then Declare, Append, Request, SpoolUse

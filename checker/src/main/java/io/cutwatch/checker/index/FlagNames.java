@@ -35,7 +35,7 @@ public final class FlagNames {
     return names;
   }
 
-  public int declare(String name) {
+  int declare(String name) {
     return numbers.computeIfAbsent(
         name,
         added -> {

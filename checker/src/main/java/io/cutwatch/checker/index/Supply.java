@@ -71,11 +71,6 @@ public final class Supply {
     return corruption.isEmpty() && confirmed > tried ? confirmed - read : 0;
   }
 
-  /** Whether this node has been told of any of its bytes. */
-  public boolean hasAny() {
-    return Math.max(confirmed, read) > 0;
-  }
-
   public boolean isListed() {
     return listed != UNLISTED;
   }
