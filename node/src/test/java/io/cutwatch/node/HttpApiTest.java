@@ -91,7 +91,8 @@ class HttpApiTest {
     assertThat(ask("POST /api/runs?run=x", "null")).contains(" 400 ");
     assertThat(ask("POST /api/watches?run=r", "[{\"name\":\"w\"}]")).contains(" 400 ", "condition");
     assertThat(ask("POST /api/abandon?run=r", "{}")).contains(" 400 ", "kind");
-    assertThat(ask("POST /api/runs?run=x", " ".repeat(9 << 20))).contains(" 413 ");
+    // One byte too many: with more, the node could hang up while they were still being written.
+    assertThat(ask("POST /api/runs?run=x", " ".repeat((8 << 20) + 1))).contains(" 413 ");
     assertThat(cluster.client.runs()).extracting(RunInfo::name).doesNotContain("x");
   }
 
