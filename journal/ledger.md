@@ -45,6 +45,14 @@ node now reports a vote only once the change is complete.
 had read its own, which was then never loaded, so its damage stayed hidden until the next start. A node now
 copies nothing until it has read its disk.
 
+**Two faults of a cluster's first moments.** Both are in Ratis 3.2.2. `RaftAnswers` mends them, and `VoterTest` forces each.
+
+- On a request that names no previous entry, a follower commits entry 0 unchecked. A first leader that was deposed
+  before anyone had its entry 0 thus committed it, and refused its successor's until it was restarted.
+- A candidate that has commits ignores the vote of a member whose log is empty, in case its disk was wiped. So two
+  founders of three elected nobody if one had not yet had an entry. Here a wiped node is another member, whose vote
+  is never asked for, so the rule only cost availability.
+
 ## Commit delay on followers
 
 Turning off Ratis's entry that records each commit saves a sync, and a first run looked fine: p50 4.2 ms

@@ -34,7 +34,9 @@ public final class RaftAnswers implements Acceptor.Handler {
       case VOTE -> {
         var request = RequestVoteRequestProto.parseFrom(frame.body());
         checkRecipient(request.getServerRequest());
-        yield server.requestVote(request).toByteArray();
+        // Ratis ignores a vote that shows an empty log, for fear of a wiped disk. Here that would
+        // be another member, so this is a founder that is only behind, and may be needed.
+        yield server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
       }
       case START_ELECTION -> {
         var request = StartLeaderElectionRequestProto.parseFrom(frame.body());

@@ -26,9 +26,9 @@ record Appends(UUID group, long term, Seat from, Seat to) {
             .addEntries(entry(0).setConfigurationEntry(configuration)));
   }
 
-  /** It names no place in the log. */
-  Frame heartbeat(long committed) {
-    return frame(startingAt(0).setLeaderCommit(committed));
+  /** For a follower that is known to hold so many entries. */
+  Frame heartbeat(long held, long committed) {
+    return frame(startingAt(held).setLeaderCommit(committed));
   }
 
   Frame batch(long first, int count, ByteString content) {

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
+import io.cutwatch.ledger.transport.Acceptor;
 import io.cutwatch.ledger.transport.Dialer;
 import io.cutwatch.ledger.transport.Frame;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,15 +33,16 @@ class VoterTest extends ClusterFixture {
   private final UUID group = UUID.randomUUID();
   private final Dialer dialer = new Dialer(null);
   private final Submitter submitter = new Submitter((request, entry) -> new CompletableFuture<>());
-  private Replica replica;
+  private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private Voter voter;
 
   @AfterEach
-  void stop() throws IOException {
-    voter.close();
+  void stop() throws Exception {
+    for (AutoCloseable part : started) {
+      part.close();
+    }
     dialer.close();
     submitter.close();
-    replica.close();
   }
 
   /** As when a leader gives up on a slow call, and sends its batch again with more. */
@@ -68,8 +74,28 @@ class VoterTest extends ClusterFixture {
     start(self, founders);
     append(new Appends(group, TERM, first, self).opening(founders));
     var successor = new Appends(group, TERM + 1, second, self);
-    voter.answer(successor.heartbeat(0));
+    voter.answer(successor.heartbeat(0, 0));
     assertThat(append(successor.opening(founders))).isZero();
+  }
+
+  /** As when a cluster's first leader dies before its slowest founder has had any entry. */
+  @Test
+  void aFounderWithAnEmptyLogCompletesAMajority() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat dead = Seat.fresh(cluster.address(1));
+    Seat slowest = Seat.fresh(cluster.address(2));
+    List<Seat> founders = List.of(self, dead, slowest);
+    start(self, founders);
+    var firstTerm = new Appends(group, TERM, dead, self);
+    append(firstTerm.opening(founders));
+    voter.answer(firstTerm.heartbeat(1, 0));
+    cluster.until(() -> voter.durable() == 0);
+
+    Voter empty = startVoter(slowest, founders);
+    try (var unused = new Acceptor(slowest.address().ledger(), null, empty::answer)) {
+      cluster.until(voter::leads);
+      assertThat(empty.flushed()).isPositive();
+    }
   }
 
   @Test
@@ -113,9 +139,15 @@ class VoterTest extends ClusterFixture {
   }
 
   private void start(Seat self, List<Seat> founders) throws IOException {
-    var disk = new VoterDisk(root.resolve("voter"));
+    voter = startVoter(self, founders);
+  }
+
+  private Voter startVoter(Seat seat, List<Seat> founders) throws IOException {
+    Path directory = Files.createDirectory(root.resolve(seat.id()));
+    var disk = new VoterDisk(directory.resolve("voter"));
     disk.erase();
-    replica = new Replica(root.resolve("scratch"), submitter);
+    var replica = new Replica(directory.resolve("scratch"), submitter);
+    started.push(replica::close);
     var events =
         new RatisStateMachine.Events() {
           @Override
@@ -124,9 +156,11 @@ class VoterTest extends ClusterFixture {
           @Override
           public void leaderChanged() {}
         };
-    var ticket = new Voter.Ticket(new Identity(group, self, founders), true, 0);
-    voter = new Voter(ticket, disk, replica, dialer, events);
-    voter.start();
+    var ticket = new Voter.Ticket(new Identity(group, seat, founders), true, 0);
+    var fresh = new Voter(ticket, disk, replica, dialer, events);
+    started.push(fresh);
+    fresh.start();
+    return fresh;
   }
 
   /** Returns the index that is acknowledged, having checked that it is on disk. */
