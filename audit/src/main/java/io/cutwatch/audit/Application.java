@@ -104,6 +104,14 @@ public final class Application {
     } else if (order.equals("usurp")) {
       usurps = true;
       set("lead", "-", true);
+    } else if (order.equals("stamp")) {
+      StringBuilder stamp = new StringBuilder();
+      call("send " + nextLine(), () -> stamp.append(probe.stampText()));
+      System.out.println(stamp);
+    } else if (order.startsWith("claim ")) {
+      String[] words = order.split(" ", -1);
+      set(words[1], words[2], true);
+      set(words[1], words[2], false);
     }
     return !order.equals("exit");
   }

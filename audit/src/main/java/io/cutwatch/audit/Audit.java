@@ -4,6 +4,7 @@ import io.cutwatch.audit.Scenario.Kind;
 import io.cutwatch.os.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,6 +41,8 @@ public final class Audit implements Callable<Integer> {
   List<String> names =
       Scenario.ALL.stream().filter(s -> s.kind() != Kind.LONG).map(Scenario::name).toList();
 
+  private final Witness witness = new Witness();
+
   public static void main(String[] args) {
     System.exit(new CommandLine(new Audit()).execute(args));
   }
@@ -47,6 +50,8 @@ public final class Audit implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     System.out.println("seed " + seed);
+    Instant began = Instant.now();
+    witness.start();
     List<Callable<Boolean>> plays = new ArrayList<>();
     for (Scenario scenario : names.stream().map(Scenario::named).toList()) {
       if (scenario.kind() == Kind.ISOLATED && !ISOLATED) {
@@ -62,6 +67,7 @@ public final class Audit implements Callable<Integer> {
     for (Future<Boolean> result : pool.invokeAll(plays)) {
       passed += result.get() ? 1 : 0;
     }
+    System.out.println("the witness saw " + witness.stallsSince(began));
     System.out.println(passed + " of " + plays.size() + " passed");
     return passed == plays.size() ? 0 : 1;
   }
@@ -80,6 +86,7 @@ public final class Audit implements Callable<Integer> {
 
   private boolean playAndPrint(Scenario scenario, String kind) throws Exception {
     Path directory = Files.createTempDirectory("cutwatch-audit-" + scenario.name() + "-");
+    Instant began = Instant.now();
     Outcome outcome;
     try {
       outcome = play(scenario, directory, seed, kind, true);
@@ -93,6 +100,7 @@ public final class Audit implements Callable<Integer> {
     if (passed) {
       Directories.deleteTree(directory);
     } else {
+      text.append("\n    meanwhile the witness saw ").append(witness.stallsSince(began));
       text.append("\n    the record, diaries and logs are in ").append(directory);
     }
     System.out.println(text);

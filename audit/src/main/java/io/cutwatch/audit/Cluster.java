@@ -77,28 +77,28 @@ final class Cluster {
   }
 
   Server leader() throws Exception {
-    return memberThat("leads", node -> node.path("leader").asBoolean());
-  }
-
-  Server checkerOf(String part) throws Exception {
-    return memberThat("checks " + part, node -> node.findValuesAsText("part").contains(part));
-  }
-
-  private Server memberThat(String does, Predicate<JsonNode> condition) throws Exception {
     List<Server> found = new ArrayList<>();
     await(
-        "a node " + does,
+        "a node leads",
         "status",
-        status -> {
-          for (JsonNode node : status.path("nodes")) {
-            members.stream()
-                .filter(member -> member.name().equals(node.path("address").asText()))
-                .filter(member -> condition.test(node))
-                .forEach(found::add);
-          }
-          return !found.isEmpty();
-        });
+        status -> found.addAll(membersThat(status, node -> node.path("leader").asBoolean())));
     return found.get(0);
+  }
+
+  /** The members that check the run, or a lane of it. */
+  List<Server> checkers() throws Exception {
+    return membersThat(status(), node -> !node.findValues("part").isEmpty());
+  }
+
+  private List<Server> membersThat(JsonNode status, Predicate<JsonNode> condition) {
+    List<String> names =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(condition)
+            .map(node -> node.path("address").asText())
+            .toList();
+    return members.stream().filter(member -> names.contains(member.name())).toList();
   }
 
   void awaitReady() throws Exception {
@@ -134,6 +134,12 @@ final class Cluster {
             members.stream()
                 .filter(Server::isAlive)
                 .anyMatch(node -> http.get(node, path).filter(condition).isPresent()));
+  }
+
+  JsonNode status() throws Exception {
+    List<JsonNode> answers = new ArrayList<>();
+    await("a node gives the status", "status", answers::add);
+    return answers.get(0);
   }
 
   void awaitRun(String what, Predicate<JsonNode> condition) throws Exception {

@@ -2,6 +2,7 @@ package io.cutwatch.audit;
 
 import static io.cutwatch.audit.Findings.Promise.EACH_ONCE;
 import static io.cutwatch.audit.Findings.Promise.EARLIEST_CUT;
+import static io.cutwatch.audit.Findings.Promise.EXACT_CLOCKS;
 import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
 import static io.cutwatch.audit.Findings.Promise.NO_FALSE_ALARM;
 import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
@@ -13,6 +14,7 @@ import io.cutwatch.oracle.Claim;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Watch;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Holds each detection to the truth, and then looks for the matches that were not detected. */
@@ -35,6 +38,7 @@ final class Detections {
   private final Set<Match> found = Collections.newSetFromMap(new IdentityHashMap<>());
   private final BitSet floodKeys = new BitSet();
   private final List<Long> delaysMicros = new ArrayList<>();
+  private final Map<Instant, Integer> lateSeconds = new TreeMap<>();
 
   Detections(Truth truth, Expectations expected, Findings findings) {
     this.truth = truth;
@@ -92,6 +96,11 @@ final class Detections {
     return delaysMicros.stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
+  /** How many of those came late, in each second. */
+  Map<Instant, Integer> lateSeconds() {
+    return lateSeconds;
+  }
+
   private void compare(JsonNode detection, long arrivedMicros) {
     Map<String, String> identities = new LinkedHashMap<>();
     for (JsonNode entry : detection.path("cut")) {
@@ -104,21 +113,40 @@ final class Detections {
     Map<String, String> bindings = bindings(detection, identities.values());
     Match match = answer.matchOf(bindings);
     findings.require(found.add(match), EACH_ONCE, detection);
-    requireConcurrent(detection, identities, answer, match);
+    List<Interval> cut = requireConcurrent(detection, identities, answer, match);
     if (detection.path("after_gaps").isEmpty()) {
       requireEarliest(detection, identities, answer, bindings);
     } else {
       boolean lost = !expected.gapsOf(watch).isEmpty();
       findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
+      if (isOnlyAfterTrim(watch, match)) {
+        findings.require(match.cut().values().containsAll(cut), EARLIEST_CUT, match, detection);
+      }
+    }
+    if (Watches.isLate(watch) && expected.lateWatchesCameLast && expected.gapsOf(watch).isEmpty()) {
+      boolean bound = detection.findValuesAsText("clock_is_bound").contains("true");
+      findings.require(!bound, EXACT_CLOCKS, "no history was missing", detection);
     }
     boolean excused = touches(expected.delayed, match) || touches(expected.hidden, match);
     if (!excused && !Watches.isLate(watch)) {
-      delaysMicros.add(arrivedMicros - starts(match).getMax());
+      long delayMicros = arrivedMicros - starts(match).getMax();
+      delaysMicros.add(delayMicros);
+      if (delayMicros > Judge.DELAY_P99_MICROS) {
+        lateSeconds.merge(Instant.ofEpochSecond(arrivedMicros / 1_000_000), 1, Integer::sum);
+      }
     }
   }
 
+  /** Then its numbers may be too low, but no earlier match can hide. */
+  private boolean isOnlyAfterTrim(String watch, Match match) {
+    return Watches.isLate(watch)
+        && expected.gaps.isEmpty()
+        && expected.trimmedMicros > 0
+        && starts(match).getMin() > expected.trimmedMicros;
+  }
+
   /** Finds the intervals by their notes, which holds even where a gap has upset their numbers. */
-  private void requireConcurrent(
+  private List<Interval> requireConcurrent(
       JsonNode detection, Map<String, String> identities, Answer answer, Match match) {
     List<Interval> cut = new ArrayList<>();
     for (JsonNode entry : detection.path("cut")) {
@@ -138,6 +166,7 @@ final class Detections {
         findings.require(!ordered, NO_FALSE_ALARM, first, second, detection);
       }
     }
+    return cut;
   }
 
   private void requireEarliest(

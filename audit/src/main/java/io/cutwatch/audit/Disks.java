@@ -65,6 +65,15 @@ final class Disks {
         .toList();
   }
 
+  /** Without their holes. */
+  static long bytesTaken(List<Path> files) throws IOException, InterruptedException {
+    long bytes = 0;
+    for (Path file : files) {
+      bytes += Long.parseLong(Shell.run("du", "--block-size=1", file).split("\t", -1)[0]);
+    }
+    return bytes;
+  }
+
   /** Unlike {@link Files#walk}, this bears with a server that removes files meanwhile. */
   private static Stream<File> below(File file) {
     File[] children = file.listFiles();

@@ -1,7 +1,9 @@
 package io.cutwatch.audit;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -38,6 +40,12 @@ final class Expectations {
 
   final List<Gap> gaps = new ArrayList<>();
 
+  /** Gaps that just one watch must list, by its name. */
+  final Map<String, Gap> watchGaps = new HashMap<>();
+
+  /** Whether the late watches were added only once all that there is had been checked. */
+  boolean lateWatchesCameLast;
+
   /** Until then, the cluster cannot have had the whole history. */
   long wholeFromMicros = Long.MAX_VALUE;
 
@@ -51,6 +59,9 @@ final class Expectations {
 
   List<Gap> gapsOf(String watch) {
     List<Gap> all = new ArrayList<>(gaps);
+    if (watchGaps.containsKey(watch)) {
+      all.add(watchGaps.get(watch));
+    }
     if (trimmedMicros > 0 && Watches.isLate(watch)) {
       all.add(new Gap("*", "trimmed before the watch was added", true, 0));
     }

@@ -9,6 +9,7 @@ final class Findings {
   enum Promise {
     NO_FALSE_ALARM,
     PROOF_HOLDS,
+    EXACT_CLOCKS,
     EARLIEST_CUT,
     EACH_ONCE,
     NEVER_CHANGED_OR_RETRACTED,
@@ -18,6 +19,7 @@ final class Findings {
     RIGHT_VERDICT,
     GAPS_NAMED,
     RETENTION_KEPT,
+    DISK_FREED,
     STAYS_UP,
     STRANGERS_REFUSED,
     BOUNDED_MEMORY,

@@ -1,11 +1,12 @@
 package io.cutwatch.audit;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import io.cutwatch.audit.Expectations.Stretch;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Placement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -15,10 +16,10 @@ final class Growth {
   private static final String SLOW_CHECKER =
       "-XX:CompileCommand=quiet -XX:CompileCommand=exclude,io.cutwatch.checker.*::*";
 
+  private static final int DIN_PER_MILLISECOND = 800;
+
   /** A surplus copy is dropped after two minutes. */
   private static final int SURPLUS_SECONDS = 135;
-
-  private static final int COPIES = 3;
 
   private final Stage stage;
   private final Cluster cluster;
@@ -35,26 +36,25 @@ final class Growth {
     cluster.members().forEach(node -> node.javaOptions(SLOW_CHECKER));
     long from = stage.act("the checkers are slow");
     stage.begin();
-    Process din = stage.hosts.get(0).run(Din.class, List.of());
-    stage.afterwards(din::destroyForcibly);
+    Process din = Din.start(stage, "din", DIN_PER_MILLISECOND, "");
     cluster.awaitRun("the run is spread", run -> run.path("spread").asInt() > 1);
     stage.act("it is spread");
-    din.getOutputStream().write('\n');
-    din.getOutputStream().flush();
-    din.waitFor();
+    Din.stop(din);
     for (Server node : cluster.members()) {
       node.kill();
       node.javaOptions("");
       cluster.start(node, "--restart");
       cluster.awaitCopies();
     }
+    long due = NodeFaults.caughtUpBy(from);
     cluster.await(
         "the lanes have taken over",
         "status",
         status ->
             !status.findValuesAsText("part").contains("whole")
                 && !status.findValuesAsText("behind").contains("true"));
-    stage.expected.delayed.add(Stretch.of(from, stage.act("the lanes are level"), Set.of()));
+    long level = Math.min(due, stage.act("the lanes are level"));
+    stage.expected.delayed.add(Stretch.of(from, level, Set.of()));
     stage.pass(8);
   }
 
@@ -66,10 +66,7 @@ final class Growth {
     cluster.join(0);
     cluster.join(1);
     Time.pass(SURPLUS_SECONDS);
-    if (stage.shape.spread() > 1) {
-      // The nodes that check a whole run rightly keep all of it.
-      Time.await("each history has just three copies", this::hasNoSurplus);
-    }
+    Time.await("no node has a surplus copy", this::hasNoSurplus);
     stage.act("a founder is lost");
     founders.get(0).kill();
     stage.pass(6);
@@ -82,13 +79,30 @@ final class Growth {
     }
   }
 
-  private boolean hasNoSurplus() {
-    List<Path> files = new ArrayList<>();
-    for (Server node : cluster.members()) {
-      files.addAll(Disks.files(node, Disks.HISTORIES));
+  /** Each node has the histories that belong on it, and a node that checks has them all. */
+  private boolean hasNoSurplus() throws Exception {
+    List<Server> members = cluster.members();
+    List<Server> checkers = cluster.checkers();
+    var placement =
+        new Placement(
+            members.stream()
+                .map(
+                    node -> new ClusterView.Member(node.name(), Address.parse(node.name()).store()))
+                .toList());
+    Set<Long> all = members.stream().flatMap(node -> historiesOn(node).stream()).collect(toSet());
+    for (Server node : members) {
+      Set<Long> due = new HashSet<>(all);
+      due.removeIf(id -> !checkers.contains(node) && !placement.belongsOn(node.name(), id));
+      if (!historiesOn(node).equals(due)) {
+        return false;
+      }
     }
-    var copies = files.stream().collect(groupingBy(Path::getFileName, counting()));
-    return copies.size() == stage.roster.size()
-        && copies.values().stream().allMatch(count -> count == COPIES);
+    return all.size() == stage.roster.size();
+  }
+
+  private static Set<Long> historiesOn(Server node) {
+    return Disks.files(node, Disks.HISTORIES).stream()
+        .map(file -> Long.parseLong(file.getFileName().toString(), 16))
+        .collect(toSet());
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 
 /** Checks a finished record against every promise. */
 final class Judge {
-  private static final long DELAY_P99_MICROS = 1_000_000;
+  static final long DELAY_P99_MICROS = 1_000_000;
   private static final long CALL_P999_NANOS = 1_000_000;
 
   /** Far above the scheduler's hiccups, and far below any outage that a call could wait out. */
@@ -46,7 +46,11 @@ final class Judge {
 
     long[] delays = detections.delaysMicros();
     long[] calls = truth.callNanos();
-    findings.require(quantile(delays, 0.99) <= DELAY_P99_MICROS, PROMPT, "p99 is over 1 s");
+    findings.require(
+        quantile(delays, 0.99) <= DELAY_P99_MICROS,
+        PROMPT,
+        "p99 is over 1 s",
+        detections.lateSeconds());
     findings.require(
         quantile(calls, 0.999) <= CALL_P999_NANOS && quantile(calls, 1) <= LONGEST_CALL_NANOS,
         CALLS_NEVER_BLOCK,

@@ -23,6 +23,12 @@ record Life(String identity, String id, Host host, Path diary, Process process, 
     process.getOutputStream().flush();
   }
 
+  /** Has it send a message that none of its peers receives, and returns the stamp. */
+  String stamp() throws IOException {
+    order("stamp");
+    return process.inputReader(UTF_8).readLine();
+  }
+
   /** Stops it between two probe calls, so that the diary tells exactly what the probe was told. */
   void pause() throws Exception {
     while (true) {

@@ -37,6 +37,37 @@ final class NodeFaults {
     eachInTurn(node -> whileDown(node, () -> stage.pass(FAULT_SECONDS), "--restart"));
   }
 
+  /** A rolling restart. */
+  void stopInGoodOrder() throws Exception {
+    stage.begin();
+    eachInTurn(
+        node -> {
+          node.terminate();
+          stage.pass(2);
+          cluster.start(node, "--restart");
+        });
+  }
+
+  /** The late watches catch up beside the live ones, and must outlast the leader's disk. */
+  void addWatchesAndWipe() throws Exception {
+    stage.begin();
+    stage.pass(15);
+    stage.addLateWatches();
+    stage.pass(10);
+    wipe(cluster.leader());
+    recoveredFully();
+  }
+
+  /** Nothing is asked twice, so the finish and the watches must have been durable when answered. */
+  void killAllAtFinish() throws Exception {
+    stage.begin();
+    stage.pass(5);
+    Server leader = cluster.leader();
+    stage.finish();
+    stage.addLateWatches();
+    outage(() -> Directories.deleteTree(leader.directory()));
+  }
+
   void pause() throws Exception {
     stage.begin();
     eachInTurn(
@@ -255,9 +286,14 @@ final class NodeFaults {
     return from;
   }
 
+  /** A backlog may take a fifth of the time in which it grew, after links are dialled again. */
+  static long caughtUpBy(long fromMicros) {
+    long now = Time.micros();
+    return now + 5_000_000 + (now - fromMicros) / 5;
+  }
+
   private void recovered(long from) throws InterruptedException {
-    // The backlog may take a fifth of the time in which it grew, after links are dialled again.
-    Time.pass(5 + (Time.micros() - from) / 5e6);
+    Time.pass((caughtUpBy(from) - Time.micros()) / 1e6);
     stage.expected.delayed.add(Stretch.of(from, stage.act("recovered"), Set.of()));
   }
 

@@ -34,6 +34,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("corrupt-checkpoint", s -> new NodeFaults(s).corruptCheckers("checkpoint")),
           plain("corrupt-scratch", s -> new NodeFaults(s).corruptCheckers("pages")),
           plain("node-killed", s -> new NodeFaults(s).kill()),
+          plain("node-stopped", s -> new NodeFaults(s).stopInGoodOrder()),
           plain("node-paused", s -> new NodeFaults(s).pause()),
           isolated("node-cut-off", s -> new NodeFaults(s).cutOff(true, true)),
           isolated("node-unreachable", s -> new NodeFaults(s).cutOff(true, false)),
@@ -52,6 +53,9 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("every-copy-gone", s -> new NodeFaults(s).loseEveryCopy()),
           plain("members-change", s -> new NodeFaults(s).changeMembers()),
           plain("process-killed", s -> new HostFaults(s).killProcesses()),
+          plain("long-pause", s -> new Pauses(s).pauseLong()),
+          plain("watch-added", s -> new NodeFaults(s).addWatchesAndWipe()),
+          plain("killed-at-finish", s -> new NodeFaults(s).killAllAtFinish()),
           plain("shipper-killed", s -> new HostFaults(s).stopShipper(true)),
           isolated("shipper-cut-off", s -> new HostFaults(s).stopShipper(false)),
           plain("host-lost", s -> new HostFaults(s).loseHost()),
@@ -69,6 +73,8 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           new Scenario(
               "spread-rises", Kind.PLAIN, Shape.whole(4), s -> new Growth(s).raiseSpread()),
           new Scenario(
+              "trimmed-stranger", Kind.PLAIN, Shape.TRIMMED, s -> new Pauses(s).meetStranger()),
+          new Scenario(
               "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
           new Scenario(
               "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()));
@@ -85,7 +91,10 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           "members-change",
           "process-killed",
           "shipper-killed",
-          "host-lost");
+          "host-lost",
+          "long-pause",
+          "watch-added",
+          "killed-at-finish");
 
   static final List<Scenario> ALL =
       Stream.of(

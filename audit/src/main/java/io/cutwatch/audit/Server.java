@@ -96,6 +96,14 @@ final class Server {
     Shell.signal(requireNonNull(process), signal);
   }
 
+  /** Sends SIGTERM, and waits for the exit. */
+  void terminate() throws Exception {
+    peakResidentKib = peakResidentKib();
+    requireNonNull(process).destroy();
+    Time.await(name + " exits", () -> !isAlive());
+    process = null;
+  }
+
   void kill() throws InterruptedException {
     Process current = process;
     if (current != null) {

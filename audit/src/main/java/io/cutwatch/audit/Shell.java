@@ -10,13 +10,15 @@ import java.util.List;
 final class Shell {
   private Shell() {}
 
-  static void run(Object... command) throws IOException, InterruptedException {
+  /** Returns its output. */
+  static String run(Object... command) throws IOException, InterruptedException {
     List<String> words = Arrays.stream(command).map(String::valueOf).toList();
     Process process = new ProcessBuilder(words).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException(words + " failed: " + output);
     }
+    return output;
   }
 
   static void signal(Process process, String name) throws IOException, InterruptedException {

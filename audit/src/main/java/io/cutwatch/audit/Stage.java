@@ -2,6 +2,7 @@ package io.cutwatch.audit;
 
 import static io.cutwatch.audit.Findings.Promise.BOUNDED_MEMORY;
 import static io.cutwatch.audit.Findings.Promise.GAPS_NAMED;
+import static io.cutwatch.audit.Findings.Promise.PROMPT;
 import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
 import static io.cutwatch.audit.Findings.Promise.RETENTION_KEPT;
 import static io.cutwatch.audit.Findings.Promise.STAYS_UP;
@@ -25,6 +26,7 @@ final class Stage {
       List.of("app-a", "app-b", "app-c", "app-d", "app-e", "app-f");
   private static final long NODE_RESIDENT_KIB = 1536 << 10;
   private static final long SHIPPER_RESIDENT_KIB = 128 << 10;
+  private static final long VERDICTS_MICROS = 10_000_000;
 
   final Expectations expected = new Expectations();
   final List<String> roster = new ArrayList<>(NAMES);
@@ -40,6 +42,7 @@ final class Stage {
   private final List<Life> lives = new ArrayList<>();
   private final List<Callable<?>> cleanUps = new ArrayList<>();
   private long finishedMicros;
+  private long lateWatchesMicros;
 
   Stage(Path directory, Shape shape, long seed, String stamps, boolean encrypted) throws Exception {
     this.directory = directory;
@@ -88,7 +91,7 @@ final class Stage {
     life("app-a").order("baton");
     pass(2);
     if (shape.spread() > 1) {
-      cluster.checkerOf("index");
+      cluster.await("a lane is checked", "status", s -> s.toString().contains("\"lane-"));
     }
     if (shape.isTrimmed()) {
       awaitTrim();
@@ -96,14 +99,20 @@ final class Stage {
   }
 
   void start(String identity, Host host) throws IOException {
+    start(identity, host, alive().toList());
+  }
+
+  Life start(String identity, Host host, List<Life> peers) throws IOException {
     String id = "L" + lives.size();
     Path diary = directory.resolve(id + "-" + identity + ".diary");
     List<String> arguments = new ArrayList<>(List.of(Life.nameOf(identity), id, diary.toString()));
     arguments.add(Long.toString(random.nextLong()));
-    alive().forEach(peer -> arguments.add(Integer.toString(peer.port())));
+    peers.forEach(peer -> arguments.add(Integer.toString(peer.port())));
     Process process = host.run(Application.class, arguments);
     int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
-    lives.add(new Life(identity, id, host, diary, process, port));
+    Life life = new Life(identity, id, host, diary, process, port);
+    lives.add(life);
+    return life;
   }
 
   Life life(String identity) {
@@ -138,17 +147,25 @@ final class Stage {
     finishedMicros = Time.micros();
   }
 
+  void addLateWatches() throws Exception {
+    cluster.change("watches", Watches.request(Watches.LATE));
+    lateWatchesMicros = Time.micros();
+  }
+
   /** Takes the final answers of every node, and judges the record. Returns the run's figures. */
   String conclude() throws Exception {
     if (finishedMicros == 0) {
       if (shape.isTrimmed()) {
         awaitTrim();
       }
-      finish();
+      finishPromptly();
     }
     awaitVerdicts();
-    cluster.change("watches", Watches.request(Watches.LATE));
-    awaitVerdicts();
+    if (lateWatchesMicros == 0) {
+      expected.lateWatchesCameLast = true;
+      addLateWatches();
+      awaitVerdicts();
+    }
     if (shape.isTrimmed()) {
       noteTrim();
     }
@@ -161,10 +178,7 @@ final class Stage {
     List<String> refusals = recorder.stop();
     findings.require(refusals.isEmpty(), STAYS_UP, refusals);
     if (expected.floodKeys == 0) {
-      int status = cluster.command("verify", RUN);
-      boolean whole = expected.gaps.isEmpty() && !shape.isTrimmed();
-      boolean proved = status == 0 || (status == 3 && !whole);
-      findings.require(proved, PROOF_HOLDS, "verify exited with", status);
+      verify();
     }
     long nodeKib = checkServers(cluster.members(), NODE_RESIDENT_KIB);
     long shipperKib = checkServers(shippers(), SHIPPER_RESIDENT_KIB);
@@ -195,6 +209,27 @@ final class Stage {
     }
   }
 
+  private void finishPromptly() throws Exception {
+    finish();
+    awaitVerdicts();
+    long taken = Time.micros() - finishedMicros;
+    boolean excused =
+        expected.delayed.stream().anyMatch(stretch -> stretch.toMicros() > finishedMicros);
+    findings.require(excused || taken <= VERDICTS_MICROS, PROMPT, "verdicts took", taken, "us");
+  }
+
+  private void verify() throws Exception {
+    int status = cluster.command("verify", RUN);
+    boolean whole = expected.gaps.isEmpty() && !shape.isTrimmed();
+    boolean proved = status == 0 || (status == 3 && !whole);
+    findings.require(proved, PROOF_HOLDS, "verify exited with", status);
+    if (shape.isTrimmed() && expected.gaps.isEmpty()) {
+      // Its match is of the run's last second, which is kept.
+      status = cluster.command("verify", RUN, "--watch", "two-leads");
+      findings.require(status == 0, PROOF_HOLDS, "verify of kept history exited with", status);
+    }
+  }
+
   private long checkServers(List<Server> servers, long limitKib) {
     for (Server server : servers) {
       findings.require(!server.hasCrashed(), STAYS_UP, server.directory());
@@ -205,7 +240,7 @@ final class Stage {
   }
 
   /** Waits until all that has happened so far has been trimmed. */
-  private void awaitTrim() throws Exception {
+  void awaitTrim() throws Exception {
     long asked = act("await a trim");
     cluster.awaitRun(
         "history is trimmed", run -> run.at("/retention/trimmed_micros").asLong() > asked);
@@ -218,7 +253,7 @@ final class Stage {
         expected.trimmedMicros = Math.max(expected.trimmedMicros, gap.path("to_micros").asLong());
       }
     }
-    long keptMicros = finishedMicros - expected.trimmedMicros;
+    long keptMicros = Math.min(finishedMicros, lateWatchesMicros) - expected.trimmedMicros;
     findings.require(expected.trimmedMicros > 0, GAPS_NAMED, "no gap tells of the trim");
     findings.require(keptMicros >= shape.retainMillis() * 1000L, RETENTION_KEPT, keptMicros);
   }

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class Watches {
   private static final long AN_HOUR_MICROS = 3_600_000_000L;
 
+  private static final long TEN_SECONDS_MICROS = 10_000_000;
+
+  /** A key that no token has. Processes take it when a scenario tells them to. */
+  static final String CLAIMED = "claimed";
+
   static final Watch DOUBLE_LOCK = pair("double-lock", "lock");
 
   static final List<Watch> LIVE =
@@ -22,13 +27,20 @@ final class Watches {
           watch("all-lead", null, new Term(true, false, "lead", null, "app-*")),
           watch("two-leads", AN_HOUR_MICROS, on("lead", "app-b"), on("lead", "app-e")),
           watch(
+              "close-claims",
+              TEN_SECONDS_MICROS,
+              new Term(false, false, "lock", CLAIMED, "app-a"),
+              new Term(false, false, "lock", CLAIMED, "app-b")),
+          watch(
               "split-brain",
               null,
               on("lead", "app-a"),
               on("lead", "app-c"),
               new Term(false, true, "busy", null, "app-d")));
 
-  /** Added after all faults, so that they must be answered from what the stores still hold. */
+  /**
+   * Mostly added after all faults, so that they must be answered from what the stores still hold.
+   */
   static final List<Watch> LATE = List.of(pair("late-lock", "lock"), pair("late-safe", "safe"));
 
   private Watches() {}

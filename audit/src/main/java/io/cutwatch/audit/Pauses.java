@@ -1,0 +1,97 @@
+package io.cutwatch.audit;
+
+import static io.cutwatch.audit.Findings.Promise.DISK_FREED;
+import static io.cutwatch.audit.Findings.Promise.RETENTION_KEPT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.audit.Expectations.Gap;
+import io.cutwatch.audit.Expectations.Stretch;
+import java.util.List;
+import java.util.Set;
+
+/** Scenarios in which a process that has heard nothing for long matches an old interval. */
+final class Pauses {
+  private static final int PAUSE_SECONDS = 75;
+
+  /** A checker that read the whole pause again at each base would be seconds late. */
+  private static final int LOUD_PER_MILLISECOND = 600;
+
+  private static final long LOUD_BYTES = 64L << 20;
+
+  private final Stage stage;
+
+  Pauses(Stage stage) {
+    this.stage = stage;
+  }
+
+  /**
+   * Nothing is excused. The loud din follows the pause causally, so none of it can be trimmed until
+   * that ends. The quiet one follows nothing, so there is always a little that can.
+   */
+  void pauseLong() throws Exception {
+    stage.begin();
+    Life sleeper = stage.life("app-a");
+    stage.act("pause app-a");
+    sleeper.pause();
+    stage.pass(1);
+    Life other = stage.life("app-b");
+    other.order("claim lock " + Watches.CLAIMED);
+    Process quiet = Din.start(stage, "quiet", 4, "");
+    Process loud = Din.start(stage, "loud", LOUD_PER_MILLISECOND, other.stamp());
+    stage.pass(PAUSE_SECONDS);
+    if (stage.shape.isTrimmed()) {
+      requireHold();
+    }
+    Din.stop(loud);
+    Din.stop(quiet);
+    stage.act("resume app-a");
+    sleeper.order("claim lock " + Watches.CLAIMED);
+    sleeper.resume();
+    stage.pass(5);
+    if (stage.shape.isTrimmed()) {
+      stage.awaitTrim();
+      requireFreedDisks();
+    }
+  }
+
+  /** The stranger's match is with trimmed history, so its watch must not end never-held. */
+  void meetStranger() throws Exception {
+    stage.begin();
+    String claim = "claim safe " + Watches.CLAIMED;
+    stage.life("app-b").order(claim);
+    stage.pass(1);
+    stage.awaitTrim();
+    long from = stage.act("a stranger comes");
+    Life stranger = stage.start("stranger", stage.hosts.get(1), List.of());
+    stranger.order(claim);
+    stage.pass(3);
+    stranger.order("exit");
+    stranger.process().waitFor();
+    stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of("stranger")));
+    for (String watch : List.of("double-lock", "double-safe")) {
+      stage.expected.watchGaps.put(watch, new Gap("stranger", "before it had heard", true, 0));
+    }
+  }
+
+  private void requireHold() throws Exception {
+    JsonNode retention = stage.cluster.status().at("/runs/0/retention");
+    stage.findings.require(
+        retention.path("holds").toString().contains("app-a"),
+        RETENTION_KEPT,
+        "status does not name the pause",
+        retention);
+  }
+
+  /** The loud din wrote nearly all of the history, and all of that is now trimmed. */
+  private void requireFreedDisks() throws Exception {
+    stage.pass(10);
+    long trimmed = stage.cluster.status().at("/runs/0/retention/trimmed_bytes").asLong();
+    if (trimmed < LOUD_BYTES) {
+      throw new AssertionError("the din was too quiet to show anything: " + trimmed + " bytes");
+    }
+    for (Server node : stage.cluster.members()) {
+      long taken = Disks.bytesTaken(Disks.files(node, Disks.HISTORIES));
+      stage.findings.require(taken < trimmed / 10, DISK_FREED, node.directory(), taken, trimmed);
+    }
+  }
+}
