@@ -31,12 +31,12 @@ public final class Plan {
     Map<Address, Integer> loads = new HashMap<>();
     int racers = Math.min(Placement.RACERS, members.size());
     int seats = racers * jobs.size();
-    int most = (seats + members.size() - 1) / Math.max(1, members.size());
+    int part = seats / Math.max(1, members.size());
     for (Job job : jobs) {
       List<Address> ranking = new ArrayList<>(Placement.ranked(job, members));
       List<Address> chosen =
           ranking.stream()
-              .sorted(Comparator.comparingInt(n -> Math.max(most - 1, loads.getOrDefault(n, 0))))
+              .sorted(Comparator.comparingInt(n -> Math.max(part - 1, loads.getOrDefault(n, 0))))
               .limit(racers)
               .toList();
       chosen.forEach(node -> loads.merge(node, 1, Integer::sum));

@@ -94,6 +94,18 @@ class PlacementTest {
   }
 
   @Test
+  void noNodeIsIdleWhileAnotherHasTwoLanes() {
+    for (int spread = 3; spread <= 20; spread++) {
+      raise(spread);
+      Plan plan = plan();
+      assertThat(plan.split().jobs().stream().flatMap(job -> plan.racers(job).stream()))
+          .as("%d lanes", spread)
+          .containsAll(members);
+      join(2);
+    }
+  }
+
+  @Test
   void aLargeClusterAsksAboutEachLaneOnlyAFewTimesASecond() {
     raise(10);
     join(95);
