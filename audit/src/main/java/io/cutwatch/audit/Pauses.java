@@ -13,9 +13,12 @@ import java.util.Set;
 final class Pauses {
   private static final int PAUSE_SECONDS = 75;
 
-  /** A checker that read the whole pause again at each base would be seconds late. */
-  private static final int LOUD_PER_MILLISECOND = 600;
+  private static final int QUIET_PER_MILLISECOND = 4;
 
+  /** A checker cannot read the whole pause again between two bases. */
+  private static final int LOUD_PER_MILLISECOND = 1200;
+
+  /** The least that it writes. */
   private static final long LOUD_BYTES = 64L << 20;
 
   private final Stage stage;
@@ -24,34 +27,29 @@ final class Pauses {
     this.stage = stage;
   }
 
-  /**
-   * Nothing is excused. The loud din follows the pause causally, so none of it can be trimmed until
-   * that ends. The quiet one follows nothing, so there is always a little that can.
-   */
+  /** Nothing is excused. */
   void pauseLong() throws Exception {
-    stage.begin();
-    Life sleeper = stage.life("app-a");
-    stage.act("pause app-a");
-    sleeper.pause();
-    stage.pass(1);
-    Life other = stage.life("app-b");
-    other.order("claim lock " + Watches.CLAIMED);
-    Process quiet = Din.start(stage, "quiet", 4, "");
-    Process loud = Din.start(stage, "loud", LOUD_PER_MILLISECOND, other.stamp());
-    stage.pass(PAUSE_SECONDS);
-    if (stage.shape.isTrimmed()) {
-      requireHold();
-    }
-    Din.stop(loud);
-    Din.stop(quiet);
-    stage.act("resume app-a");
-    sleeper.order("claim lock " + Watches.CLAIMED);
-    sleeper.resume();
-    stage.pass(5);
-    if (stage.shape.isTrimmed()) {
-      stage.awaitTrim();
-      requireFreedDisks();
-    }
+    whilePaused(paused -> paused.pass(PAUSE_SECONDS));
+  }
+
+  /**
+   * The loud din follows the pause causally, so none of it can be trimmed until that ends. The
+   * quiet one follows nothing, so there is always a little that can.
+   */
+  void holdTrimmingBack() throws Exception {
+    whilePaused(
+        paused -> {
+          Process quiet = Din.start(paused, "quiet", QUIET_PER_MILLISECOND, "");
+          Process loud =
+              Din.start(paused, "loud", LOUD_PER_MILLISECOND, paused.life("app-b").stamp());
+          paused.pass(PAUSE_SECONDS);
+          requireHold();
+          Din.stop(loud);
+          Din.stop(quiet);
+        });
+    stage.awaitTrim();
+    stage.pass(10);
+    requireFreedDisks();
   }
 
   /** The stranger's match is with trimmed history, so its watch must not end never-held. */
@@ -73,6 +71,22 @@ final class Pauses {
     }
   }
 
+  /** The sleeper's first act on waking matches an interval from the start of its pause. */
+  private void whilePaused(Scenario.Script meanwhile) throws Exception {
+    stage.begin();
+    String claim = "claim lock " + Watches.CLAIMED;
+    Life sleeper = stage.life("app-a");
+    stage.act("pause app-a");
+    sleeper.pause();
+    stage.pass(1);
+    stage.life("app-b").order(claim);
+    meanwhile.play(stage);
+    stage.act("resume app-a");
+    sleeper.order(claim);
+    sleeper.resume();
+    stage.pass(5);
+  }
+
   private void requireHold() throws Exception {
     JsonNode retention = stage.cluster.status().at("/runs/0/retention");
     stage.findings.require(
@@ -82,13 +96,10 @@ final class Pauses {
         retention);
   }
 
-  /** The loud din wrote nearly all of the history, and all of that is now trimmed. */
+  /** The loud din wrote nearly all of the history, and all of that is due to be gone. */
   private void requireFreedDisks() throws Exception {
-    stage.pass(10);
     long trimmed = stage.cluster.status().at("/runs/0/retention/trimmed_bytes").asLong();
-    if (trimmed < LOUD_BYTES) {
-      throw new AssertionError("the din was too quiet to show anything: " + trimmed + " bytes");
-    }
+    stage.findings.require(trimmed >= LOUD_BYTES, DISK_FREED, "trimmed only", trimmed);
     for (Server node : stage.cluster.members()) {
       long taken = Disks.bytesTaken(Disks.files(node, Disks.HISTORIES));
       stage.findings.require(taken < trimmed / 10, DISK_FREED, node.directory(), taken, trimmed);

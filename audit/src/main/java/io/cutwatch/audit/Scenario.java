@@ -73,6 +73,11 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           new Scenario(
               "spread-rises", Kind.PLAIN, Shape.whole(4), s -> new Growth(s).raiseSpread()),
           new Scenario(
+              "trimmed-long-pause",
+              Kind.PLAIN,
+              Shape.TRIMMED_CLOSELY,
+              s -> new Pauses(s).holdTrimmingBack()),
+          new Scenario(
               "trimmed-stranger", Kind.PLAIN, Shape.TRIMMED, s -> new Pauses(s).meetStranger()),
           new Scenario(
               "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
@@ -92,7 +97,6 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           "process-killed",
           "shipper-killed",
           "host-lost",
-          "long-pause",
           "watch-added",
           "killed-at-finish");
 
@@ -101,6 +105,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               BASIC.stream(),
               replay("spread-", Shape.spread(4), REPLAYED),
               replay("spread-", Shape.spread(5), List.of("chaos")),
+              replay("spread-", Shape.spread(4), List.of("long-pause")),
               replay("spread-", Shape.spread(3), List.of("surplus-dropped")),
               replay("trimmed-", Shape.TRIMMED, REPLAYED),
               replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back")))

@@ -11,6 +11,7 @@ import java.util.Map;
 record Shape(int founders, int spread, int retainMillis) {
   static final Shape USUAL = whole(3);
   static final Shape TRIMMED = new Shape(3, 1, 6_000);
+  static final Shape TRIMMED_CLOSELY = new Shape(3, 1, 3_000);
 
   static Shape whole(int founders) {
     return new Shape(founders, 1, 0);
