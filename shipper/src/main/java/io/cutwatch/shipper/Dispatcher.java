@@ -310,6 +310,11 @@ public final class Dispatcher {
     leaving = false;
   }
 
+  boolean isSpread(String run) {
+    ClusterView.Run known = knownRuns.get(run);
+    return known != null && known.spread();
+  }
+
   private boolean isFinished(String run) {
     ClusterView.Run known = knownRuns.get(run);
     return known != null && known.state() == RunState.FINISHED;

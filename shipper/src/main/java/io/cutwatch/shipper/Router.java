@@ -120,6 +120,10 @@ final class Router {
         working.add(delivery);
       }
     }
+    // Every lane pays for each piece of each history, so a spread run goes in fewer, larger ones.
+    if (dispatcher.isSpread(shipment.run)) {
+      return;
+    }
     working.removeIf(delivery -> stalled.contains(delivery.link()));
     for (Delivery delivery :
         Placement.prompt(working, delivery -> delivery.link().mirrors(shipment.run))) {

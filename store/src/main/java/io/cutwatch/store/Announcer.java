@@ -18,6 +18,8 @@ final class Announcer {
 
     /** After each {@link #markStale}. */
     SLOW,
+    /** After each {@link #markStale} that asks for everything. */
+    RARE,
 
     /** It no longer cares, and hears only if less is held than it was told. */
     SILENT
@@ -99,10 +101,10 @@ final class Announcer {
     return slots.get(slot).copy;
   }
 
-  /** Has the next flush bring the far end up to date on everything. */
-  void markStale() {
+  /** Has the next flush bring the far end up to date. */
+  void markStale(boolean rareToo) {
     for (Subscription subscription : slots.all()) {
-      if (subscription.isStale()) {
+      if ((rareToo || subscription.pace != Pace.RARE) && subscription.isStale()) {
         subscription.markChanged();
       }
     }

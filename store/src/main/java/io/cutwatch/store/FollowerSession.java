@@ -76,8 +76,8 @@ final class FollowerSession implements Link.Handler {
     announcer.setPaces(copy -> store.pacer.paceOf(copy, this));
   }
 
-  void markStale() {
-    announcer.markStale();
+  void markStale(boolean rareToo) {
+ announcer.markStale(rareToo);
   }
 
   void announce() {

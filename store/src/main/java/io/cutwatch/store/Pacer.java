@@ -45,6 +45,10 @@ final class Pacer {
       return Pace.SILENT;
     }
     Placement placement = store.catalog.placement();
+    // A mirror needs another's copy only once all three stores of the history are away.
+    if (!copy.belongsHere && !placement.belongsOn(follower.member(), copy.history)) {
+      return Pace.RARE;
+    }
     boolean prompt =
         copy.belongsHere
             && (follower.mirrors(copy.run)

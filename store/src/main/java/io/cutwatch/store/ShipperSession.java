@@ -120,7 +120,7 @@ final class ShipperSession implements Link.Handler {
   }
 
   void acknowledge() {
-    announcer.markStale();
+    announcer.markStale(true);
     announcer.flush();
   }
 

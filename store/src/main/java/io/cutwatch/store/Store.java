@@ -35,6 +35,7 @@ public final class Store {
       Clock clock, Disk disk, Link.Dialer dialer, Function<String, Worker> workers, Loop thread) {}
 
   private static final int MANY_SHIPPERS = 50;
+  private static final int TICKS_PER_RARE_NEWS = 20;
 
   final String member;
   final Clock clock;
@@ -161,9 +162,9 @@ public final class Store {
     repairer.sweep();
     pacer.update();
     surplus.surveyIfDue();
-    followers.forEach(FollowerSession::markStale);
-    // Shippers need to hear only in order to free their spools, so many of them hear less often.
     ticks++;
+ followers.forEach(follower -> follower.markStale(ticks % TICKS_PER_RARE_NEWS == 0));
+    // Shippers need to hear only in order to free their spools, so many of them hear less often.
     if (shippers.size() < MANY_SHIPPERS || ticks % 2 == 0) {
       shippers.forEach(ShipperSession::acknowledge);
     }
