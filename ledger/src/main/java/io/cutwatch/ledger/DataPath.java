@@ -29,7 +29,8 @@ public final class DataPath {
     List<ClusterView.Run> runs = new ArrayList<>();
     for (Run run : ledger.runs()) {
       RunState state = run.facts().finished() ? RunState.FINISHED : RunState.RUNNING;
-      runs.add(new ClusterView.Run(run.name(), state, run.spread() > 1, run.facts().unconfirmedHosts()));
+      runs.add(
+          new ClusterView.Run(run.name(), state, run.spread() > 1, run.facts().unconfirmedHosts()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, false, List.of()));

@@ -77,7 +77,7 @@ final class FollowerSession implements Link.Handler {
   }
 
   void markStale(boolean rareToo) {
- announcer.markStale(rareToo);
+    announcer.markStale(rareToo);
   }
 
   void announce() {

@@ -6,8 +6,10 @@ import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Slots;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,19 +23,30 @@ final class Peer extends DialledLink {
     final Copy copy;
     final int slot;
     long held;
+    private boolean offered;
 
     Claim(Peer peer, Copy copy, int slot) {
       this.peer = peer;
       this.copy = copy;
       this.slot = slot;
     }
+
+    /** Has the peer's next fetch consider it, if it goes beyond the copy here. */
+    void offer() {
+      if (!offered && held > copy.firstMissing()) {
+        offered = true;
+        peer.offers.add(this);
+      }
+    }
   }
 
   private static final long FETCH_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_RANGES = 10_000;
+  private static final int MAX_RANGE_BYTES = 256 << 10;
 
   private final Store store;
   private final Slots<Claim> claims = new Slots<>();
+  private final Queue<Claim> offers = new ArrayDeque<>();
   private List<Message.Range> wanted = new ArrayList<>();
   private List<Message.Range> asked = List.of();
   private int wantedBytes;
@@ -108,19 +121,26 @@ final class Peer extends DialledLink {
     copy.confirmed = Math.max(copy.confirmed, holding.confirmed());
     copy.sightings.add(holding.confirmed(), holding.aliveMicros());
     store.catalog.update(copy, claim.held);
-    store.repairer.claimChanged(copy);
+    store.repairer.claimChanged(claim);
   }
 
-  /** How many more bytes the next fetch can ask for. */
-  int fetchRoom() {
-    return asked.isEmpty() && wanted.size() < MAX_RANGES
-        ? Message.MAX_FETCH_BYTES - wantedBytes
-        : 0;
+  /** Takes the oldest offer. Null if there is none, or no room for it in a fetch just now. */
+  @Nullable Claim nextOffer() {
+    boolean room =
+        asked.isEmpty()
+            && wanted.size() < MAX_RANGES
+            && wantedBytes + MAX_RANGE_BYTES <= Message.MAX_FETCH_BYTES;
+    Claim claim = room ? offers.poll() : null;
+    if (claim != null) {
+      claim.offered = false;
+    }
+    return claim;
   }
 
-  void want(Message.Range range) {
-    wanted.add(range);
-    wantedBytes += range.length();
+  void want(Claim claim, long from) {
+    int length = (int) Math.min(MAX_RANGE_BYTES, claim.held - from);
+    wanted.add(new Message.Range(claim.slot, from, length));
+    wantedBytes += length;
   }
 
   void sendFetch() {

@@ -5,13 +5,10 @@ import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the other stores, and fetches what they hold and this one should: copies that are behind
@@ -26,12 +23,11 @@ final class Repairer {
   private static final long HEDGE_MILLIS = 300;
 
   private static final long MISSING_AFTER_MILLIS = 1_000;
-  private static final int MAX_RANGE_BYTES = 256 << 10;
 
   private final Store store;
   private final Redialer<Peer> peers;
   private final Set<String> mirroredRuns = new TreeSet<>();
-  private final Set<Copy> behind = new LinkedHashSet<>();
+
   private List<Integer> surplusGroups = List.of();
 
   Repairer(Store store, Link.Dialer dialer) {
@@ -101,9 +97,9 @@ final class Repairer {
   }
 
   /** No shipper feeds a mirror, so it fetches at once. */
-  void claimChanged(Copy copy) {
-    if (!copy.belongsHere && isWanted(copy)) {
-      behind.add(copy);
+  void claimChanged(Peer.Claim claim) {
+    if (!claim.copy.belongsHere && isWanted(claim.copy)) {
+      claim.offer();
     }
   }
 
@@ -120,7 +116,7 @@ final class Repairer {
           && copy.firstMissing() < copy.expectedLength
           && (copy.damagedAt != Copy.UNDAMAGED
               || copy.shippedAtMillis < now - SHIPPER_GRACE_MILLIS)) {
-        behind.add(copy);
+        copy.claims.forEach(Peer.Claim::offer);
       }
       boolean lacking = copy.held() < Math.min(copy.expectedLength, copy.confirmed);
       lacking |= copy.damagedAt != Copy.UNDAMAGED;
@@ -138,49 +134,28 @@ final class Repairer {
     return !copy.run.deleted && (copy.belongsHere || mirrors(copy.run));
   }
 
-  /** Asks idle peers for what is missing, taking the copies in turn. */
+  /** Asks idle peers for what they have offered, taking the copies in turn. */
   void fetch() {
-    if (behind.isEmpty() || !store.hasRoom()) {
-      return;
+    if (store.hasRoom()) {
+      peers.links().forEach(this::fetchFrom);
     }
+  }
+
+  /** An offer that is passed over is made again, at the latest by the next sweep. */
+  private void fetchFrom(Peer peer) {
     long now = store.clock.millis();
-    List<Copy> served = new ArrayList<>();
-    for (Iterator<Copy> copies = behind.iterator(); copies.hasNext(); ) {
-      Copy copy = copies.next();
-      if (!isWanted(copy) || copy.firstMissing() >= copy.longestClaim()) {
-        copies.remove();
-      } else if (now >= copy.fetchAgainAtMillis && ask(copy)) {
+    for (Peer.Claim claim = peer.nextOffer(); claim != null; claim = peer.nextOffer()) {
+      Copy copy = claim.copy;
+      long from = copy.firstMissing();
+      if (from < claim.held
+          && now >= copy.fetchAgainAtMillis
+          && isWanted(copy)
+          && (copy.damagedAt == Copy.UNDAMAGED || !store.files.hasPatches())) {
         copy.fetchAgainAtMillis = now + HEDGE_MILLIS;
-        copies.remove();
-        served.add(copy);
+        peer.want(claim, from);
       }
     }
-    behind.addAll(served);
-    peers.links().forEach(Peer::sendFetch);
-  }
-
-  private boolean ask(Copy copy) {
-    Peer.Claim source = bestSource(copy);
-    if (source == null || (copy.damagedAt != Copy.UNDAMAGED && store.files.hasPatches())) {
-      return false;
-    }
-    long from = copy.firstMissing();
-    int length = (int) Math.min(MAX_RANGE_BYTES, source.held - from);
-    source.peer.want(new Message.Range(source.slot, from, length));
-    return true;
-  }
-
-  private static Peer.@Nullable Claim bestSource(Copy copy) {
-    Peer.Claim best = null;
-    for (Peer.Claim claim : copy.claims) {
-      long length = Math.min(MAX_RANGE_BYTES, claim.held - copy.firstMissing());
-      if (length > 0
-          && claim.peer.fetchRoom() >= length
-          && (best == null || claim.held > best.held)) {
-        best = claim;
-      }
-    }
-    return best;
+    peer.sendFetch();
   }
 
   void accept(Copy copy, Message.Piece piece) {
@@ -192,8 +167,10 @@ final class Repairer {
     store.log.append(copy, piece.offset(), piece.bytes());
     store.catalog.publish(copy);
     // Once its shipper feeds it again, fetching as well would send every byte twice.
-    if (copy.belongsHere && copy.shippedAtMillis >= store.clock.millis() - SHIPPER_GRACE_MILLIS) {
-      behind.remove(copy);
+    boolean fed =
+        copy.belongsHere && copy.shippedAtMillis >= store.clock.millis() - SHIPPER_GRACE_MILLIS;
+    if (!fed && copy.firstMissing() < copy.longestClaim()) {
+      copy.claims.forEach(Peer.Claim::offer);
     }
   }
 }

@@ -163,7 +163,7 @@ public final class Store {
     pacer.update();
     surplus.surveyIfDue();
     ticks++;
- followers.forEach(follower -> follower.markStale(ticks % TICKS_PER_RARE_NEWS == 0));
+    followers.forEach(follower -> follower.markStale(ticks % TICKS_PER_RARE_NEWS == 0));
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
     if (shippers.size() < MANY_SHIPPERS || ticks % 2 == 0) {
       shippers.forEach(ShipperSession::acknowledge);

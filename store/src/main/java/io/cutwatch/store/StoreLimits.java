@@ -13,7 +13,12 @@ package io.cutwatch.store;
 public record StoreLimits(
     int blockBytes, int minLogBytes, int maxLogBytes, int maxUnsyncedBytes, int surplusMillis) {
   public static final StoreLimits DEFAULT =
-      new StoreLimits(4092, 16 << 20, 64 << 20, 8 << 20, 120_000);
+      new StoreLimits(4092, 16 << 20, logBytesForHeap(), 8 << 20, 120_000);
+
+  /** Thousands of histories need a longer log than a small heap could hold twice over. */
+  private static int logBytesForHeap() {
+    return (int) Math.max(64 << 20, Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 32));
+  }
 
   /** Emptying the log costs a sync for each history in it, so more histories earn a longer log. */
   long logBytesFor(int histories) {

@@ -76,7 +76,11 @@ public final class MessageWriter {
     out.list(view.members(), m -> out.text(m.id()).text(m.store().host()).number(m.store().port()));
     out.list(
         view.runs(),
-        r -> out.text(r.name()).number(r.state().ordinal()).flag(r.spread()).list(r.awaitedHosts(), out::text));
+        r ->
+            out.text(r.name())
+                .number(r.state().ordinal())
+                .flag(r.spread())
+                .list(r.awaitedHosts(), out::text));
   }
 
   private void request(long id, HostRequest request) {

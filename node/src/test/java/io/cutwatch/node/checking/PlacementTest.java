@@ -142,11 +142,11 @@ class PlacementTest {
   }
 
   @Test
-  void aLaneThatIsBehindEverywhereGetsNoThirdRacerUnlessOneIsDown() {
+  void aLaneGetsNoThirdRacerUnlessOneIsDown() {
     raise(2);
     Job lane = plan().split().jobs().get(0);
     List<Address> ranking = plan().ranking(lane);
-    behind = (node, job) -> true;
+    behind = (node, job) -> node.equals(ranking.get(0));
     pass(60);
     assertThat(jobs(ranking.get(2))).doesNotContain(lane);
     down.add(ranking.get(0));
