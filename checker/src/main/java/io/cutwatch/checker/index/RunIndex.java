@@ -25,7 +25,7 @@ public final class RunIndex {
   /** Reading far ahead of a busy watch would push its blocks out of memory. */
   private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
 
-  private static final int HISTORIES_PER_SCALE = 2048;
+  private static final int HISTORIES_PER_STRIDE = 640;
 
   private final Base base;
   private final HistorySource source;
@@ -76,10 +76,13 @@ public final class RunIndex {
    * @param busy whether a watch has yet to get through what was read before
    */
   public boolean read(boolean busy, long nowNanos) {
-    // A step has a cost for each history, which a large run spreads over more reading.
-    int scale = 1 + timelines.size() / HISTORIES_PER_SCALE;
-    intake.read(scale * (busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS), nowNanos);
+    intake.read(stride() * (busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS), nowNanos);
     return intake.hasBacklog();
+  }
+
+  /** A step has a cost for each history, so in a large run it must do so many times the work. */
+  public int stride() {
+    return Math.max(1, timelines.size() / HISTORIES_PER_STRIDE);
   }
 
   /** Whether some confirmed history has yet to be read. */

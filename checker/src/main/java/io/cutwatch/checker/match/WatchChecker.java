@@ -66,10 +66,10 @@ public final class WatchChecker {
     recast();
     boolean busy = false;
     for (Matcher matcher : matchers.values()) {
-      run.effort().allow(EFFORT_PER_STEP);
+      run.effort().allow(EFFORT_PER_STEP * run.stride());
       busy |= matcher.step(nowNanos, ripeness);
     }
-    run.effort().allow(EFFORT_PER_STEP);
+    run.effort().allow(EFFORT_PER_STEP * run.stride());
     counting = false;
     for (Tally tally : tallies) {
       counting |= tally.step();
