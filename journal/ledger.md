@@ -53,6 +53,11 @@ copies nothing until it has read its disk.
   founders of three elected nobody if one had not yet had an entry. Here a wiped node is another member, whose vote
   is never asked for, so the rule only cost availability.
 
+**A follower at the edge of the log.** The test of snapshots stalled now and then on a loaded machine. Ratis sends a
+snapshot only if the follower's next entry has been purged, but entries also need the term of the one before. When
+just that one was gone, the appender died, and again in each new term. It is no rare coincidence: logs are purged by
+whole segments, and the term that follows a leader's death begins a segment. `PromptAppender` now sends the snapshot.
+
 ## Commit delay on followers
 
 Turning off Ratis's entry that records each commit saves a sync, and a first run looked fine: p50 4.2 ms

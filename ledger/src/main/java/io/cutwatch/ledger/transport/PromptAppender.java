@@ -87,6 +87,22 @@ final class PromptAppender extends LogAppenderBase {
     }
   }
 
+  /**
+   * Entries go with the term of the one before them. If just that one has been purged, Ratis would
+   * still choose entries, and the failure would end this appender.
+   */
+  @Override
+  public @Nullable SnapshotInfo shouldInstallSnapshot() {
+    SnapshotInfo latest = getServer().getStateMachine().getLatestSnapshot();
+    long next = getFollower().getNextIndex();
+    boolean previousIsPurged =
+        latest != null
+            && next > RaftLog.LEAST_VALID_LOG_INDEX
+            && next <= latest.getIndex()
+            && next == getRaftLog().getStartIndex();
+    return previousIsPurged ? latest : super.shouldInstallSnapshot();
+  }
+
   private boolean sendEntries() throws IOException {
     long committed = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
     // It is empty whenever a heartbeat is due, so an absent follower is not sent a full batch.
