@@ -149,7 +149,7 @@ public final class DataPathLoad {
             },
             request -> CompletableFuture.completedFuture(null));
     var members = IntStream.range(0, stores.size()).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
-    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, false, List.of());
+    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, 1, List.of());
     store.viewChanged(new ClusterView("load", 1, members.toList(), List.of(run)));
     for (int order = System.in.read(); order == 'r'; order = System.in.read()) {
       Arrays.fill(ages, 0);

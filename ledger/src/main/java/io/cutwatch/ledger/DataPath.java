@@ -30,10 +30,10 @@ public final class DataPath {
     for (Run run : ledger.runs()) {
       RunState state = run.facts().finished() ? RunState.FINISHED : RunState.RUNNING;
       runs.add(
-          new ClusterView.Run(run.name(), state, run.spread() > 1, run.facts().unconfirmedHosts()));
+          new ClusterView.Run(run.name(), state, run.spread(), run.facts().unconfirmedHosts()));
     }
     for (String run : ledger.deletedRuns()) {
-      runs.add(new ClusterView.Run(run, RunState.DELETED, false, List.of()));
+      runs.add(new ClusterView.Run(run, RunState.DELETED, 1, List.of()));
     }
     return runs;
   }

@@ -35,9 +35,6 @@ public final class Dispatcher {
    */
   private static final long TICK_MILLIS = 12;
 
-  /** The copy that no reader waits for is sent at one tick in so many. */
-  private static final int TICKS_PER_LAZY_SEND = 7;
-
   private static final long IDLE_TICK_MILLIS = 50;
   private static final long UPKEEP_MILLIS = 100;
   private static final long OVERDUE_MILLIS = 250;
@@ -65,7 +62,7 @@ public final class Dispatcher {
   private boolean retiring;
   private boolean leaving;
   private boolean retired;
-  private long lastLazyRound;
+  private long lastTick;
   private long upkeepAtMillis;
   private long overdueAtMillis;
   private long reportAtMillis;
@@ -117,10 +114,10 @@ public final class Dispatcher {
       router.route(placement, runs.values());
     }
     long tick = Math.round(wallMicros / (1e3 * TICK_MILLIS));
-    boolean lazyToo = tick / TICKS_PER_LAZY_SEND != lastLazyRound;
-    lastLazyRound = tick / TICKS_PER_LAZY_SEND;
+    Turns turns = Turns.between(lastTick, tick);
+    lastTick = tick;
     for (StoreLink link : router.links()) {
-      link.pump(lazyToo);
+      link.pump(turns);
     }
     if (upkeep) {
       upkeep(now);
@@ -310,9 +307,9 @@ public final class Dispatcher {
     leaving = false;
   }
 
-  boolean isSpread(String run) {
+  int spreadOf(String run) {
     ClusterView.Run known = knownRuns.get(run);
-    return known != null && known.spread();
+    return known == null ? 1 : known.spread();
   }
 
   private boolean isFinished(String run) {

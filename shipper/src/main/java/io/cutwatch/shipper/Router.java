@@ -105,11 +105,12 @@ final class Router {
         added.computeIfAbsent(link, key -> new ArrayList<>()).add(shipment);
       }
     }
+    int promptPeriod = Turns.periodAtSpread(dispatcher.spreadOf(shipment.run));
     // A store that a newcomer has displaced goes on counting until the newcomer has caught up.
     boolean settled = working.size() == stores.size();
     for (Delivery delivery : List.copyOf(shipment.deliveries)) {
       Address store = delivery.link().address;
-      delivery.prompt = false;
+      delivery.period = Math.max(Turns.LAZY, promptPeriod);
       if (stores.contains(store)) {
         continue;
       }
@@ -120,14 +121,11 @@ final class Router {
         working.add(delivery);
       }
     }
-    // Every lane pays for each piece of each history, so a spread run goes in fewer, larger ones.
-    if (dispatcher.isSpread(shipment.run)) {
-      return;
-    }
+
     working.removeIf(delivery -> stalled.contains(delivery.link()));
     for (Delivery delivery :
         Placement.prompt(working, delivery -> delivery.link().mirrors(shipment.run))) {
-      delivery.prompt = true;
+      delivery.period = promptPeriod;
     }
   }
 

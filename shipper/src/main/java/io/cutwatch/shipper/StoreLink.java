@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class StoreLink extends DialledLink {
   /** One history on its way to this link's store. */
   final class Delivery {
-    /** Whether it is sent at every tick. Otherwise it is lazy, and waits for one in several. */
-    boolean prompt;
+    /** It is sent at one tick in so many. */
+    int period = Turns.LAZY;
 
     private final int slot;
     private @Nullable Shipment shipment;
@@ -137,17 +137,13 @@ final class StoreLink extends DialledLink {
     link.send(new Message.Declare(shipments.get(0).run, ids));
   }
 
-  /**
-   * Sends what is new, taking the histories in turn, for as long as the link takes it.
-   *
-   * @param lazyToo whether it is the turn of those that are not prompt as well
-   */
-  void pump(boolean lazyToo) {
+  /** Sends what is new, taking the histories in turn, for as long as the link takes it. */
+  void pump(Turns turns) {
     if (dropped) {
       dropped = false;
       deliveries.removeIf(delivery -> delivery.shipment == null);
     }
-    boolean all = lazyToo || backlogged;
+
     int unvisited = deliveries.size();
     for (int frame = 0;
         frame < MAX_FRAMES_PER_TICK && unvisited > 0 && link.isWritable();
@@ -156,7 +152,8 @@ final class StoreLink extends DialledLink {
       for (int bytes = 0; bytes < FRAME_BYTES && unvisited > 0; unvisited--) {
         turn = turn + 1 < deliveries.size() ? turn + 1 : 0;
         Delivery delivery = deliveries.get(turn);
-        Message.Piece piece = all || delivery.prompt ? nextPiece(delivery) : null;
+        Message.Piece piece =
+            backlogged || turns.include(delivery.period) ? nextPiece(delivery) : null;
         if (piece != null) {
           pieces.add(piece);
           bytes += PIECE_HEADER_BYTES + piece.bytes().length;

@@ -158,7 +158,7 @@ class StoreTest {
     ship(0, 100, 0);
     settle();
     assertThat(store.status().problem()).startsWith("cannot write its log");
-    var deleted = new ClusterView.Run(RUN, ClusterView.RunState.DELETED, false, List.of());
+    var deleted = new ClusterView.Run(RUN, ClusterView.RunState.DELETED, 1, List.of());
     store.viewChanged(new ClusterView("cluster", 2, List.of(member("a")), List.of(deleted)));
     nowMillis += 1_000;
     settle();

@@ -16,9 +16,9 @@ public record ClusterView(String cluster, long version, List<Member> members, Li
   /**
    * A run, and the hosts that have yet to list their histories since it finished.
    *
-   * @param spread whether it is checked in lanes
+   * @param spread into how many lanes it is split; 1 if it is not
    */
-  public record Run(String name, RunState state, boolean spread, List<String> awaitedHosts) {}
+  public record Run(String name, RunState state, int spread, List<String> awaitedHosts) {}
 
   /** The stages of a run. Their order is part of the protocol. */
   public enum RunState {

@@ -98,7 +98,10 @@ public final class MessageReader {
 
   private ClusterView.Run run() {
     return new ClusterView.Run(
-        in.text(), RUN_STATES[in.upTo(RUN_STATES.length - 1)], in.flag(), in.list(in::text));
+        in.text(),
+        RUN_STATES[in.upTo(RUN_STATES.length - 1)],
+        in.upTo(Integer.MAX_VALUE),
+        in.list(in::text));
   }
 
   private RunFacts.Listed listed() {

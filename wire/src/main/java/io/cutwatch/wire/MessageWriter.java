@@ -79,7 +79,7 @@ public final class MessageWriter {
         r ->
             out.text(r.name())
                 .number(r.state().ordinal())
-                .flag(r.spread())
+                .number(r.spread())
                 .list(r.awaitedHosts(), out::text));
   }
 

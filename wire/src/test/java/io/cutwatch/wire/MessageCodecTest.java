@@ -28,7 +28,7 @@ class MessageCodecTest {
                   "cluster",
                   9,
                   List.of(new ClusterView.Member("n1", new Address("[::1]", 7001))),
-                  List.of(new ClusterView.Run("a", RunState.FINISHED, true, List.of("host"))))),
+                  List.of(new ClusterView.Run("a", RunState.FINISHED, 12, List.of("host"))))),
           new Message.Declare("a", List.of(0L, (1L << 48) - 1)),
           new Message.Append(PIECES),
           new Message.Holdings(
