@@ -132,6 +132,28 @@ Those were all on the shared machine. A quiet one, with the versions in turn, th
 Messages outnumber flag changes twelve to one in the standard load, so the change stays. The cause of the slower flag change was not found: undoing `xchg`, the `VarHandle` or the paired
 varints made no difference that the shared machine could show. Nor did it show the slower cold receives, either in that benchmark or in the service.
 
+## A second look at the flag change
+
+Twelve forks of each version on the quiet machine, in turn, confirmed the loss: 56 to 61 ns, against 51 to 54 in 0.1.0. They did **not** confirm the
+receive's gain: 27 to 38 ns against 30 to 35, with the same median. Three forks had been too few.
+
+Each suspect was then undone alone. These are three short forks each (`-w 400ms -r 400ms`), in ns:
+
+| version | flag change |
+| --- | --- |
+| 0.1.0 | 52.0, 55.2, 50.4 |
+| the present code | 55.4, 47.6, 73.8 |
+| `cmpxchg` in place of `xchg` | 56.6, 56.5, 58.6 |
+| the buffer's own stores in place of the `VarHandle` | 60.9, 56.7, 56.7 |
+| the two varints encoded apart, as before | 54.4, 56.9, 55.1 |
+| `-XX:InlineSmallCode=20000` | 52.5, 53.4, 55.7 |
+| a branch that skips the encoding when both numbers fit in a byte | 50.9, 52.5, 51.6 |
+
+No one undoing restores it. The likely cause is two small ones. The record's length now comes at the end of a longer chain of arithmetic on the
+time just read, which the last row cuts. And `-XX:+PrintInlining` shows `HistoryWriter.change` left as a call, being "already compiled
+into a big method", which the row before it lifts. The branch was not kept: it helps only a change within 128 µs of the process's last,
+as in the benchmark's loop.
+
 ## Memory
 
 A worker's private resident memory was 3,988 KiB higher with a probe (medians of 120 and 240 workers), though a probe in ordinary use holds

@@ -1,7 +1,7 @@
 # Which stamp is the default
 
 **Problem.** A user should never have to choose between `vector` and `direct`. Both give the same
-answers, so the choice is one of cost. [Performance](../docs/performance.md) has the full tables.
+answers, so the choice is one of cost. [Performance](../docs/performance.md) has the present figures.
 
 | load | `vector` | `direct` |
 | --- | --- | --- |
@@ -22,6 +22,10 @@ application's own) rule it out there either way.
 **Wrong guess.** `direct` makes the checkers work for each message, so its nodes should cost more.
 At 120 processes they did only on the mesh (1.98 cores against 1.64). Storage and Raft outweigh the
 checker there, and the kinds differ mostly in the application.
+
+**Run again** at `1a9e179`, in turn and three times each, with both kinds at 600 processes on one commit. At 250,000 messages a second
+`vector` gave 25,165 to 28,187 a core and `direct` 125,801 to 143,711, so the kind explains a factor of five. The nodes' extra cost on
+the mesh did not come back (1.25 to 1.34 cores against 1.22 to 1.32), nor did `vector`'s lead in CPU at 8 processes: both were the noise of one run.
 
 **Choice.** `direct`. Its size is fixed, it needs no ordered channel, and where it loses, it loses
 11 bytes a message.
