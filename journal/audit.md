@@ -32,7 +32,9 @@ Once, on an overloaded machine, a founder kept only entry 0 after a change of le
 Ratis 3.2.2 showed two faults in the way that a follower chains its appends. It acknowledges, without writing it, a
 batch that starts at the same index as one still being written, which could lose a commit. And one failed append
 fails all later ones. The ledger now turns the chain off and keeps one batch in flight. The p50 delay in `node-paused` was
-21 ms before and after. That this was the cause is not proven: 316 more foundings with the old setting did not repeat it.
+21 ms before and after. That was most likely not the cause: 316 more foundings with the old setting did not repeat it.
+A third fault gives exactly that symptom. Where a request names no previous entry, Ratis commits one entry more than it carries,
+so a deposed first leader commits its own stale entry 0 and refuses the new one for ever. That commit is now bounded, and `VoterTest` forces the case.
 
 In `node-unreachable`, a leader that could call out but not be called held up detections for 2.0 s, until it
 noticed and handed over. The leader now collects its followers' entries over its own connections.
@@ -50,8 +52,8 @@ Again there was no wrong detection or verdict.
 | scenario | what happened | fix |
 | --- | --- | --- |
 | `spread-surplus-dropped` | Five minutes after two joins, all eight displaced copies were still there. A copy was dropped once its three stores had held all of it for two minutes on end, and the lazy third copy of a growing history never does | a copy is dropped while its history still grows |
-| `spread-chaos` | A wiped node never served again. The leader changed while it was being given a new seat. Ratis runs no election timer on a server that is not yet a voter, so it named the deposed leader for ever, and applied to it for ever | a node without a seat ignores the leader that its Raft server names. The cause was read from its files and threads, and the race has not been forced since |
-| `spread-` with one node's fault | On saturated cores, a lane fell up to 62 s behind on `two-leads`, whose flag changes hands all the time. Whole runs beside it stayed on time | none: a lane pays round trips. It is a stated limit |
+| `spread-chaos` | A wiped node never served again. The leader changed while it was being given a new seat. Ratis runs no election timer on a server that is not yet a voter, so it named the deposed leader for ever, and applied to it for ever | a node without a seat ignores the leader that its Raft server names. `LostDiskTest` forces the race |
+| `spread-` with one node's fault | On saturated cores, a lane fell up to 62 s behind on `two-leads`, whose flag changes hands all the time. Whole runs beside it stayed on time | those lanes paid round trips to indexers. A lane now [reads a mirror](spreading.md) |
 
 ## Wrong guesses
 
@@ -73,3 +75,11 @@ Again there was no wrong detection or verdict.
   histories stayed at 32 bytes. With a flag's change for each message, 200 a millisecond were still held, in larger batches; 800 are not.
 - Eight scenarios at a time on 16 cores were too many: spread runs fall behind when starved, and then take longer
   to settle. `spread-rises` failed there too, most likely because a starved checker is by design no reason to spread.
+- Three scenarios of one run failed on delay, with a p99 of 2.4 to 2.9 s. Their separate clusters had stalled at the same instants, to
+  the millisecond, so the disk's syncs were blamed. But the applications' diaries ran on, and the recorders had not even sent a request in
+  those gaps. One JVM records and judges all scenarios, and its serial collector stopped it while a judge ran: for 3.7 s in a
+  repeat with a GC log, while a sync loop saw nothing. The audit now uses ZGC, and keeps that loop as a witness. Earlier delays with several
+  jobs at a time, those above too, may include such pauses.
+- `trimmed-long-pause` first had 200 and then 600 messages a millisecond behind the pause, and a retention of 6 s. At 600 the build from before
+  the fix for long pauses passed it. With 1,200 and 3 s, that build failed twice in two runs, though on disk and not on delay: it had
+  trimmed 12 and 36 MB of about 250.
