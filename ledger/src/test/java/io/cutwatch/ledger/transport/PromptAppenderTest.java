@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -117,17 +118,15 @@ class PromptAppenderTest {
     try (var unused = follow(neverBeyondHeld);
         RaftServer server = startLeader()) {
       RaftServer.Division division = server.getDivision(group.getGroupId());
-      while (!division.getInfo().isLeaderReady()) {
-        Thread.sleep(10);
-      }
       RaftLog log = division.getRaftLog();
+      until(() -> division.getInfo().isLeaderReady() && log.getFlushIndex() == 0);
       for (long index = 1; index <= held + 2; index++) {
+        long before = log.getFlushIndex();
         appendAFullSegment(server, index);
-        while (log.getFlushIndex() < index) {
-          Thread.sleep(10);
-        }
+        until(() -> log.getFlushIndex() > before);
       }
       heldUp.await();
+      until(() -> division.getInfo().getLastAppliedIndex() >= held);
       TermIndex last = log.getLastEntryTermIndex();
       Path file = Files.writeString(storage.resolve("snapshot"), "state");
       snapshot = new SingleFileSnapshotInfo(new FileInfo(file, null), last);
@@ -135,6 +134,12 @@ class PromptAppenderTest {
       assertThat(log.getStartIndex()).isEqualTo(held + 1);
       purged.countDown();
       assertThat(snapshotSent.await(30, TimeUnit.SECONDS)).as("the snapshot is sent").isTrue();
+    }
+  }
+
+  private static void until(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
     }
   }
 
