@@ -24,6 +24,13 @@ final class NodeFaults {
     void inflict() throws Exception;
   }
 
+  enum Loss {
+    DISK,
+    RECENT_WRITES,
+    /** The voter keeps its identity. */
+    LEDGER_LOG
+  }
+
   private final Stage stage;
   private final Cluster cluster;
 
@@ -131,7 +138,7 @@ final class NodeFaults {
    * Two nodes commit while the third is down. Then one of them loses those commits, and is up with
    * only the third: they must not form a majority.
    */
-  void forgetfulMajority(boolean wiped) throws Exception {
+  void forgetfulMajority(Loss loss) throws Exception {
     stage.begin();
     Server witness = cluster.leader();
     List<Server> others = others(witness);
@@ -143,12 +150,16 @@ final class NodeFaults {
     long from = stage.act("the only node that knows all goes down");
     witness.kill();
     forgetful.kill();
-    if (wiped) {
-      Directories.deleteTree(forgetful.directory());
-    } else {
-      restore(forgetful);
+    switch (loss) {
+      case DISK -> Directories.deleteTree(forgetful.directory());
+      case RECENT_WRITES -> restore(forgetful);
+      case LEDGER_LOG -> {
+        for (Path segment : Disks.files(forgetful, "ledger/voter/.*/log_.*")) {
+          Files.delete(segment);
+        }
+      }
     }
-    cluster.start(forgetful, wiped ? "--join" : "--restart");
+    cluster.start(forgetful, loss == Loss.DISK ? "--join" : "--restart");
     cluster.start(absent, "--restart");
     stage.pass(15);
     cluster.start(witness, "--restart");

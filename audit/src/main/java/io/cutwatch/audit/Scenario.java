@@ -1,5 +1,6 @@
 package io.cutwatch.audit;
 
+import io.cutwatch.audit.NodeFaults.Loss;
 import io.cutwatch.os.Directories;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,10 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           isolated("link-broken", s -> new NodeFaults(s).breakLink()),
           plain("node-wiped", s -> new NodeFaults(s).wipe()),
           plain("node-rolled-back", s -> new NodeFaults(s).rollBack()),
-          plain("wiped-majority", s -> new NodeFaults(s).forgetfulMajority(true)),
-          plain("rolled-back-majority", s -> new NodeFaults(s).forgetfulMajority(false)),
+          plain("wiped-majority", s -> new NodeFaults(s).forgetfulMajority(Loss.DISK)),
+          plain(
+              "rolled-back-majority", s -> new NodeFaults(s).forgetfulMajority(Loss.RECENT_WRITES)),
+          plain("log-lost-majority", s -> new NodeFaults(s).forgetfulMajority(Loss.LEDGER_LOG)),
           isolated("disk-full", s -> new NodeFaults(s).fillDisk()),
           isolated("all-disks-full", s -> new NodeFaults(s).fillAllDisks()),
           isolated("disk-stalled", s -> new NodeFaults(s).stallDisk()),
@@ -105,7 +108,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               BASIC.stream(),
               replay("spread-", Shape.spread(4), REPLAYED),
               replay("spread-", Shape.spread(5), List.of("chaos")),
-              replay("spread-", Shape.spread(4), List.of("long-pause")),
+              replay("spread-", Shape.spread(4), List.of("long-pause", "every-copy-gone")),
               replay("spread-", Shape.spread(3), List.of("surplus-dropped")),
               replay("trimmed-", Shape.TRIMMED, REPLAYED),
               replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back")))
