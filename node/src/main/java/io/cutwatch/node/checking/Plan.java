@@ -24,13 +24,15 @@ public final class Plan {
   public Plan(Run run, List<Address> members) {
     this.split = new Split(run);
     this.members = members;
-    deal(split.jobs());
+    Map<Address, Integer> loads = new HashMap<>();
+    // The wide lanes may have no watches, so the others must be even by themselves.
+    deal(split.jobs().stream().filter(job -> !job.isWide()).toList(), loads);
+    deal(split.jobs().stream().filter(Job::isWide).toList(), loads);
   }
 
-  private void deal(List<Job> jobs) {
-    Map<Address, Integer> loads = new HashMap<>();
+  private void deal(List<Job> jobs, Map<Address, Integer> loads) {
     int racers = Math.min(Placement.RACERS, members.size());
-    int seats = racers * jobs.size();
+    int seats = racers * (rankings.size() + jobs.size());
     int part = seats / Math.max(1, members.size());
     for (Job job : jobs) {
       List<Address> ranking = new ArrayList<>(Placement.ranked(job, members));

@@ -5,6 +5,8 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,10 +17,14 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * The jobs that check a run's watches at its present spread. Every lane has a share of the keys of
- * a watch with a key variable, and the other watches are dealt out whole. Immutable.
+ * The jobs that check a run's watches at its present spread. Each ordinary lane has a share of the
+ * keys of every watch with a key variable, and some of the watches that name their processes. Any
+ * other watch may follow thousands, so it goes to a wide lane, where it cannot hold those up.
+ * Immutable.
  */
 public final class Split {
+  private static final int LANES_PER_WIDE_LANE = 3;
+
   private final int spread;
   private final List<Long> watchIds;
   private final List<Job> jobs;
@@ -27,10 +33,12 @@ public final class Split {
   public Split(Run run) {
     spread = run.spread();
     watchIds = watchIds(run);
-    jobs = IntStream.range(0, spread).mapToObj(lane -> new Job(run.name(), spread, lane)).toList();
+    jobs =
+        IntStream.range(0, spread + wideLanes(spread))
+            .mapToObj(lane -> new Job(run.name(), spread, lane))
+            .toList();
     for (Watch watch : run.watches()) {
-      jobsByWatch.put(
-          watch.name(), hasKeyVariable(watch) ? jobs : List.of(jobs.get(laneOf(watch, spread))));
+      jobsByWatch.put(watch.name(), lanesOf(watch, spread).stream().map(jobs::get).toList());
     }
   }
 
@@ -38,24 +46,28 @@ public final class Split {
     return run.watches().stream().map(Watch::id).toList();
   }
 
-  private static boolean hasKeyVariable(Watch watch) {
-    return ConditionParser.parse(watch.spec().condition()).terms().stream()
-        .anyMatch(term -> term.key() instanceof Variable);
+  private static int wideLanes(int spread) {
+    return spread == 1 ? 0 : (spread + LANES_PER_WIDE_LANE - 1) / LANES_PER_WIDE_LANE;
   }
 
   /** Ids are given in turn, so this is even, and does not change as other watches come and go. */
-  private static int laneOf(Watch watch, int spread) {
-    return Math.floorMod(watch.id(), spread);
+  private static List<Integer> lanesOf(Watch watch, int spread) {
+    List<Term> terms = ConditionParser.parse(watch.spec().condition()).terms();
+    if (spread == 1 || terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
+      return IntStream.range(0, spread).boxed().toList();
+    }
+    return terms.stream().allMatch(term -> term.process() instanceof Name)
+        ? List.of(Math.floorMod(watch.id(), spread))
+        : List.of(spread + Math.floorMod(watch.id(), wideLanes(spread)));
   }
 
   /** The share of the watch that the job checks, if any. */
   static Optional<Assignment> shareOf(Job job, Watch watch) {
-    if (hasKeyVariable(watch)) {
-      return Optional.of(new Assignment(watch.spec(), watch.id(), job.lane(), job.spread()));
-    }
-    return laneOf(watch, job.spread()) == job.lane()
-        ? Optional.of(new Assignment(watch.spec(), watch.id(), 0, 1))
-        : Optional.empty();
+    List<Integer> lanes = lanesOf(watch, job.spread());
+    int share = lanes.indexOf(job.lane());
+    return share < 0
+        ? Optional.empty()
+        : Optional.of(new Assignment(watch.spec(), watch.id(), share, lanes.size()));
   }
 
   /** The run's spread and watches are still those that this was made from. */

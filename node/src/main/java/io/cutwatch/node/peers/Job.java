@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 /**
  * What one thread of a node does for a run: check all of it, or one lane of it.
  *
- * @param spread how many lanes the run was split into; 1 for all of it
- * @param lane from 0
+ * @param spread over how many lanes the run's keys were shared out; 1 for all of it
+ * @param lane from 0. Those from the spread on are the wide lanes
  */
 public record Job(String run, int spread, int lane) {
   public static Job whole(String run) {
@@ -33,9 +33,15 @@ public record Job(String run, int spread, int lane) {
     return spread > 1;
   }
 
+  @JsonIgnore
+  public boolean isWide() {
+    return lane >= spread;
+  }
+
   /** Tells it from the run's other jobs. */
   public String part() {
-    return isLane() ? "lane-" + lane + "/" + spread : "whole";
+    String name = isWide() ? "wide-" + (lane - spread) : "lane-" + lane;
+    return isLane() ? name + "/" + spread : "whole";
   }
 
   /** For messages. */

@@ -106,6 +106,24 @@ class PlacementTest {
   }
 
   @Test
+  void aWatchOverManyProcessesSharesNoLaneWithKeyedOrNarrowOnes() {
+    var wide = new WatchSpec("wide", "ALL f@*", null);
+    var narrow = new WatchSpec("narrow", "f@a AND f@b", null);
+    ledger
+        .submit(new Command.StartRun("mixed", null, List.of(), List.of(KEYED, wide, narrow), 0))
+        .join();
+    ledger.submit(new Command.RaiseSpread("mixed", 4)).join();
+
+    var split = new Split(ledger.view().run("mixed"));
+
+    assertThat(split.jobsOf(KEYED.name())).hasSize(4).containsAll(split.jobsOf("narrow"));
+    assertThat(split.jobsOf("narrow")).hasSize(1);
+    assertThat(split.jobsOf("wide"))
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(split.jobsOf(KEYED.name()));
+  }
+
+  @Test
   void aLargeClusterAsksAboutEachLaneOnlyAFewTimesASecond() {
     raise(10);
     join(95);
