@@ -232,11 +232,6 @@ public final class Timeline {
     return wall;
   }
 
-  /** How many events there are up to {@link #known}. */
-  public long position() {
-    return position;
-  }
-
   public long unstamped() {
     return unstamped;
   }

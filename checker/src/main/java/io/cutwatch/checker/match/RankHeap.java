@@ -8,16 +8,8 @@ final class RankHeap {
   private int[] numbers = new int[16];
   private int size;
 
-  int size() {
-    return size;
-  }
-
   boolean isEmpty() {
     return size == 0;
-  }
-
-  int top() {
-    return numbers[0];
   }
 
   /** In no order. */
