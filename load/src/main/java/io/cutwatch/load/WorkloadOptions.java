@@ -91,8 +91,7 @@ final class WorkloadOptions {
     int otherWatches = Watches.others(new Topology(scale, shape)).size();
     requireWithin("--watch-count", watches, otherWatches + 1, 2000);
     long lagMillis = shape == Shape.LAGGING ? lagSeconds * 1000L : 0;
-    double wanted =
-        Math.min(MAX_PLANTS, Math.max(PLANTS, PLANTS_PER_SECOND * seconds)) ;
+    double wanted = Math.min(MAX_PLANTS, Math.max(PLANTS, PLANTS_PER_SECOND * seconds));
     // Only a very small run has too few settlements, which must still be mostly near misses.
     double possible = Workload.settlementsPerSecond(offered) * seconds / 4;
     return new Workload(
