@@ -47,10 +47,12 @@ final class RunRetainer {
   private long contentMicros;
   private long askedMicros;
   private @Nullable Future<?> making;
-  private volatile Held held = new Held(0, 0, List.of());
+  private volatile Held held = Held.NOTHING;
 
   /** What held back a try at a base, which began at this time, after the base with this number. */
-  private record Held(long micros, long after, List<Needs.Hold> holds) {}
+  private record Held(long micros, long after, List<Needs.Hold> holds) {
+    static final Held NOTHING = new Held(0, 0, List.of());
+  }
 
   RunRetainer(Retainer.Parts parts, String run, long nowMicros) {
     this.parts = parts;
@@ -68,6 +70,9 @@ final class RunRetainer {
     RunChecker checker = parts.checkers().find(job);
     if (checker != null) {
       renew(checker.footing(), run, retention, waitMicros / 2, nowMicros);
+    } else if (!run.watches().isEmpty()) {
+      // It makes no more tries, so what held back its last would be shown for ever.
+      held = Held.NOTHING;
     }
     if (run.facts().finished()) {
       return;
