@@ -17,7 +17,7 @@ are those of its time. [Performance](../docs/performance.md) has the present one
 | | [checker-cost](checker-cost.md) | wide watches, keys and pauses |
 | | [explaining](explaining.md) | explanations come from the checker's index |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in |
-| | [spreading](spreading.md), [token](token.md) | lanes that ask indexers, and not a token |
+| | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token |
 | | [finishing](finishing.md) | every host lists its histories before `never-held` |
 | | [access](access.md) | one credential for a cluster |
 | | [tuning](tuning.md) | a node's compilers and heap |

@@ -82,13 +82,13 @@ has one commit on its way at a time, which is what leaves room for the others.
 
 ## Spread runs
 
-A spread run has an indexer on every node and many lanes. A lane is placed as a whole run is: two nodes
-race for it, a third steps in, and a newcomer borrows a checkpoint. The ledger holds only the spread.
+A [lane](spreading.md) is placed as a whole run is: two nodes race for it, a third steps in, and a newcomer borrows a
+checkpoint. The ledger holds only the spread.
 
 ### Dealing lanes
 
 A hash alone is too uneven for a few dozen lanes. So a lane's racers are the best-ranked nodes that do
-not yet have their even part. Keyed lanes are dealt first, as they are the heaviest, and so do not move
+not yet have their even part. The wide lanes are dealt last, as they may have no watches. No lane moves
 when a watch is added. The price is that a join moves more lanes than a hash alone would. A racer that is
 displaced goes on until both of its successors are level, so a move is meant to cost only CPU.
 
@@ -100,7 +100,8 @@ node alive still steps in.
 
 ### Carrying letters
 
-A lane often blocks for a round trip, so its cost is what counts. Both designs ran Netty and TLS on the
+This was for the asking lanes, which have since lost. Such a lane often blocks for a round trip, so its cost is what counts.
+ Both designs ran Netty and TLS on the
 store's port. The figures are for a 200-byte echo over loopback: three alternate runs of a small driver,
 which is not in the repository, on a shared machine.
 
@@ -131,10 +132,10 @@ replaced a simpler one.
   detections. Starved soaks were spread and never recovered. Now the checker's thread must be saturated,
   and its findings must not be waiting for the ledger.
 - **"Above 1,500 processes one checker cannot keep up."** At every size that was run on separate machines, one
-  checker did better than lanes. The number of processes now only sizes the spread.
+  checker did better than the asking lanes, and it has the lower delay wherever it keeps up. The number of processes now only sizes the spread.
 - **"Lanes that fall behind should double."** That only sent a run back to its first byte.
-- **"Any cluster can spread."** On three nodes each holds and indexes every history anyway.
+- **"Any cluster can spread."** Three nodes have none to spare, and their lanes would crowd the default heap.
 - **"An old split that is behind makes way at once."** On real machines the lanes were at first slower than
   the checker that they replaced. It now stays until they are level.
-- **"A third racer helps a lane that is behind."** When both are, they wait for the same indexers, and
-  the third added half as much load again.
+- **"A third racer helps a lane that is behind."** With asking lanes it added half as much load again on the same indexers. With
+  mirrors it borrowed hundreds of megabytes and caught up on a node that had two lanes already, which then fell behind too.

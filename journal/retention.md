@@ -72,3 +72,14 @@ unless it had heard of all that was trimmed. Holding history for every process t
   and the starved run was not repeated.
 - **A receive is in the history when it happens.** With `vector` stamps it is written at the next event, so a process whose flags never
   change holds back the watches that name it.
+
+## A long pause
+
+Pauses of 75 s had passed. With one of 600 s at the standard load and a retention of 120 s, detections stopped for 14 s on separate
+machines, and for over 60 s on one busy machine. A paused process holds the cut back, but other histories still let it creep forward.
+Each such base sent the checkers back to the start of the pause. One retention later the older base was dropped, from under the only
+checker that still kept up.
+
+Now a base must free four times what it leaves to be read again, unless that is slight. And the base of the only checker that keeps up is
+dropped four retentions late at most. With a pause of 340 s, the longest delay of the run was then 376 ms. A factor of one was not enough on paper:
+a base half way through a pause of fifteen minutes leaves more than the grace to catch up on.

@@ -7,9 +7,10 @@ every history of a large run.
 | --- | --- |
 | single | the product's checker, reading every history |
 | token | Garg and Chase's, in `experiments/token`. Each checker reads one shard. The token has three Lamport times for each process. Its holder moves its own processes to their next intervals and scans their receives until nothing changes, then passes it on |
-| lane | the product's way for a spread run. One lane holds the cut, and in rounds asks the shards' indexers to scan for it, side by side |
+| lane | an [asking lane](spreading.md), which was then the product's way for a spread run. One lane holds the cut, and in rounds asks the shards' indexers to scan for it, side by side |
 
-**Choice: the lane stays in the product, and the token does not**, though the token reports a match far sooner.
+**Choice: the token is not in the product**, though it reports a match far sooner. At the time the asking lane won, as follows. It
+later lost on separate machines to a single checker in a lane of its own, which is what the product now has.
 
 - At 10,000 processes and a 0.2 ms hop, the lane gets through 19 to 56M messages a second, the token 10 to 32M, and a single
   checker 7 to 9M, which is below the live rate. The token scans every receive, on one checker at a time, so beyond
@@ -19,8 +20,8 @@ every history of a large run.
 - The token gives no clocks, and knows nothing of `WITHIN`, restarts, gaps, copies or checkpoints. It keeps every receive in
   the heap. The lane runs the same matcher as a single checker, for every kind of watch.
 
-This race has one watch, and hops of at most 1 ms. On separate machines, with longer round trips and keyed watches, a spread run
-held less than one checker: see [Scaling](../docs/scaling.md). The token was not tried there.
+This race has one watch, and hops of at most 1 ms. The token was not tried on separate machines. There a single checker kept up with an `ALL` over
+10,030 processes at 6.5M messages a second, and not at 9M: see [Scaling](../docs/scaling.md). Beyond that, the token is the design to take up again.
 
 ## A lost token
 
