@@ -88,3 +88,17 @@ would time out and then be served for nothing.
 The simulation was made to demand that none is left, and 3 seeds of 1,500 failed: a crash can leave a
 file that no manifest names. A store now gives each file that it finds a copy, which is then dropped
 like any other.
+
+## The result
+
+`experiments/data-path/threads.py 40 20 ./cutwatch soak --seconds 50 --pairs 0 --seed 4`, three runs of
+each commit in turn. CPU is that of the stores' threads and the whole shipper. The delay also reflects changes to the checker.
+
+| commit | three stores, cores | shipper, cores | both | p50, ms | shipper, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `adf46bb` (0.1.0) | 0.83, 0.70, 0.74 | 0.15, 0.14, 0.14 | 0.97, 0.85, 0.88 | 26.4, 25.4, 24.5 | 107 to 109 |
+| `c487931` | 0.44, 0.43, 0.40 | 0.11, 0.10, 0.11 | 0.56, 0.53, 0.52 | 20.8, 19.7, 20.8 | 96 to 98 |
+
+With the checker's and the probe's changes, at `466617f`, `soak --seconds 60 --pairs 1` gave 593,831 to 677,594 messages a second for each core,
+against 337,303 to 374,920 in 0.1.0, three runs each in turn. The nodes and the shipper took 1.35 to 1.53 cores against 2.32 to 2.76. Part of the
+rest was the method's: the window of a pair grew from 5 to 10 s, and so counts less of the service's compiling.
