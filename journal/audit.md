@@ -54,6 +54,7 @@ Again there was no wrong detection or verdict.
 | `spread-surplus-dropped` | Five minutes after two joins, all eight displaced copies were still there. A copy was dropped once its three stores had held all of it for two minutes on end, and the lazy third copy of a growing history never does | a copy is dropped while its history still grows |
 | `spread-chaos` | A wiped node never served again. The leader changed while it was being given a new seat. Ratis runs no election timer on a server that is not yet a voter, so it named the deposed leader for ever, and applied to it for ever | a node without a seat ignores the leader that its Raft server names. `LostDiskTest` forces the race |
 | `spread-` with one node's fault | On saturated cores, a lane fell up to 62 s behind on `two-leads`, whose flag changes hands all the time. Whole runs beside it stayed on time | those lanes paid round trips to indexers. A lane now [reads a mirror](spreading.md) |
+| `trimmed-all-killed` | A process of the roster opened 3 s into the run, just as the first base was made, and `double-lock` got a stranger's gap. By reading, `Origin.awaited` stops waiting at a history's header, before its flags are declared | none yet. It errs towards `incomplete`, and is a stated limit |
 
 ## Wrong guesses
 
