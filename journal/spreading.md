@@ -34,7 +34,7 @@ Each row is one run on separate machines, after that step.
 | --- | --- | --- |
 | The first try | 3,600 processes, 3.6M | fell behind. Half of the time went to the searches of 100 detections a second, about 26 ms each |
 | The soak plants 1,200 overlaps a run, and no longer 1,200 in each region. **That is a lighter load, not a gain**; the race above has it for all three | the same | p50 0.6 to 2.3 s. Shippers' frames had gaps of up to 0.6 s: each competed with 600 threads |
-| Shippers get priority, and twice the hosts | the same | p50 285 ms, 20 cores. The store's thread was at 0.7 to 0.96 of a core |
+| Shippers get priority and twice the hosts, and mirrors hear only every 100 ms | the same | p50 285 ms, 20 cores. The store's thread was at 0.7 to 0.96 of a core |
 | Ship every 84 ms, and mirrors tell each other rarely | the same | p50 200 ms, 15 cores |
 | None | 10,030 processes, 4M | 50 s behind. At each message from a peer, the store went through every copy that lacked bytes |
 | Peers queue their offers | the same | p50 8.6 s |
