@@ -52,8 +52,11 @@ public final class Split {
 
   /** Ids are given in turn, so this is even, and does not change as other watches come and go. */
   private static List<Integer> lanesOf(Watch watch, int spread) {
+    if (spread == 1) {
+      return List.of(0);
+    }
     List<Term> terms = ConditionParser.parse(watch.spec().condition()).terms();
-    if (spread == 1 || terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
+    if (terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
       return IntStream.range(0, spread).boxed().toList();
     }
     return terms.stream().allMatch(term -> term.process() instanceof Name)

@@ -191,7 +191,12 @@ public abstract class Worker implements GrowthListener {
     } catch (HistoryUnreadable e) {
       problem = "waiting for the store: " + e.getMessage();
       if (++unreadableTries % UNREADABLE_TRIES == 0) {
-        startAfresh(e);
+        LOG.log(
+            Level.WARNING,
+            "The work on {0} starts afresh, as far as the store has it: {1}",
+            job.describe(),
+            e.getMessage());
+        eraseWorkspace();
         mayBorrow = true;
       }
     } catch (IOException | RuntimeException | Error e) {
@@ -202,15 +207,6 @@ public abstract class Worker implements GrowthListener {
       eraseWorkspace();
     }
     return false;
-  }
-
-  private void startAfresh(RuntimeException e) {
-    LOG.log(
-        Level.WARNING,
-        "The work on {0} starts afresh, as far as the store has it: {1}",
-        job.describe(),
-        e.getMessage());
-    eraseWorkspace();
   }
 
   /** Spread out, so that the checkers of a run seldom pause for their checkpoints together. */
