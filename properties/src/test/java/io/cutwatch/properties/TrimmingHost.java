@@ -89,22 +89,17 @@ final class TrimmingHost implements Findings {
   /** Confirms these steps in some rounds, with a base after each. Some histories come late. */
   void play(int fromStep, int toStep, int rounds) {
     int lateOneIn = 2 + random.nextInt(20);
-    Map<String, Long> firstLengths = new HashMap<>();
     for (int round = 1; round <= rounds; round++) {
       Map<String, Long> lengths = new HashMap<>();
       for (int step = 0; step < fromStep + (long) (toStep - fromStep) * round / rounds; step++) {
         String process = scenario.steps().get(step).process();
         lengths.put(process, recording.lengthAfter(step));
-        firstLengths.putIfAbsent(process, recording.lengthAfter(step));
       }
       for (History history : recording.histories()) {
         long length = Math.min(history.bytes().length, lengths.getOrDefault(history.process(), 0L));
         boolean late = round < rounds && random.nextInt(lateOneIn) == 0;
         if (length > 0) {
-          long arrived = late ? random.nextLong(length) : length;
-          // A process that seemed to have declared no flag would be a stranger.
-          long declared = Math.min(length, firstLengths.get(history.process()));
-          confirmed.merge(history.id(), arrived < declared ? 0 : arrived, Math::max);
+          confirmed.merge(history.id(), late ? random.nextLong(length) : length, Math::max);
         }
       }
       tellAll();

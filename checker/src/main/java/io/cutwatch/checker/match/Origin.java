@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What it means for one watch that its checker starts at a {@link Base}. */
 final class Origin {
+  /** A process that stays idle for this long after its opening holds trimming back no more. */
+  private static final long DECLARING_MICROS = 10_000_000;
+
   private final RunIndex run;
   private final Cones cones;
   private final Base base;
@@ -177,11 +180,20 @@ final class Origin {
       return "";
     }
     return roster.stream()
-        .filter(name -> run.named(name).isEmpty())
+        .filter(name -> run.named(name).stream().allMatch(this::mayBeDeclaring))
         .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)))
         .map(name -> "process " + name + " to appear")
         .findFirst()
         .orElse("");
+  }
+
+  /** A history's header can arrive before the flags that were declared just after it. */
+  private boolean mayBeDeclaring(Timeline process) {
+    return process.known() == 0
+        && !roles.includes(process)
+        && !process.hasEnded()
+        && !process.isSpent()
+        && process.lastAliveWall() - process.wallAt(0) < DECLARING_MICROS;
   }
 
   /** What the next base is to remember; null while that cannot be said. */
