@@ -70,6 +70,10 @@ unless it had heard of all that was trimmed. Holding history for every process t
 - **A checker that is not behind covers the run.** It may be level only with a store that is being repaired, or about to lose its base. Peers that
   did not answer counted as cover too. Reading the code showed all three; with CPU to spare, one run before the stricter rule and one after were alike,
   and the starved run was not repeated.
+- **A process has appeared once its header has been read.** Its flags may come in the next batch, and a base made in between took it for
+  a stranger. The property test had been written around this, by never delivering a header alone; the audit met it on a real cluster.
+  Trimming now waits until the process declares a flag of the watch, has an event, ends, or has been seen alive for 10 s. Without that last
+  bound, one idle process would hold all history for ever. The test delivers any prefix now, and fails without the fix.
 - **A receive is in the history when it happens.** With `vector` stamps it is written at the next event, so a process whose flags never
   change holds back the watches that name it.
 
