@@ -54,9 +54,9 @@ public final class Application {
   private long lines;
   private boolean usurps;
 
-  private Application(String name, String life, String diaryFile, long seed) throws IOException {
+  private Application(Probe probe, String life, String diaryFile, long seed) throws IOException {
+    this.probe = probe;
     this.life = life;
-    probe = Probe.open(name);
     diary = new FileOutputStream(diaryFile);
     random = new Random(seed);
     List.of("busy", "baton", "lead").forEach(flag -> flags.put(flag, probe.flag(flag)));
@@ -64,10 +64,15 @@ public final class Application {
     socket.bind(loopback(0)).configureBlocking(false);
   }
 
-  /** Takes a name, a life, a diary, a seed and peers' ports. Prints its port, and obeys stdin. */
-  public static void main(String[] args) throws IOException {
-    Application application = new Application(args[0], args[1], args[2], Long.parseLong(args[3]));
-    for (int i = 4; i < args.length; i++) {
+  /**
+   * Takes a name, a life, a diary, a seed, the seconds to wait before it declares its flags, and
+   * peers' ports. Prints its port, and obeys stdin.
+   */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Probe probe = Probe.open(args[0]);
+    Time.pass(Integer.parseInt(args[4]));
+    Application application = new Application(probe, args[1], args[2], Long.parseLong(args[3]));
+    for (int i = 5; i < args.length; i++) {
       application.lastHeard.put(loopback(Integer.parseInt(args[i])), System.nanoTime());
     }
     System.out.println(application.socket.socket().getLocalPort());

@@ -13,6 +13,11 @@ import java.util.Set;
 final class Pauses {
   private static final int PAUSE_SECONDS = 75;
 
+  /** Over two retentions, and under the 10 s for which trimming waits. */
+  private static final int UNDECLARED_SECONDS = 7;
+
+  private static final String CLAIM_SAFE = "claim safe " + Watches.CLAIMED;
+
   private static final int QUIET_PER_MILLISECOND = 4;
 
   /** A checker cannot read the whole pause again between two bases. */
@@ -55,20 +60,37 @@ final class Pauses {
   /** The stranger's match is with trimmed history, so its watch must not end never-held. */
   void meetStranger() throws Exception {
     stage.begin();
-    String claim = "claim safe " + Watches.CLAIMED;
-    stage.life("app-b").order(claim);
+    stage.life("app-b").order(CLAIM_SAFE);
     stage.pass(1);
     stage.awaitTrim();
     long from = stage.act("a stranger comes");
-    Life stranger = stage.start("stranger", stage.hosts.get(1), List.of());
-    stranger.order(claim);
-    stage.pass(3);
-    stranger.order("exit");
-    stranger.process().waitFor();
+    claimAlone("stranger", 0);
     stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of("stranger")));
     for (String watch : List.of("double-lock", "double-safe")) {
       stage.expected.watchGaps.put(watch, new Gap("stranger", "before it had heard", true, 0));
     }
+  }
+
+  /**
+   * Only the newcomer's absence has held trimming back, so bases are due while it has a history but
+   * no flags. Its match is with an interval from before it opened, and nothing is excused.
+   */
+  void declareLate() throws Exception {
+    stage.roster.add("newcomer");
+    stage.beginUntrimmed();
+    stage.life("app-b").order(CLAIM_SAFE);
+    stage.pass(1);
+    stage.act("the newcomer opens its probe");
+    claimAlone("newcomer", UNDECLARED_SECONDS);
+  }
+
+  /** A new process takes the claimed key without having heard from any other, and then ends. */
+  private void claimAlone(String name, int idleSeconds) throws Exception {
+    Life loner = stage.start(name, stage.hosts.get(1), List.of(), idleSeconds);
+    loner.order(CLAIM_SAFE);
+    stage.pass(3);
+    loner.order("exit");
+    loner.process().waitFor();
   }
 
   /** The sleeper's first act on waking matches an interval from the start of its pause. */

@@ -83,6 +83,11 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           new Scenario(
               "trimmed-stranger", Kind.PLAIN, Shape.TRIMMED, s -> new Pauses(s).meetStranger()),
           new Scenario(
+              "trimmed-late-flags",
+              Kind.PLAIN,
+              Shape.TRIMMED_CLOSELY,
+              s -> new Pauses(s).declareLate()),
+          new Scenario(
               "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
           new Scenario(
               "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()));

@@ -72,6 +72,14 @@ final class Stage {
 
   /** Starts everything, and returns once the application is under way. */
   void begin() throws Exception {
+    beginUntrimmed();
+    if (shape.isTrimmed()) {
+      awaitTrim();
+    }
+  }
+
+  /** As {@link #begin}, without waiting for a first trim. */
+  void beginUntrimmed() throws Exception {
     for (Server node : cluster.members()) {
       cluster.start(node, "--init");
     }
@@ -93,20 +101,19 @@ final class Stage {
     if (shape.spread() > 1) {
       cluster.await("a lane is checked", "status", s -> s.toString().contains("\"lane-"));
     }
-    if (shape.isTrimmed()) {
-      awaitTrim();
-    }
   }
 
   void start(String identity, Host host) throws IOException {
-    start(identity, host, alive().toList());
+    start(identity, host, alive().toList(), 0);
   }
 
-  Life start(String identity, Host host, List<Life> peers) throws IOException {
+  /** Returns once it has declared its flags, which is that long after it has opened its probe. */
+  Life start(String identity, Host host, List<Life> peers, int idleSeconds) throws IOException {
     String id = "L" + lives.size();
     Path diary = directory.resolve(id + "-" + identity + ".diary");
     List<String> arguments = new ArrayList<>(List.of(Life.nameOf(identity), id, diary.toString()));
     arguments.add(Long.toString(random.nextLong()));
+    arguments.add(Integer.toString(idleSeconds));
     peers.forEach(peer -> arguments.add(Integer.toString(peer.port())));
     Process process = host.run(Application.class, arguments);
     int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
