@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -77,9 +79,7 @@ final class Recorder {
     do {
       long asked = Time.micros();
       String path = "stream?run=" + Stage.RUN + "&after=" + last;
-      try (BufferedReader events =
-          new BufferedReader(
-              new InputStreamReader(http.open(node, path).getInputStream(), UTF_8))) {
+      try (BufferedReader events = lines(http.open(node, path).getInputStream())) {
         for (String line; !stopped && (line = events.readLine()) != null; ) {
           if (line.startsWith("data:")) {
             String json = line.substring("data:".length());
@@ -93,6 +93,21 @@ final class Recorder {
         // Resume after the last event, as the API's page says.
       }
     } while (rest());
+  }
+
+  /**
+   * A reader asks what is available, and the JDK's chunked stream then decodes the socket's whole
+   * backlog, in quadratic time. In a flood that takes seconds, in which the backlog grows again.
+   */
+  private static BufferedReader lines(InputStream chunked) {
+    InputStream piecemeal =
+        new FilterInputStream(chunked) {
+          @Override
+          public int available() {
+            return 0;
+          }
+        };
+    return new BufferedReader(new InputStreamReader(piecemeal, UTF_8));
   }
 
   private void poll(Server node) {
