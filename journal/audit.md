@@ -54,7 +54,34 @@ Again there was no wrong detection or verdict.
 | `spread-surplus-dropped` | Five minutes after two joins, all eight displaced copies were still there. A copy was dropped once its three stores had held all of it for two minutes on end, and the lazy third copy of a growing history never does | a copy is dropped while its history still grows |
 | `spread-chaos` | A wiped node never served again. The leader changed while it was being given a new seat. Ratis runs no election timer on a server that is not yet a voter, so it named the deposed leader for ever, and applied to it for ever | a node without a seat ignores the leader that its Raft server names. `LostDiskTest` forces the race |
 | `spread-` with one node's fault | On saturated cores, a lane fell up to 62 s behind on `two-leads`, whose flag changes hands all the time. Whole runs beside it stayed on time | those lanes paid round trips to indexers. A lane now [reads a mirror](spreading.md) |
-| `trimmed-all-killed` | A process of the roster opened 3 s into the run, just as the first base was made, and `double-lock` got a stranger's gap. By reading, `Origin.awaited` stops waiting at a history's header, before its flags are declared | none yet. It errs towards `incomplete`, and is a stated limit |
+| `trimmed-all-killed` | A process of the roster opened 3 s into the run, just as the first base was made, and `double-lock` got a stranger's gap. `Origin.awaited` stopped waiting at a history's header, before its flags were declared | trimming waits until the process declares a flag of the watch, has an event, ends, or has been alive for 10 s. `trimmed-late-flags` forces the race |
+
+`trimmed-late-flags` has a process open, idle for 7 s under a retention of 3 s, and then match an interval from before its opening. At `74a1334` both
+kinds of stamp missed that match, with a stranger's gap; at `cd26f57` both found it. With 16 s, tried once, the gap came back, so the bound of 10 s works on a real cluster too.
+
+## The check after the last fix
+
+At `cd26f57`, with a new seed, `vector` passed 78 of 78 and `direct` 77. Eleven of the `direct` scenarios first ended unjudged, because `nft` was not
+installed. They were played once it was, and passed.
+
+`flood` failed with a p99 of 1,116 ms. The record gave these:
+
+- Polled reports had every late detection within 173 ms, so checkers and ledger were on time.
+- The streams of all three nodes slowed at the same instant. One was silent for 3.5 s and then gave 10 MB in 0.17 s; then for 10.5 s, and gave
+  23 MB in 0.11 s. Its read timeout of 10 s did not fire, so the recorder was not waiting for the node.
+
+`InputStreamReader` calls `available()`, on which the JDK's `ChunkedInputStream` decodes all that the socket holds, and copies its buffer anew for each chunk.
+The recorder now hides `available()`.
+
+| trial | as it was | with `available()` hidden |
+| --- | --- | --- |
+| a mock stream in chunks of 8 KiB, whose reader sleeps once for 300 ms: longest `readLine` | 378 ms, in `processRaw` | 6 ms |
+| `flood`, with four sleeps of 400 ms in each stream: samples that found a further stall of 200 ms | 3 | 0 |
+| `flood` among eight jobs, p99: `direct`; `vector` (the last among three) | 1,116 ms; 661 ms | 105 ms; 84 ms |
+
+Those are single runs, and no trial brought back a stall of seconds, so the cause is likely and not proved. The product's `DetectionStreams` reads in the same
+way, but showed no harm: in a live flood, a `ClusterClient` whose subscriber slept for 1 s was silent for at most 89 ms afterwards, with or without the change,
+in three runs under each of three collectors.
 
 ## Wrong guesses
 
@@ -67,7 +94,8 @@ Again there was no wrong detection or verdict.
 - The audit first ran `verify` on every detection. That rereads the histories for each, and 826 of them took 85 s on a
   busy machine. For a while it verified one watch; since `verifying.md` it verifies all again.
 - In `flood`, the other watches' p99 delay was 1,033 ms once detections came at over 30,000 a second. The ledger was
-  on time, and the streams were behind it. The recorder was rewriting each event under one lock; without that, the same seed gave 169 ms.
+  on time, and the streams were behind it. The recorder was rewriting each event under one lock; without that, the same seed gave 169 ms. That may not have been
+  the whole cause: [it came back](#the-check-after-the-last-fix).
 - Waiting for a status with no problems, and not just for every copy, looked stricter. But two scenarios excuse delay until
   that wait ends, so a node slow to clear a problem earned a longer excuse. They now end the excuse once the copies are
   whole, and demand the clean status afterwards.
