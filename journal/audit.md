@@ -76,12 +76,16 @@ The recorder now hides `available()`.
 | trial | as it was | with `available()` hidden |
 | --- | --- | --- |
 | a mock stream in chunks of 8 KiB, whose reader sleeps once for 300 ms: longest `readLine` | 378 ms, in `processRaw` | 6 ms |
-| `flood`, with four sleeps of 400 ms in each stream: samples that found a further stall of 200 ms | 3 | 0 |
+| `flood`, with four sleeps of 400 ms in each stream: p99 | 994 ms | 820 ms |
 | `flood` among eight jobs, p99: `direct`; `vector` (the last among three) | 1,116 ms; 661 ms | 105 ms; 84 ms |
+| `ClusterClient` on two mock nodes at 60,000 events a second, with receive buffers of 32 MB, after its subscriber slept for 1 s: longest silence under G1 or the serial collector; under ZGC | 2.4 to 3.5 s; 10.2 to 11.7 s | at most 21 ms; 4 ms |
 
-Those are single runs, and no trial brought back a stall of seconds, so the cause is likely and not proved. The product's `DetectionStreams` reads in the same
-way, but showed no harm: in a live flood, a `ClusterClient` whose subscriber slept for 1 s was silent for at most 89 ms afterwards, with or without the change,
-in three runs under each of three collectors.
+The first three rows are single runs, and the last has two for each collector. The first guess was that the product's client, which read in the same way, came to no harm:
+with the kernel's own buffer sizes it was silent for at most 89 ms. A second opinion, which found the changed recorder as strict as before, forced large buffers and got
+the last row. So `DetectionStreams` now hides `available()` too.
+
+The long silences are not the whole of the failure. The late detections came first on a stream that was never silent for over 227 ms. All three streams paused every 280 to 282 events,
+which is what the recorder allocates in one 2 MiB page of its collector, so its threads were probably waiting for pages. Why those were slow is not known, and `flood` could fail so again.
 
 ## Wrong guesses
 

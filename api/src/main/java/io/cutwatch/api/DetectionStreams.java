@@ -3,7 +3,9 @@ package io.cutwatch.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.List;
@@ -58,8 +60,7 @@ final class DetectionStreams {
 
   private void read(HttpNode node) throws IOException {
     String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
-    try (BufferedReader events =
-        new BufferedReader(new InputStreamReader(node.stream(target, SILENCE), UTF_8))) {
+    try (BufferedReader events = lines(node.stream(target, SILENCE))) {
       String id = "0";
       for (String line; !delivery.ended().isDone() && (line = events.readLine()) != null; ) {
         if (line.startsWith("id: ")) {
@@ -69,5 +70,20 @@ final class DetectionStreams {
         }
       }
     }
+  }
+
+  /**
+   * A reader asks what is available, on which the JDK's chunked stream decodes the socket's whole
+   * backlog in quadratic time: seconds, once a subscriber has fallen behind a flood.
+   */
+  static BufferedReader lines(InputStream chunked) {
+    InputStream piecemeal =
+        new FilterInputStream(chunked) {
+          @Override
+          public int available() {
+            return 0;
+          }
+        };
+    return new BufferedReader(new InputStreamReader(piecemeal, UTF_8));
   }
 }
