@@ -62,7 +62,17 @@ kinds of stamp missed that match, with a stranger's gap; at `cd26f57` both found
 ## The check after the last fix
 
 At `cd26f57`, with a new seed, `vector` passed 78 of 78 and `direct` 77. Eleven of the `direct` scenarios first ended unjudged, because `nft` was not
-installed. They were played once it was, and passed.
+installed. They were played once it was, and passed. The seed was 20270106, with eight jobs on 32 cores. No answer was wrong.
+
+| | `direct` | `vector` |
+| --- | --- | --- |
+| passed | **77 of 78** | 78 of 78 |
+| messages; detections, of which a million are `flood`'s | 30.0M; 1.22M | 28.7M; 1.22M |
+| a scenario's delay where it is not excused: p50 | 14 to 43 ms | 15 to 44 ms |
+| its p99: in `flood`; in any other, at most | **1,116 ms**; 444 ms | 661 ms; 473 ms |
+| the longest such delay | 1,289 ms | 794 ms |
+| a probe call, in a cold JVM: p99.9; longest | at most 222 µs; 22 ms | at most 314 µs; 56 ms |
+| resident memory of a node; of a shipper | at most 1,299 MiB; 91 MiB | at most 1,288 MiB; 89 MiB |
 
 `flood` failed with a p99 of 1,116 ms. The record gave these:
 
@@ -86,6 +96,36 @@ the last row. So `DetectionStreams` now hides `available()` too.
 
 The long silences are not the whole of the failure. The late detections came first on a stream that was never silent for over 227 ms. All three streams paused every 280 to 282 events,
 which is what the recorder allocates in one 2 MiB page of its collector, so its threads were probably waiting for pages. Why those were slow is not known, and `flood` could fail so again.
+
+With the changed recorder, the same seed and the same limits, all 79 scenarios passed with `direct`, in one run. The 79th was `trimmed-late-flags`.
+
+## The check after the client's fix
+
+At `5cb7a8c`, with seed 20270107, `vector` passed 79 of 79 and `direct` 78. `flood` did fail again, with a p99 of 2,004 ms, and was not rerun.
+So hiding `available()` ended the long silences but was not the cure, and the passes that followed it showed less than they seemed to.
+
+| the record shows | which suggests |
+| --- | --- |
+| 128 of 1,061 timed detections took over 1 s. Polled reports had each within 743 ms, and the ledger kept growing by about 28,000 a second | detection and commit were on time |
+| For 2.5 s all three streams gave about 7,000 events a second, and then took 7 s to catch up. None was silent for over 240 ms, or reconnected | the delay arose between ledger and record |
+| In those 2.5 s each stream paused, mostly for 15 to 90 ms, every 281 to 283 events. A node writes a backlog in pages of 500 | the pauses are the reader's. Its loop allocates 7,350 bytes an event, so one 2 MiB page of ZGC holds 285 |
+| From 1.4 s before that, and for 4.6 s, reports took 516 to 565 ms on all nodes, against about 30 ms. The last three took less, and ended together. The failure at `cd26f57` had no such reports | one checker gave no account of its progress, for which a report waits 500 ms, while the other kept committing |
+| The witness saw no stall | neither the disk's syncs nor the whole JVM stopped for 300 ms |
+
+One guess covers both symptoms: the virtual machine returns free memory to its host, and fresh memory may have been slow for all processes at once.
+Trials after the audit did not confirm it.
+
+| trial | result |
+| --- | --- |
+| touching 16 GiB of fresh shared memory, 2 MiB at a time, once | about 1.5 ms each for the first 13 GiB, and 7.5 ms for the last two; at most 9.8 ms |
+| the recorder's loop on three threads, over recorded events with no socket, under the audit's JVM flags, twice | a million events each in 6.0 to 6.6 s; no pause over 12 ms |
+| the same with 8 GiB of heap touched in advance, twice | 4.9 to 5.3 s; no such pause |
+| both once more, while other processes held 32 GiB and took up to 32 more | 6.7 s and 4.9 to 5.1 s; no such pause |
+
+Why the pages were slow, and why the checker was silent, are still not known. The audit keeps no GC log, and the nodes logged nothing. A recorder that
+allocates little, or has its heap touched in advance, would take the first out of the measurement. Neither has been tried in `flood`.
+
+The recorder has its own HTTP client, so this check does not exercise the change to `DetectionStreams`. `DetectionStreamsTest` does.
 
 ## Wrong guesses
 
