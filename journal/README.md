@@ -28,3 +28,4 @@ are those of its time. [Performance](../docs/performance.md) has the present one
 | | [verifying](verifying.md) | rechecking proofs in order of Lamport time |
 | testing | [oracle](oracle.md), [simulation](simulation.md), [audit](audit.md) | three second opinions, and what each found |
 | | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it |
+| | [two-hours](two-hours.md) | the long run, on disks too small for its history |
