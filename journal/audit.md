@@ -123,9 +123,33 @@ Trials after the audit did not confirm it.
 | both once more, while other processes held 32 GiB and took up to 32 more | 6.7 s and 4.9 to 5.1 s; no such pause |
 
 Why the pages were slow, and why the checker was silent, are still not known. The audit keeps no GC log, and the nodes logged nothing. A recorder that
-allocates little, or has its heap touched in advance, would take the first out of the measurement. Neither has been tried in `flood`.
+allocates little, or has its heap touched in advance, would take the first out of the measurement. The next section tries the second in `flood`.
 
 The recorder has its own HTTP client, so this check does not exercise the change to `DetectionStreams`. `DetectionStreamsTest` does.
+
+## Touching the recorder's heap in advance
+
+A further trial had 24 processes touch 1 GiB each at once, as the audit's starting nodes do. A 2 MiB page of fresh memory then took a median of 14 to 15 ms, against
+under 3 ms when the memory was mostly reused. That is the low end of the recorder's pauses. So at `099d293` the audit's JVM touches 8 GiB of heap before it starts, which took 16 s.
+
+A second opinion found the audit as strict as before. Limits, workload, seed and judge are the same, the flags reach no JVM of the product, and an event is still
+stamped only once the recorder has read and parsed it. It is easier in one way: the recorder no longer competes with the nodes for fresh memory.
+
+With the product still at `5cb7a8c`, the same seed, order and jobs, and a GC log of the audit's JVM, all 79 scenarios passed with `direct`, in one run. `vector` was not played again.
+
+| in `flood` | the failed run | with the heap touched |
+| --- | --- | --- |
+| delay: p50; p99; longest | 48; 2,004; 2,055 ms | 37; 131; 454 ms |
+| pauses of over 12 ms that came 278 to 286 events after the last, from the flood's fifth second on | 122, of which 113 in three seconds | none |
+| reports of about 0.5 s on all nodes | for 4.6 s, from 17 s into the flood | for 3 s, from 17 s into it; for 1.5 s, from 37 s |
+| time to stream the million | 39 s | 56 s, with 15 s at under 10,000 a second |
+| the audit's heap | not logged | never grew; at most 4,580 MiB in use |
+
+- The pauses at each page went with the failure, which supports the cause. It does not prove it: `flood` had also passed with the old flags,
+  and nothing measured how slow fresh memory was during either run.
+- **The slow reports came back without late detections**, so they alone do not fail `flood`, and the recorder's heap does not cause them. Their times fit checkpoints,
+  which a checker takes every 20 to 40 s, but that is a guess. So is any reason for the slower flood, whose speed the audit does not judge.
+- The heap first outgrew 8 GiB over five minutes after `flood` was judged, and reached 10.8 GiB. A recorder can still wait for memory then, which can only add to a delay.
 
 ## Wrong guesses
 
