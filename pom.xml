@@ -9,37 +9,31 @@
   <description>An online debugger that detects bad combined states in distributed programs.</description>
 
   <modules>
-    <module>probe</module>
-    <module>model</module>
-    <module>os</module>
-    <module>history</module>
-    <module>wire</module>
-    <module>store</module>
-    <module>shipper</module>
-    <module>simulation</module>
-    <module>watch</module>
-    <module>checker</module>
-    <module>trace</module>
-    <module>shiviz</module>
-    <module>report</module>
-    <module>launch</module>
-    <module>ledger</module>
-    <module>api</module>
-    <module>node</module>
-    <module>verify</module>
-    <module>load</module>
-    <module>cli</module>
-    <module>oracle</module>
-    <module>properties</module>
-    <module>system-tests</module>
-    <module>audit</module>
-    <module>benchmarks</module>
-    <module>adapters/junit</module>
-    <module>adapters/harness</module>
-    <module>adapters/grpc</module>
-    <module>adapters/kafka</module>
-    <module>adapters/http</module>
-    <module>adapters/opentelemetry</module>
+    <module>clients/probe</module>
+    <module>detect/model</module>
+    <module>detect/checker</module>
+    <module>detect/verify</module>
+    <module>cluster/wire</module>
+    <module>cluster/shipper</module>
+    <module>cluster/store</module>
+    <module>cluster/node</module>
+    <module>cluster/ledger</module>
+    <module>command/api</module>
+    <module>command/launch</module>
+    <module>command/readers</module>
+    <module>command/report</module>
+    <module>command/cli</module>
+    <module>testing/oracle</module>
+    <module>testing/simulation</module>
+    <module>testing/audit</module>
+    <module>measuring/load</module>
+    <module>measuring/benchmarks</module>
+    <module>clients/adapters/junit</module>
+    <module>clients/adapters/harness</module>
+    <module>clients/adapters/grpc</module>
+    <module>clients/adapters/kafka</module>
+    <module>clients/adapters/http</module>
+    <module>clients/adapters/opentelemetry</module>
     <module>examples/microraft</module>
   </modules>
 
@@ -99,11 +93,6 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>
         <version>2.0.17</version>
-      </dependency>
-      <dependency>
-        <groupId>net.jqwik</groupId>
-        <artifactId>jqwik</artifactId>
-        <version>1.9.3</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -1,0 +1,162 @@
+package io.cutwatch.probe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cutwatch.probe.spool.SpoolReader.State;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Holds the Python probe's spools to the shipper's reader, and runs its own tests. */
+class PythonProbeTest {
+  private static final Path CLIENT = Path.of("..", "python").toAbsolutePath();
+
+  /** Runs each line of its input, and answers with the probe's stamp. */
+  private static final String PUPPET =
+      """
+      import cutwatch, sys
+      probe = cutwatch.open_probe("a")
+      busy = probe.flag("busy")
+      for line in sys.stdin:
+          exec(line)
+          print(probe.stamp_text(), flush=True)
+      """;
+
+  @TempDir Path root;
+  private Process python;
+
+  @BeforeAll
+  static void needsPython() {
+    assumeTrue(
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "python3"))),
+        "python3 is not installed");
+  }
+
+  @AfterEach
+  void kill() throws InterruptedException {
+    python.destroyForcibly().waitFor();
+  }
+
+  @Test
+  void itsOwnTestsPass() throws Exception {
+    python =
+        new ProcessBuilder("python3", "-m", "unittest", "discover", "-s", "tests")
+            .directory(CLIENT.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(python.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(python.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void bothLanguagesHaveTheSameDefaultStamps() throws IOException {
+    start("", "");
+    tell("pass");
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.reader.kind()).isEqualTo(StampKind.DEFAULT);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHistoryPassesBetweenTheLanguagesThroughKillsAndSeals(StampKind kind) throws Exception {
+    start(kind.toString(), "");
+    try (Probe peer = Shipment.probe(root, "peer", kind).open();
+        Shipment peerShipment = new Shipment(root, "peer")) {
+      peer.flag("up").set(true);
+      tell("for i in range(150_000): busy.set(i % 2 == 0)");
+      tell("probe.accept_text('" + peer.stampText() + "')");
+      try (Shipment shipment = new Shipment(root, "a")) {
+        assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
+        kill();
+        assertThat(shipment.reader.seal(0)).isTrue();
+        assertThat(shipment.shipAll().position).isEqualTo(150_000);
+        assertThat(shipment.shipAll().heard).containsEntry(peerShipment.entry.id(), 1L);
+
+        Shipment.probe(root, "a", kind).open().close();
+        start(kind.toString(), "");
+        tell("busy.set(True)");
+        kill();
+        start(kind.toString(), "");
+        peer.acceptText(tell("probe.close()"));
+        peer.flag("up").set(false);
+
+        DecodedHistory history = shipment.shipAll();
+        assertThat(history.records.subList(150_000, history.records.size()))
+            .containsSubsequence(
+                "sealed", "restart", "closed", "restart", "raise busy", "restart", "closed");
+        assertThat(shipment.reader.state()).isEqualTo(State.ENDED);
+        assertThat(peerShipment.shipAll().heard).containsEntry(shipment.entry.id(), history.time);
+      }
+    }
+  }
+
+  @Test
+  void aLivingJavaNamesakeMeansASeparateHistory() throws IOException {
+    try (Probe java = Shipment.probe(root, "a", StampKind.DIRECT).open()) {
+      start("direct", "");
+
+      assertThat(tell("pass")).isNotEqualTo(java.stampText());
+      assertThat(Shipment.histories(root)).hasSize(2);
+    }
+  }
+
+  @Test
+  void reachingTheLimitLeavesAnExactGapThatALaterCallEnds() throws Exception {
+    start("direct", "16k");
+    tell("for i in range(20_001): busy.set(i % 2 == 0)");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      Shipment.await(
+          () -> {
+            tell("busy.set(True)");
+            return shipment.shipAll().count("resume") == 1;
+          });
+
+      assertThat(shipment.shipAll().last(4)).containsExactly("gap", "skip", "raise busy", "resume");
+      assertThat(shipment.shipAll().position).isEqualTo(20_004);
+    }
+  }
+
+  @Test
+  void bothLanguagesShortenALongKeyAlike() throws IOException {
+    Probe java = Shipment.probe(root, "b", StampKind.DIRECT).open();
+    java.keyedFlag("k").set("\ud800" + "é😀".repeat(300), true);
+    java.close();
+    start("direct", "");
+    tell("probe.keyed_flag('k').set('\\ud800' + '\\xe9\\U0001f600' * 300, True)");
+
+    try (Shipment a = new Shipment(root, "a");
+        Shipment b = new Shipment(root, "b")) {
+      assertThat(a.shipAll().trueFlags).hasSize(1).isEqualTo(b.shipAll().trueFlags);
+    }
+  }
+
+  private void start(String stamps, String limit) throws IOException {
+    ProcessBuilder command = new ProcessBuilder("python3", "-c", PUPPET).directory(CLIENT.toFile());
+    command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);
+    command.environment().put(ProbeBuilder.SPOOL_VARIABLE, root.toString());
+    command.environment().put(ProbeBuilder.STAMPS_VARIABLE, stamps);
+    command.environment().put(ProbeBuilder.SPOOL_LIMIT_VARIABLE, limit);
+    python = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+  }
+
+  private String tell(String statement) throws IOException {
+    python.outputWriter().append(statement).append('\n').flush();
+    String stamp = python.inputReader().readLine();
+    assertThat(stamp).isNotEmpty();
+    return stamp;
+  }
+}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutwatch</groupId>
+    <artifactId>cutwatch-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>cutwatch-report</artifactId>
+  <description>Reports for people and for CI: text, JUnit XML and HTML.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

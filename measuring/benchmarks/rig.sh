@@ -1,0 +1,26 @@
+# shellcheck shell=bash
+# Sourced by the benchmark scripts, from the root of the checkout. It builds them.
+mvn -B -q -pl measuring/benchmarks -am compile \
+  org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath \
+  -DincludeScope=runtime -Dmdep.outputFile=target/benchmarks.classpath >&2
+classpath="measuring/benchmarks/target/classes:$(cat measuring/benchmarks/target/benchmarks.classpath)"
+export classpath
+
+# start_run RUN NODES ROSTER WATCHES: on a new cluster in $work, which goes when the script ends.
+start_run() {
+  work=$(mktemp -d)
+  shipper=
+  trap 'kill $shipper; ./cutwatch cluster down --dir "$work/cluster" >&2; rm -rf "$work"' EXIT
+  CUTWATCH_CLUSTER=$(./cutwatch cluster up --dir "$work/cluster" --nodes "$2")
+  export CUTWATCH_CLUSTER CUTWATCH_SPOOL=$work/spool CUTWATCH_RUN=$1
+  ./cutwatch ship --host "$1" >&2 &
+  shipper=$!
+  echo "$4" >"$work/watches.yaml"
+  ./cutwatch start "$1" --roster "$3" --hosts "$1" --watches "$work/watches.yaml" >&2
+}
+
+print_peak_memory() {
+  for pid in "$work"/cluster/*.pid; do
+    grep VmHWM "/proc/$(cat "$pid")/status"
+  done
+}

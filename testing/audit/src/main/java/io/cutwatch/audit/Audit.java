@@ -1,0 +1,109 @@
+package io.cutwatch.audit;
+
+import io.cutwatch.audit.Scenario.Kind;
+import io.cutwatch.os.Directories;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Plays scenarios against real processes, and prints which promises each one kept. */
+@Command(name = "testing/audit/run", description = "Checks the promises while real processes fail.")
+public final class Audit implements Callable<Integer> {
+  /** Set by the script, once it has put this process in namespaces of its own. */
+  static final boolean ISOLATED = Boolean.getBoolean("audit.isolated");
+
+  record Outcome(String figures, List<String> breaches) {}
+
+  @Option(names = "--help", usageHelp = true, description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--seed", description = "Picks the traffic, the victims and the moments.")
+  long seed = new Random().nextInt(1_000_000);
+
+  @Option(names = "--stamps", split = ",", description = "Default: direct,vector.")
+  List<String> stamps = List.of("direct", "vector");
+
+  @Option(names = "--jobs", description = "Scenarios at a time, of four cores each. Default: 1.")
+  int jobs = 1;
+
+  @Parameters(paramLabel = "SCENARIO", description = "Default: all but the long ones.")
+  List<String> names =
+      Scenario.ALL.stream().filter(s -> s.kind() != Kind.LONG).map(Scenario::name).toList();
+
+  private final Witness witness = new Witness();
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Audit()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    System.out.println("seed " + seed);
+    Instant began = Instant.now();
+    witness.start();
+    List<Callable<Boolean>> plays = new ArrayList<>();
+    for (Scenario scenario : names.stream().map(Scenario::named).toList()) {
+      if (scenario.kind() == Kind.ISOLATED && !ISOLATED) {
+        System.out.println("SKIP " + scenario.name() + ": it needs root");
+      } else if (scenario.kind() == Kind.UPGRADE && Upgrade.RELEASE == null) {
+        System.out.println("SKIP " + scenario.name() + ": it needs AUDIT_RELEASE");
+      } else {
+        stamps.forEach(kind -> plays.add(() -> playAndPrint(scenario, kind)));
+      }
+    }
+    ExecutorService pool = Executors.newFixedThreadPool(jobs);
+    int passed = 0;
+    for (Future<Boolean> result : pool.invokeAll(plays)) {
+      passed += result.get() ? 1 : 0;
+    }
+    System.out.println("the witness saw " + witness.stallsSince(began));
+    System.out.println(passed + " of " + plays.size() + " passed");
+    return passed == plays.size() ? 0 : 1;
+  }
+
+  static Outcome play(Scenario scenario, Path directory, long seed, String stamps, boolean timed)
+      throws Exception {
+    Stage stage =
+        new Stage(directory, scenario.shape(), seed, stamps, scenario.kind() == Kind.ENCRYPTED);
+    try {
+      scenario.script().play(stage);
+      return new Outcome(stage.conclude(), stage.findings.breaches(timed));
+    } finally {
+      stage.stopEverything();
+    }
+  }
+
+  private boolean playAndPrint(Scenario scenario, String kind) throws Exception {
+    Path directory = Files.createTempDirectory("cutwatch-audit-" + scenario.name() + "-");
+    Instant began = Instant.now();
+    Outcome outcome;
+    try {
+      outcome = play(scenario, directory, seed, kind, true);
+    } catch (Exception | AssertionError e) {
+      outcome = new Outcome("did not end", List.of(e.toString()));
+    }
+    boolean passed = outcome.breaches().isEmpty();
+    StringBuilder text = new StringBuilder(passed ? "PASS " : "FAIL ");
+    text.append(scenario.name() + " " + kind + ": " + outcome.figures());
+    outcome.breaches().forEach(breach -> text.append("\n    ").append(breach));
+    if (passed) {
+      Directories.deleteTree(directory);
+    } else {
+      text.append("\n    meanwhile the witness saw ").append(witness.stallsSince(began));
+      text.append("\n    the record, diaries and logs are in ").append(directory);
+    }
+    System.out.println(text);
+    return passed;
+  }
+}
