@@ -18,6 +18,7 @@
     <module>cluster/store</module>
     <module>cluster/node</module>
     <module>cluster/ledger</module>
+    <module>cluster/server</module>
     <module>command/api</module>
     <module>command/launch</module>
     <module>command/readers</module>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cutwatch</groupId>
-      <artifactId>cutwatch-node</artifactId>
+      <artifactId>cutwatch-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

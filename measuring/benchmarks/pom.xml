@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.cutwatch</groupId>
-      <artifactId>cutwatch-node</artifactId>
+      <artifactId>cutwatch-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

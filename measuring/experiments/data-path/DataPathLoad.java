@@ -56,7 +56,7 @@ public final class DataPathLoad {
       }
       String stores = String.join(",", addresses);
       if (mode.equals("storm")) {
-        Credential.create(root.resolve("credential"));
+        CredentialGenerator.create(root.resolve("credential"));
       }
       Probe[] probes = new Probe[sizes[0]];
       IntStream.range(0, hosts).parallel().forEach(host -> {

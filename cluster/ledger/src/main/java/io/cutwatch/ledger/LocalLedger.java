@@ -1,10 +1,10 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A ledger for one process, which ends with it. It has no thread: a command is applied, and the
@@ -24,9 +24,9 @@ public final class LocalLedger implements Ledger {
     return new LocalLedger(new MemoryTable());
   }
 
-  /** Keeps detections in the heap while they are few, and then in a scratch directory. */
-  public static LocalLedger spillingTo(Path directory) {
-    return new LocalLedger(new SpillingTable(directory));
+  /** Keeps detections in the heap while they are few, and then in a table on disk. */
+  public static LocalLedger spillingTo(Supplier<Table> openDisk) {
+    return new LocalLedger(new SpillingTable(openDisk));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.cutwatch.ledger;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table that starts in the heap, so that a short check never pays for opening one on disk. */
@@ -10,12 +10,12 @@ final class SpillingTable implements Table {
   private static final long HEAP_BYTES = 8 << 20;
   private static final long ENTRY_OVERHEAD_BYTES = 80;
 
-  private final Path directory;
+  private final Supplier<Table> openDisk;
   private volatile Table current = new MemoryTable();
   private long bytes;
 
-  SpillingTable(Path directory) {
-    this.directory = directory;
+  SpillingTable(Supplier<Table> openDisk) {
+    this.openDisk = openDisk;
   }
 
   @Override
@@ -36,7 +36,7 @@ final class SpillingTable implements Table {
   @Override
   public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
     if (bytes > HEAP_BYTES && current instanceof MemoryTable heap) {
-      Table disk = new DiskTable(directory);
+      Table disk = openDisk.get();
       disk.putAll(heap.entries());
       current = disk;
     }

@@ -11,14 +11,12 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
 import io.cutwatch.model.WatchSpec;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class LedgerRulesTest {
   private static final String RUN = "soak";
@@ -237,21 +235,6 @@ class LedgerRulesTest {
     assertThat(restored.runs()).isEqualTo(state.runs());
     assertThat(restored.run(RUN).watch("both").verdict()).isEqualTo(Verdict.NEVER_HELD);
     assertThat(restored.apply(request, start)).isEmpty();
-  }
-
-  @Test
-  void manyDetectionsSpillToDiskAndArePaged(@TempDir Path directory) {
-    try (Ledger spilling = LocalLedger.spillingTo(directory)) {
-      spilling.submit(new Command.StartRun(RUN, ROSTER, List.of(), List.of(BOTH), 1)).join();
-      List<Detection> all = Findings.range("both", 0, 40_000);
-      spilling.record(RUN, 1, all).join();
-      spilling.record(RUN, 1, all.subList(0, 100)).join();
-      assertThat(directory.resolve("table")).isNotEmptyDirectory();
-      assertThat(spilling.view().run(RUN).detections()).isEqualTo(all.size());
-      assertThat(spilling.view().detections(RUN, "both", 39_990, 100))
-          .extracting(RecordedDetection::detection)
-          .isEqualTo(all.subList(39_990, 40_000));
-    }
   }
 
   private static WatchSpec watch(String name, String condition) {

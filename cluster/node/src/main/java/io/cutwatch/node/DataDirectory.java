@@ -36,19 +36,19 @@ public final class DataDirectory implements AutoCloseable {
     return root;
   }
 
-  boolean hasLedger() {
+  public boolean hasLedger() {
     return Files.isDirectory(root.resolve("ledger"));
   }
 
-  Path ledger() {
+  public Path ledger() {
     return privatePart("ledger");
   }
 
-  Path store() {
+  public Path store() {
     return privatePart("store");
   }
 
-  Path checkers() {
+  public Path checkers() {
     return privatePart("checkers");
   }
 

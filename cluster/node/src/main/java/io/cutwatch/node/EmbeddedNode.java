@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The whole debugger inside this process, for one machine: one copy of each history, and a ledger
- * that ends with the process. It serves no HTTP and needs neither Ratis nor Jetty.
+ * that ends with the process. It serves no HTTP.
  *
  * <p>The caller makes the directory, and deletes it after {@link #close}.
  */
@@ -63,17 +63,17 @@ public final class EmbeddedNode extends LocalDebugger {
     this.histories = histories;
   }
 
-  /** A node with a store, and a shipper for one run's spools. It listens on a loopback port. */
+  /** Like {@link #shipping(Path, Path, String, Function)}, with all detections in the heap. */
   public static EmbeddedNode shipping(Path directory, Path spoolRoot, String run) {
-    return shipping(directory, spoolRoot, run, LocalLedger::spillingTo);
-  }
-
-  /** Like {@link #shipping}, but all detections stay in the heap, so it needs no RocksDB. */
-  public static EmbeddedNode shippingInMemory(Path directory, Path spoolRoot, String run) {
     return shipping(directory, spoolRoot, run, unused -> LocalLedger.inMemory());
   }
 
-  private static EmbeddedNode shipping(
+  /**
+   * A node with a store, and a shipper for one run's spools. It listens on a loopback port.
+   *
+   * @param ledgerIn makes the ledger, given a scratch directory
+   */
+  public static EmbeddedNode shipping(
       Path directory, Path spoolRoot, String run, Function<Path, Ledger> ledgerIn) {
     return Resources.build(
         resources -> {
@@ -96,12 +96,14 @@ public final class EmbeddedNode extends LocalDebugger {
   /**
    * A node with no sockets, that is given its histories by {@link #append}. It checks a run only
    * once that has finished, so the same input always gives the same report.
+   *
+   * @param ledgerIn makes the ledger, given a scratch directory
    */
-  public static EmbeddedNode scripted(Path directory) {
+  public static EmbeddedNode scripted(Path directory, Function<Path, Ledger> ledgerIn) {
     return Resources.build(
         resources -> {
           DataDirectory data = resources.add(DataDirectory.open(directory));
-          Ledger ledger = resources.add(LocalLedger.spillingTo(data.ledger()));
+          Ledger ledger = resources.add(ledgerIn.apply(data.ledger()));
           Histories histories = resources.add(new ScriptedHistories());
           return assemble(
               resources,

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** This node's own answers. */
-final class LocalPeer implements Peer {
+public final class LocalPeer implements Peer {
   private final DataDirectory data;
   private final Histories histories;
   private final Checkers checkers;
@@ -28,7 +28,7 @@ final class LocalPeer implements Peer {
   private final Function<String, List<Needs.Hold>> holds;
   private final Supplier<NodeHealth.Quorum> quorum;
 
-  LocalPeer(
+  public LocalPeer(
       DataDirectory data,
       Histories histories,
       Checkers checkers,

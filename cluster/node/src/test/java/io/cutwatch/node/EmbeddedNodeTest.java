@@ -12,6 +12,7 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Subscription;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
@@ -49,7 +50,7 @@ class EmbeddedNodeTest {
         assertThat(subscription.ended()).isNotDone();
       }
       node.finishRun("r", RunFinish.of(ROSTER));
-      assertThat(node.awaitVerdicts("r", TestCluster.PATIENCE)).isTrue();
+      assertThat(node.awaitVerdicts("r", Patience.PATIENCE)).isTrue();
       assertThat(node.report("r", 0).watches())
           .extracting(WatchReport::verdict)
           .containsExactly(Verdict.DETECTED, Verdict.NEVER_HELD);
@@ -68,10 +69,10 @@ class EmbeddedNodeTest {
           probe.flag("up").set(true);
         }
       }
-      TestCluster.eventually(
+      Patience.eventually(
           "status names it", () -> node.status().runs().get(0).offRoster().contains("stray"));
       node.finishRun("r", RunFinish.of(null));
-      assertThat(node.awaitVerdicts("r", TestCluster.PATIENCE)).isTrue();
+      assertThat(node.awaitVerdicts("r", Patience.PATIENCE)).isTrue();
       Report report = node.report("r", 1);
       assertThat(report.offRoster()).containsExactly("stray");
       assertThat(TextReport.summary(report)).contains("Not on the roster", "stray");
@@ -84,7 +85,7 @@ class EmbeddedNodeTest {
   @Test
   void aFullReportHasEveryDetectionOfAFlood(@TempDir Path root) throws IOException {
     int keys = 12_000;
-    try (var node = EmbeddedNode.scripted(root)) {
+    try (var node = EmbeddedNode.scripted(root, unused -> LocalLedger.inMemory())) {
       node.startRun("r", new RunStart(ROSTER, List.of(), List.of(CLASH, QUIET)));
       for (int id = 1; id <= 2; id++) {
         ScriptedProbe script = ScriptedProbe.open("r", ROSTER.get(id - 1), id, StampKind.DIRECT);
@@ -94,7 +95,7 @@ class EmbeddedNodeTest {
         node.append("r", id, ROSTER.get(id - 1), bytes, 0, bytes.length, 0);
       }
       node.finishRun("r", RunFinish.of(null));
-      assertThat(node.awaitVerdicts("r", TestCluster.PATIENCE)).isTrue();
+      assertThat(node.awaitVerdicts("r", Patience.PATIENCE)).isTrue();
       assertThat(node.report("r", 5).watches().get(0).detections()).hasSize(5);
 
       var out = new ByteArrayOutputStream();

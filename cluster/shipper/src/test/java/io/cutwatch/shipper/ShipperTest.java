@@ -47,7 +47,7 @@ class ShipperTest {
 
   @Test
   void shipsThreeCopiesOverTlsAndListsAtTheFinish() throws Exception {
-    Credential credential = Credential.create(directory.resolve("credential"));
+    Credential credential = Credential.load(Path.of("../../testing/credentials/ours.p12"));
     record("a", 200_000).close();
     record("b", 3).close();
     Map<Long, byte[]> expected = spooled();

@@ -30,7 +30,7 @@ public final class Credential {
   /** PKCS #12 tools insist on a password. What protects the file is its owner-only mode. */
   public static final String PASSWORD = "cutwatch";
 
-  static final String ALIAS = "cutwatch";
+  public static final String ALIAS = "cutwatch";
 
   private final X509ExtendedTrustManager trustManager;
   private final SSLContext sslContext;
@@ -49,12 +49,6 @@ public final class Credential {
 
     sslContext = SSLContext.getInstance("TLSv1.3");
     sslContext.init(keyManagers.getKeyManagers(), new TrustManager[] {trustManager}, null);
-  }
-
-  /** Writes a new credential that only its owner can read. Refuses to replace a file. */
-  public static Credential create(Path file) {
-    CredentialGenerator.write(file);
-    return load(file);
   }
 
   public static Credential load(Path file) {

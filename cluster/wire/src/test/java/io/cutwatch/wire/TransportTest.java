@@ -9,9 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,29 +17,28 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class TransportTest {
+  private static final Path OURS = Path.of("../../testing/credentials/ours.p12");
+  private static final Path THEIRS = Path.of("../../testing/credentials/theirs.p12");
   private static final Address ANY_PORT = new Address(Address.LOOPBACK, 0);
-
-  @TempDir Path directory;
 
   @Test
   void onlyTheSameCredentialIsAnswered() throws Exception {
-    Credential ours = Credential.create(directory.resolve("ours"));
-    Credential theirs = Credential.create(directory.resolve("theirs"));
+    Credential ours = Credential.load(OURS);
+    Credential theirs = Credential.load(THEIRS);
     try (Transport server = new Transport("server", ours)) {
       Address address = server.listen(ANY_PORT, TransportTest::echo);
 
       assertThat(isAnswered(address, theirs)).isFalse();
       assertThat(isAnswered(address, null)).isFalse();
-      assertThat(isAnswered(address, Credential.load(directory.resolve("ours")))).isTrue();
+      assertThat(isAnswered(address, Credential.load(OURS))).isTrue();
     }
   }
 
   @Test
   void aClientThatShowsNoCertificateIsRefused() throws Exception {
-    Credential credential = Credential.create(directory.resolve("credential"));
+    Credential credential = Credential.load(OURS);
     SSLContext anonymous = SSLContext.getInstance("TLSv1.3");
     anonymous.init(null, new TrustManager[] {credential.trustManager()}, null);
     try (Transport server = new Transport("server", credential)) {
@@ -55,7 +52,7 @@ class TransportTest {
 
   @Test
   void callersBeyondTheLimitOfHandshakesAreTurnedAwayUntilThereIsRoom() throws Exception {
-    Credential credential = Credential.create(directory.resolve("credential"));
+    Credential credential = Credential.load(OURS);
     try (Transport server = new Transport("server", credential)) {
       Address address = server.listen(ANY_PORT, TransportTest::echo);
       List<Socket> slowCallers = new ArrayList<>();
@@ -111,18 +108,6 @@ class TransportTest {
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("needs a credential");
     }
-  }
-
-  @Test
-  void aCredentialIsPrivateAndNeverReplaced() throws IOException {
-    Path file = directory.resolve("credential");
-    Credential.create(file);
-
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-        .isEqualTo("rw-------");
-    assertThatThrownBy(() -> Credential.create(file)).hasMessageContaining("already exists");
-    Files.writeString(file, "junk");
-    assertThatThrownBy(() -> Credential.load(file)).isInstanceOf(BadInputException.class);
   }
 
   private static boolean isAnswered(Address address, @Nullable Credential credential)

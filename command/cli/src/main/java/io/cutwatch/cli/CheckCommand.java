@@ -21,6 +21,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.report.Units;
+import io.cutwatch.server.rocksdb.DiskTable;
 import io.cutwatch.shipper.RecordedHistory;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.trace.PlayedHistory;
@@ -138,7 +139,8 @@ final class CheckCommand implements Callable<Integer> {
 
   private int checkEmbedded(String run, Played played) throws IOException {
     try (ScratchDirectory scratch = new ScratchDirectory();
-        EmbeddedNode node = EmbeddedNode.scripted(scratch.resolve("node"))) {
+        EmbeddedNode node =
+            EmbeddedNode.scripted(scratch.resolve("node"), DiskTable::spillingLedger)) {
       scratch.deleteOnExit();
       node.startRun(run, new RunStart(played.roster(), List.of(), played.watches()));
       for (PlayedHistory history : played.histories()) {

@@ -2,7 +2,7 @@ package io.cutwatch.cli;
 
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.launch.ExitStatus;
-import io.cutwatch.wire.Credential;
+import io.cutwatch.server.CredentialGenerator;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -18,7 +18,7 @@ final class CredentialCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Credential.create(file);
+    CredentialGenerator.create(file);
     Terminal.tell("copy " + file + " to each node, shipper and user, and keep it secret");
     return ExitStatus.OK;
   }

@@ -15,6 +15,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.report.TextReport;
+import io.cutwatch.server.rocksdb.DiskTable;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
@@ -75,7 +76,11 @@ final class RunCommand implements Callable<Integer> {
     String run = UniqueName.startingWith("run");
     try (ScratchDirectory scratch = new ScratchDirectory();
         Debugger node =
-            EmbeddedNode.shipping(scratch.resolve("node"), scratch.resolve("spool"), run)) {
+            EmbeddedNode.shipping(
+                scratch.resolve("node"),
+                scratch.resolve("spool"),
+                run,
+                DiskTable::spillingLedger)) {
       node.startRun(
           run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
       watchProgram(node, run, scratch.resolve("spool"));

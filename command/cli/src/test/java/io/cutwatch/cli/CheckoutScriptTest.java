@@ -37,7 +37,9 @@ class CheckoutScriptTest {
     checkout = directory.resolve("a checkout");
     Files.createDirectories(checkout.resolve("command/cli/src/main"));
     Files.copy(
-        Path.of("../../cutwatch"), checkout.resolve("cutwatch"), StandardCopyOption.COPY_ATTRIBUTES);
+        Path.of("../../cutwatch"),
+        checkout.resolve("cutwatch"),
+        StandardCopyOption.COPY_ATTRIBUTES);
     assertThat(Files.writeString(directory.resolve("mvn"), MAVEN).toFile().setExecutable(true))
         .isTrue();
     edit("first");

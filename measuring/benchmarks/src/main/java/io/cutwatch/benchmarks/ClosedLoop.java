@@ -6,6 +6,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -60,7 +61,9 @@ public final class ClosedLoop {
     }
     Path directory = Files.createTempDirectory("cutwatch-benchmark");
     try (ScratchSpool spool = new ScratchSpool(StampKind.DIRECT);
-        EmbeddedNode node = EmbeddedNode.shipping(directory, spool.root(), ScratchSpool.RUN)) {
+        EmbeddedNode node =
+            EmbeddedNode.shipping(
+                directory, spool.root(), ScratchSpool.RUN, DiskTable::spillingLedger)) {
       node.startRun(ScratchSpool.RUN, RunStart.watching(List.of()));
       measure("a shipper and a node", spool);
       if (node.histories(ScratchSpool.RUN).isEmpty()) {

@@ -33,6 +33,8 @@ class ArchitectureTest {
     "store,    model os wire",
     "shipper,  model os wire probe",
     "ledger,   model os watch wire",
+    "node,     model os watch wire history probe checker store shipper ledger api report",
+    "server,   model os watch wire checker store ledger node api report",
     "api,      model os wire",
     "trace,    model watch probe",
     "shiviz,   model watch trace",
@@ -60,6 +62,26 @@ class ArchitectureTest {
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(ROOT + part + "..", "java..", "org.jspecify..", "")
+        .check(MAIN);
+  }
+
+  /** The JUnit extension brings all of the cluster but the server into its users' tests. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "org.apache.ratis",
+        "org.rocksdb",
+        "io.javalin",
+        "io.prometheus",
+        "org.bouncycastle"
+      })
+  void onlyTheServerUsesItsLibraries(String library) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(ROOT + "server..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library + "..")
         .check(MAIN);
   }
 

@@ -46,8 +46,7 @@ public final class TestRun implements AutoCloseable {
   private TestRun(Path directory, @Nullable StampKind stamps) {
     this.directory = directory;
     this.stamps = stamps;
-    this.node =
-        EmbeddedNode.shippingInMemory(directory.resolve("node"), directory.resolve("spool"), name);
+    this.node = EmbeddedNode.shipping(directory.resolve("node"), directory.resolve("spool"), name);
   }
 
   public static TestRun start(List<WatchSpec> watches) {

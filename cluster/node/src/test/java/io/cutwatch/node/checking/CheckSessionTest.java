@@ -11,8 +11,8 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.Patience;
 import io.cutwatch.node.Resources;
-import io.cutwatch.node.TestCluster;
 import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
@@ -115,7 +115,7 @@ class CheckSessionTest {
                     new Checkers(),
                     run -> true))) {
       node.finishRun("r", RunFinish.of(null));
-      assertThatThrownBy(() -> node.awaitVerdicts("r", TestCluster.PATIENCE))
+      assertThatThrownBy(() -> node.awaitVerdicts("r", Patience.PATIENCE))
           .isInstanceOf(DebuggerException.class)
           .hasMessageContaining("a planted bug");
       assertThat(node.report("r", 0).verdict()).isEqualTo(Verdict.INCOMPLETE);

@@ -16,6 +16,7 @@ import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,8 +68,9 @@ class RigTest {
   @Test
   void serviceRunsAcrossThisMachineAndAnAgentThatAdmitsOnlyItsCredential() throws Exception {
     Path file = directory.resolve("credential");
-    Credential credential = Credential.create(file);
-    Credential other = Credential.create(directory.resolve("other"));
+    Credential credential =
+        Credential.load(Files.copy(Path.of("../../testing/credentials/ours.p12"), file));
+    Credential other = Credential.load(Path.of("../../testing/credentials/theirs.p12"));
     Address anyPort = new Address(Address.LOOPBACK, 0);
     try (Workspace workspace = new Workspace(directory);
         Agent agent = new Agent(workspace, anyPort, new ClusterAccess(List.of(), file), true)) {

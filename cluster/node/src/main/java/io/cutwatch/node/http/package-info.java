@@ -1,2 +1,0 @@
-/** The HTTP server and its routes. */
-package io.cutwatch.node.http;

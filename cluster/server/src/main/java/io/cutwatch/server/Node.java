@@ -1,0 +1,247 @@
+package io.cutwatch.server;
+
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.DataDirectory;
+import io.cutwatch.node.LocalPeer;
+import io.cutwatch.node.Resources;
+import io.cutwatch.node.checking.Borrower;
+import io.cutwatch.node.checking.CheckerHost;
+import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Holders;
+import io.cutwatch.node.checking.Insights;
+import io.cutwatch.node.checking.MemoryBudget;
+import io.cutwatch.node.checking.Oversight;
+import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Worker;
+import io.cutwatch.node.histories.StoredHistories;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.requests.LedgerChanges;
+import io.cutwatch.node.requests.LocalDebugger;
+import io.cutwatch.node.retention.Retainer;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.server.http.ApiRoutes;
+import io.cutwatch.server.http.DetectionStream;
+import io.cutwatch.server.http.HttpServer;
+import io.cutwatch.server.http.LivePage;
+import io.cutwatch.server.http.Metrics;
+import io.cutwatch.server.http.PeerRoutes;
+import io.cutwatch.server.raft.LedgerStatus;
+import io.cutwatch.server.raft.RaftLedger;
+import io.cutwatch.server.raft.RaftLedgerConfig;
+import io.cutwatch.store.StoreConfig;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** One node of a cluster: a store, a ledger, checkers and the HTTP API. */
+public final class Node implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Node.class.getName());
+  private static final Duration ROUND = Duration.ofMillis(500);
+  private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(8);
+
+  private static final int LEAST_VOTERS = 3;
+
+  private final NodeConfig config;
+  private final Resources resources;
+  private final RaftLedger ledger;
+  private final Membership membership;
+  private final StoredHistories store;
+  private final Holders holders = new Holders();
+  private final CheckerHost host;
+  private final Retainer retainer;
+  private final Oversight oversight;
+  private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+  private final AtomicBoolean serving = new AtomicBoolean();
+  private boolean entered;
+
+  private Node(NodeConfig config, Resources resources) {
+    this.config = config;
+    this.resources = resources;
+    Address self = config.listen();
+    DataDirectory data = resources.add(DataDirectory.open(config.directory()));
+    ledger = resources.add(startLedger(config, data));
+    Membership cluster = new Membership(config, ledger);
+    membership = cluster;
+
+    var checkers = new Checkers();
+    var storeConfig =
+        new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
+    store =
+        resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
+
+    var insights = new Insights(ledger, checkers, data.checkers());
+    var local =
+        new LocalPeer(
+            data,
+            store,
+            checkers,
+            insights,
+            ledger.view(),
+            this::holds,
+            () -> quorum(ledger.status()));
+    Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
+
+    var plans = new Plans(self, ledger.view(), cluster::members);
+    oversight = new Oversight(ledger, plans, checkers, store, peers);
+    var setting =
+        new Worker.Setting(
+            ledger,
+            store,
+            data.checkers(),
+            new MemoryBudget(),
+            plans::holdBack,
+            new Borrower(plans::likelyLenders, peers),
+            true,
+            new Worker.Cluster(peers, holders));
+    host = resources.add(new CheckerHost(checkers, setting, oversight::jobs));
+
+    retainer =
+        resources.add(
+            new Retainer(ledger, store, checkers, peers, job -> plans.holdBack(job).isZero()));
+    var changes = new LedgerChanges();
+    ledger.addListener(changes);
+    Consumer<Address> removal = node -> Threads.await(ledger.removeNode(node), REMOVAL_PATIENCE);
+    var debugger =
+        new LocalDebugger(
+            new LocalDebugger.Parts(ledger, changes, peers, removal), UUID::randomUUID);
+    resources.add(
+        new HttpServer(
+            self,
+            config.credential(),
+            List.of(
+                new ApiRoutes(debugger, serving::get),
+                new DetectionStream(debugger, () -> quorum(ledger.status()).inTouch()),
+                new PeerRoutes(local),
+                new LivePage(),
+                new Metrics(debugger))));
+    resources.add(changes);
+  }
+
+  /** Returns once the node listens. It serves requests once it has caught up with its cluster. */
+  public static Node start(NodeConfig config) {
+    Node node = Resources.build(resources -> new Node(config, resources));
+    Daemons.start("node", node::run);
+    return node;
+  }
+
+  private static RaftLedger startLedger(NodeConfig config, DataDirectory data) {
+    boolean alone = config.peers().stream().allMatch(config.listen()::equals);
+    if (config.start() == NodeConfig.Start.RESTART && alone && !data.hasLedger()) {
+      throw new BadInputException(
+          config.directory()
+              + " holds no node. Initialise a new cluster, or join one by naming any of its nodes");
+    }
+    boolean initialise = config.start() == NodeConfig.Start.INITIALISE;
+    return RaftLedger.start(
+        new RaftLedgerConfig(
+            config.listen(), data.ledger(), initialise, config.peers(), config.credential()));
+  }
+
+  private static List<ClusterView.Member> stores(Membership cluster) {
+    return cluster.members().stream()
+        .map(node -> new ClusterView.Member(node.toString(), node.store()))
+        .toList();
+  }
+
+  private List<Needs.Hold> holds(String run) {
+    return retainer.holds(run);
+  }
+
+  private NodeHealth.Quorum quorum(LedgerStatus status) {
+    String waitingFor =
+        status.waitingFor().isEmpty() && awaitsVote(status) ? "a vote" : status.waitingFor();
+    return new NodeHealth.Quorum(
+        serving.get() && status.leader() != null,
+        status.role() == LedgerStatus.Role.LEADER,
+        waitingFor);
+  }
+
+  /** Until it has its vote back, the cluster cannot yet afford to lose another node. */
+  private boolean awaitsVote(LedgerStatus status) {
+    return status.role() == LedgerStatus.Role.OBSERVER
+        && (status.voters().contains(config.listen()) || status.voters().size() < LEAST_VOTERS);
+  }
+
+  private void run() {
+    try {
+      while (!terminated.isDone()) {
+        round();
+        LockSupport.parkNanos((serving.get() ? ROUND : ROUND.dividedBy(10)).toNanos());
+      }
+    } catch (RuntimeException | Error e) {
+      terminated.completeExceptionally(e);
+    }
+  }
+
+  private void round() {
+    try {
+      if (!entered) {
+        membership.enter();
+        store.followLedger();
+        updateHolders();
+        host.start();
+        retainer.start();
+        entered = true;
+      }
+      if (!serving.get() && !awaitsVote(ledger.status())) {
+        serving.set(true);
+        LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
+      }
+      if (!membership.wasRemoved()) {
+        updateHolders();
+        oversight.review(System.nanoTime());
+        host.clusterChanged();
+      } else {
+        LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.listen());
+        serving.set(false);
+        terminated.complete(null);
+      }
+    } catch (UnavailableException e) {
+      LOG.log(Level.DEBUG, "The ledger has not caught up", e);
+    }
+  }
+
+  RaftLedger ledger() {
+    return ledger;
+  }
+
+  private void updateHolders() {
+    holders.membersAre(stores(membership), System.nanoTime());
+  }
+
+  /**
+   * Blocks until the node is closed, or is removed from its cluster. Close it afterwards.
+   *
+   * @throws BadInputException if the cluster does not take it back
+   * @throws DebuggerException if it failed
+   */
+  public void awaitTermination() throws InterruptedException {
+    try {
+      terminated.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof BadInputException refusal) {
+        throw refusal;
+      }
+      throw new DebuggerException("the node failed: " + e.getCause(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    terminated.complete(null);
+    resources.close();
+  }
+}

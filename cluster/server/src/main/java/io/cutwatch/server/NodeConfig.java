@@ -1,0 +1,44 @@
+package io.cutwatch.server;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to start a node of a cluster.
+ *
+ * @param listen where it serves HTTP, and the name by which the other nodes reach it
+ * @param peers what {@code start} asks for
+ * @param credential needed beyond loopback
+ */
+public record NodeConfig(
+    Address listen,
+    Path directory,
+    Start start,
+    List<Address> peers,
+    @Nullable Credential credential) {
+
+  /** A lost disk must never pass for a first start, so the user says which start this is. */
+  public enum Start {
+    /** Founds a cluster. The peers are all of its first members, this node included. */
+    INITIALISE,
+    /** Carries on from the directory. If that has been lost, the peers are needed to rejoin. */
+    RESTART,
+    /** Becomes a member of the cluster that the peers belong to. */
+    JOIN
+  }
+
+  public NodeConfig {
+    Credential.requireBeyondLoopback(listen, credential);
+    peers = peers.stream().distinct().toList();
+    if (start == Start.INITIALISE && !peers.contains(listen)) {
+      throw new BadInputException("the founders of a cluster must include this node, " + listen);
+    }
+    if (start == Start.JOIN && peers.stream().allMatch(listen::equals)) {
+      throw new BadInputException("to join a cluster, give the address of one of its nodes");
+    }
+  }
+}

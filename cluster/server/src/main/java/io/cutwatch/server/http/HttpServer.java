@@ -1,0 +1,103 @@
+package io.cutwatch.server.http;
+
+import io.cutwatch.api.Problem;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.util.JavalinException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Objects;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A node's HTTP server. With a credential, it speaks only TLS, and only to holders of the same. */
+public final class HttpServer implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(HttpServer.class.getName());
+  private static final int MAX_BODY_BYTES = 8 << 20;
+
+  /** Room for two names of the greatest length, with every byte escaped. */
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private final Javalin javalin;
+
+  public HttpServer(Address listen, @Nullable Credential credential, List<Routes> routes) {
+    javalin =
+        Javalin.create(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.http.maxRequestSize = MAX_BODY_BYTES;
+              config.http.compressionStrategy = CompressionStrategy.NONE;
+              config.jetty.addConnector(
+                  (server, http) -> connector(server, http, listen, credential));
+              new SameSiteGuard(listen, credential != null).addTo(config.routes);
+              routes.forEach(group -> group.addTo(config.routes));
+              explainFailures(config.routes);
+            });
+    try {
+      javalin.start();
+    } catch (JavalinException e) {
+      throw new BadInputException("cannot listen on " + listen + ": " + e.getMessage());
+    }
+  }
+
+  private static ServerConnector connector(
+      Server server, HttpConfiguration http, Address listen, @Nullable Credential credential) {
+    http.setRequestHeaderSize(MAX_HEADER_BYTES);
+    SslContextFactory.Server tls = null;
+    if (credential != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(credential.sslContext());
+      tls.setNeedClientAuth(true);
+      http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    }
+    var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    connector.setHost(listen.host());
+    connector.setPort(listen.port());
+    return connector;
+  }
+
+  private static void explainFailures(RoutesConfig routes) {
+    routes.exception(
+        BadInputException.class, (e, r) -> refuse(r, HttpStatus.BAD_REQUEST.getCode(), e));
+    routes.exception(HttpResponseException.class, (e, r) -> refuse(r, e.getStatus(), e));
+    routes.exception(
+        UnavailableException.class,
+        (e, r) -> refuse(r, HttpStatus.SERVICE_UNAVAILABLE.getCode(), e));
+    routes.exception(
+        UncheckedIOException.class,
+        (e, r) -> refuse(r, HttpStatus.SERVICE_UNAVAILABLE.getCode(), e));
+    routes.exception(
+        Exception.class,
+        (e, r) -> {
+          LOG.log(Level.ERROR, "Failed to serve " + r.path(), e);
+          refuse(r, HttpStatus.INTERNAL_SERVER_ERROR.getCode(), e);
+        });
+  }
+
+  private static void refuse(Context request, int status, Exception cause) {
+    Routes.answer(
+        request.status(status),
+        new Problem(Objects.requireNonNullElseGet(cause.getMessage(), cause::toString)));
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+}

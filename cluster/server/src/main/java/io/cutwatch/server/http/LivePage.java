@@ -1,0 +1,63 @@
+package io.cutwatch.server.http;
+
+import io.javalin.config.RoutesConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Serves the page's files. It needs no majority, so that the page can show what is wrong. */
+public final class LivePage implements Routes {
+  /** Nothing inline, nothing from elsewhere, and no way for a script to make markup from text. */
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+  private static final List<String> FILES =
+      List.of(
+          "page.css",
+          "icon.svg",
+          "main.js",
+          "api.js",
+          "dom.js",
+          "place.js",
+          "units.js",
+          "cluster.js",
+          "watches.js",
+          "detections.js",
+          "explanation.js",
+          "diagram.js",
+          "overview.js");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+
+  @Override
+  public void addTo(RoutesConfig routes) {
+    serve(routes, "/", "index.html");
+    FILES.forEach(file -> serve(routes, "/page/" + file, file));
+  }
+
+  private static void serve(RoutesConfig routes, String path, String file) {
+    String type = TYPES.get(file.substring(file.indexOf('.') + 1)) + "; charset=utf-8";
+    routes.get(
+        path,
+        request ->
+            request
+                .header("Content-Security-Policy", POLICY)
+                .header("Referrer-Policy", "same-origin")
+                .contentType(type)
+                .result(read(file)));
+  }
+
+  private static byte[] read(String file) {
+    try (InputStream in = LivePage.class.getResourceAsStream("page/" + file)) {
+      return Objects.requireNonNull(in, file).readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.cutwatch.server.http;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Status;
+import io.javalin.config.RoutesConfig;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The cluster's status for Prometheus. */
+public final class Metrics implements Routes {
+  private final Debugger debugger;
+
+  public Metrics(Debugger debugger) {
+    this.debugger = debugger;
+  }
+
+  @Override
+  public void addTo(RoutesConfig routes) {
+    routes.get(
+        "/metrics",
+        request -> {
+          var text = new ByteArrayOutputStream();
+          PrometheusTextFormatWriter.create().write(text, of(debugger.status()));
+          request.contentType(PrometheusTextFormatWriter.CONTENT_TYPE).result(text.toByteArray());
+        });
+  }
+
+  private static MetricSnapshots of(Status status) {
+    var gauges = new Gauges();
+    for (Status.Node node : status.nodes()) {
+      Labels labels = Labels.of("node", node.address());
+      gauges.add("node_up", "1 if the node answers", labels, node.up() ? 1 : 0);
+      if (node.up()) {
+        gauges.add("node_leader", "1 if it leads the ledger", labels, node.leader() ? 1 : 0);
+        gauges.add("node_problems", "Problems that status names", labels, node.problems().size());
+        gauges.add(
+            "node_disk_used_bytes", "Disk that histories take", labels, node.diskUsedBytes());
+        gauges.add(
+            "node_checker_disk_bytes", "Disk that checkers take", labels, node.checkerDiskBytes());
+        gauges.add("node_disk_free_bytes", "Disk that is left", labels, node.diskFreeBytes());
+        gauges.add("node_heap_used_bytes", "Heap in use", labels, node.heapUsedBytes());
+        gauges.add("node_missing_copies", "Histories that it lacks", labels, node.missingCopies());
+        for (Status.Job job : node.jobs()) {
+          Labels of = labels.add("run", job.run()).add("part", job.part());
+          gauges.add("job_behind", "1 if a checker or lane is behind", of, job.behind() ? 1 : 0);
+        }
+      }
+    }
+    for (Status.Host host : status.hosts()) {
+      Labels labels = Labels.of("host", host.name());
+      gauges.add(
+          "host_connected", "1 if its shipper is connected", labels, host.connected() ? 1 : 0);
+      gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
+    }
+    status.runs().forEach(run -> addRun(run, gauges));
+    return gauges.snapshots();
+  }
+
+  private static void addRun(Status.Run run, Gauges gauges) {
+    gauges.add(
+        "run_spread",
+        "Its lanes; 1 if it is not spread",
+        Labels.of("run", run.name()),
+        run.spread());
+    gauges.add(
+        "run_off_roster",
+        "Processes that its roster lacks",
+        Labels.of("run", run.name()),
+        run.offRoster().size());
+    Status.Retention retention = run.retention();
+    if (retention != null) {
+      Labels labels = Labels.of("run", run.name());
+      gauges.add(
+          "run_trimmed_bytes", "History that has been trimmed", labels, retention.trimmedBytes());
+      gauges.add(
+          "run_trim_holds", "Things that hold its trimming back", labels, retention.holds().size());
+    }
+    for (Status.Watch watch : run.watches()) {
+      Labels labels = Labels.of("run", run.name(), "watch", watch.name());
+      gauges.add(
+          "watch_lag_bytes", "Confirmed history yet to be checked", labels, watch.lagBytes());
+      gauges.add("watch_checkers", "Nodes that are checking it", labels, watch.checkers().size());
+      gauges.add("watch_detections", "Detections so far", labels, watch.detections());
+      if (!watch.waitingFor().isEmpty()) {
+        gauges.add("watch_waiting", "What it waits for", labels.add("for", watch.waitingFor()), 1);
+      }
+    }
+    for (Status.Process process : run.processes()) {
+      Labels labels =
+          Labels.of("run", run.name(), "process", process.name(), "history", process.history());
+      gauges.add("process_confirmed_bytes", "Confirmed history", labels, process.confirmedBytes());
+      Long lagMillis = process.lagMillis();
+      if (lagMillis != null) {
+        gauges.add("process_lag_seconds", "Age of the latest news of it", labels, lagMillis / 1e3);
+      }
+    }
+  }
+
+  private static final class Gauges {
+    private final Map<String, GaugeSnapshot.Builder> byName = new HashMap<>();
+
+    void add(String name, String help, Labels labels, Number value) {
+      byName
+          .computeIfAbsent(name, n -> GaugeSnapshot.builder().name("cutwatch_" + n).help(help))
+          .dataPoint(
+              GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
+    }
+
+    MetricSnapshots snapshots() {
+      MetricSnapshots.Builder all = MetricSnapshots.builder();
+      byName.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+      return all.build();
+    }
+  }
+}

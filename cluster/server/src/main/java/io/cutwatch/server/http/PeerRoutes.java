@@ -1,0 +1,52 @@
+package io.cutwatch.server.http;
+
+import static io.cutwatch.server.http.Routes.answer;
+import static io.cutwatch.server.http.Routes.text;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+
+/** What nodes ask each other. {@code RemotePeer} is the other end. */
+public final class PeerRoutes implements Routes {
+  private final Peer local;
+
+  public PeerRoutes(Peer local) {
+    this.local = local;
+  }
+
+  @Override
+  public void addTo(RoutesConfig routes) {
+    routes.get("/peer/health", request -> answer(request, local.health()));
+    routes.get("/peer/inventory", request -> answer(request, local.inventory()));
+    routes.get("/peer/index", request -> answer(request, local.index(job(request))));
+    routes.get(
+        "/peer/explain",
+        request -> answer(request, local.explain(job(request), Routes.question(request))));
+    routes.get("/peer/loan", request -> answer(request, local.offer(job(request))));
+    routes.get(
+        "/peer/pages",
+        request ->
+            answer(
+                request,
+                local.pages(
+                    job(request),
+                    Routes.number(request, "edition", 0),
+                    Routes.number(request, "offset", 0))));
+    // In the ledger's form, which writes the gaps that all watches share only once.
+    routes.get(
+        "/peer/progress",
+        request -> answer(request, Codec.encode(local.progress(text(request, "run")))));
+    routes.get(
+        "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
+    routes.get("/peer/holds", request -> answer(request, local.holds(text(request, "run"))));
+    routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
+  }
+
+  private static Job job(Context request) {
+    int spread = Routes.count(request, "spread", 1);
+    return new Job(text(request, "run"), spread, Routes.count(request, "lane", 0));
+  }
+}

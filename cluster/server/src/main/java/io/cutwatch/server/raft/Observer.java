@@ -1,0 +1,162 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.os.Directories;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies committed entries from a voter, picked at random so that the leader does no more than its
+ * share. Every node does this while no leader feeds it: most nodes of a large cluster always, and a
+ * voter while it waits to be admitted or is cut off from the leader alone.
+ */
+final class Observer implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Observer.class);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(150);
+  private static final Duration SHUN = Duration.ofSeconds(2);
+  private static final Duration SHORTEST_PATIENCE = Voter.FETCH_WAIT.plusMillis(250);
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
+
+  private final Replica replica;
+  private final Acquaintances acquaintances;
+  private final Rpc rpc;
+  private final Path download;
+  private final BooleanSupplier mustRest;
+  private final Runnable sourceChanged;
+  private final StopSignal stop;
+
+  /** When each voter last let a request time out. */
+  private final Map<Address, Long> silentNanos = new HashMap<>();
+
+  private volatile @Nullable Source source;
+
+  /** The voter that is being followed, and the leader that it knows. */
+  record Source(Address voter, Address leader) {}
+
+  Observer(
+      Replica replica,
+      Acquaintances acquaintances,
+      Rpc rpc,
+      Path download,
+      BooleanSupplier mustRest,
+      Runnable sourceChanged,
+      StopSignal stop) {
+    this.sourceChanged = sourceChanged;
+    this.replica = replica;
+    this.acquaintances = acquaintances;
+    this.rpc = rpc;
+    this.download = download;
+    this.mustRest = mustRest;
+    this.stop = stop;
+  }
+
+  Optional<Source> source() {
+    return Optional.ofNullable(source);
+  }
+
+  @Override
+  public void run() {
+    Duration patience = SHORTEST_PATIENCE;
+    try {
+      while (true) {
+        while (mustRest.getAsBoolean()) {
+          stop.sleep(IDLE_PAUSE);
+        }
+        long before = replica.applied();
+        for (Address contact : contactsToTry()) {
+          follow(contact, patience);
+        }
+        // A large entry on a slow link needs longer than it should take to notice a paused voter.
+        boolean stuck = replica.applied() == before && !mustRest.getAsBoolean();
+        patience =
+            stuck
+                ? Collections.min(List.of(patience.plusMillis(100), LONGEST_PATIENCE))
+                : SHORTEST_PATIENCE;
+        stop.sleep(PAUSE);
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("The observer stops");
+    }
+  }
+
+  /** A paused voter is left out for a while, or each round would wait for it again. */
+  private List<Address> contactsToTry() {
+    silentNanos.values().removeIf(then -> System.nanoTime() - then > SHUN.toNanos());
+    List<Address> contacts = new ArrayList<>(acquaintances.contacts());
+    if (!silentNanos.keySet().containsAll(contacts)) {
+      contacts.removeAll(silentNanos.keySet());
+    }
+    return contacts;
+  }
+
+  private void follow(Address voter, Duration firstPatience) {
+    Duration patience = firstPatience;
+    try {
+      while (!stop.isRaised() && !mustRest.getAsBoolean() && !replica.isDamaged()) {
+        long index = replica.applied();
+        var request = new Request.Fetch(index);
+        Request.Fetched fetched = rpc.await(voter, request, Request.Fetched.class, patience);
+        if (!acquaintances.learn(fetched.group(), fetched.voters())) {
+          break;
+        }
+        boolean first = source == null;
+        source = new Source(voter, fetched.leader());
+        if (first) {
+          sourceChanged.run();
+        }
+        if (fetched.snapshot() != null) {
+          copy(voter, fetched.snapshot());
+        }
+        for (byte[] entry : fetched.entries()) {
+          replica.apply(++index, entry);
+        }
+        patience = SHORTEST_PATIENCE;
+      }
+    } catch (IOException | RuntimeException e) {
+      if (e instanceof SocketTimeoutException) {
+        silentNanos.put(voter, System.nanoTime());
+      }
+      LOG.debug("Cannot follow {}", voter, e);
+    }
+    source = null;
+  }
+
+  private void copy(Address voter, Snapshots.Listing snapshot) throws IOException {
+    Directories.deleteTree(download);
+    Files.createDirectories(download);
+    try {
+      for (Map.Entry<String, Long> file : snapshot.files().entrySet()) {
+        try (OutputStream out = Files.newOutputStream(Snapshots.file(download, file.getKey()))) {
+          long offset = 0;
+          while (offset < file.getValue()) {
+            var request = new Request.ReadSnapshot(snapshot.position(), file.getKey(), offset);
+            byte[] chunk = rpc.await(voter, request, byte[].class, LONGEST_PATIENCE);
+            if (chunk.length == 0) {
+              throw new IOException(file.getKey() + " ends early");
+            }
+            out.write(chunk);
+            offset += chunk.length;
+          }
+        }
+      }
+      replica.restore(snapshot.position().index(), download);
+    } finally {
+      Directories.deleteTree(download);
+    }
+  }
+}

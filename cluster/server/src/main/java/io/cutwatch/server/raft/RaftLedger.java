@@ -1,0 +1,215 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.ConclusionBatches;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LedgerListener;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.PacedListeners;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.os.DirectoryLock;
+import io.cutwatch.server.raft.LedgerStatus.Role;
+import io.cutwatch.server.transport.Acceptor;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger of a cluster, on Apache Ratis. Three nodes vote, or five once there are that many
+ * members; the others observe. To be offered a new seat, a node must be a {@link
+ * io.cutwatch.ledger.Member} whose name is its address.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
+public final class RaftLedger implements Ledger {
+
+  private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
+
+  private final Address self;
+  private final DirectoryLock lock;
+  private final StopSignal stop = new StopSignal();
+  private final Rpc rpc;
+  private final Submitter submitter;
+  private final Forwarder forwarder;
+  private final Reception reception;
+  private final Barriers barriers;
+  private final Replica replica;
+  private final PacedListeners listeners = new PacedListeners();
+  private final ConclusionBatches conclusions;
+  private final Acquaintances acquaintances;
+  private final Supervisor supervisor;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile @Nullable Acceptor acceptor;
+
+  private RaftLedger(RaftLedgerConfig config, DirectoryLock lock, UnaryOperator<Address> dial) {
+    this.self = config.self();
+    this.lock = lock;
+    rpc = new Rpc(config.credential(), dial);
+    submitter = new Submitter(this::send);
+    forwarder = new Forwarder(rpc);
+    var courier = new Courier(rpc, submitter);
+    barriers = new Barriers(submitter);
+    replica = new Replica(config.directory().resolve("scratch"), submitter);
+    replica.state().addListener(listeners);
+    conclusions = new ConclusionBatches(replica.state(), this::submit);
+    acquaintances = new Acquaintances(config, rpc);
+    supervisor =
+        new Supervisor(config, replica, acquaintances, rpc, courier, submitter::resendAll, stop);
+    reception = new Reception(supervisor, acquaintances, submitter, courier);
+  }
+
+  /** Returns once the ledger listens. It finds its cluster in the background. */
+  public static RaftLedger start(RaftLedgerConfig config) {
+    return start(config, Address::ledger);
+  }
+
+  /** {@code dial} says where to connect for a node's {@link Request}s. */
+  static RaftLedger start(RaftLedgerConfig config, UnaryOperator<Address> dial) {
+    Credential.requireBeyondLoopback(config.self(), config.credential());
+    config.peers().forEach(peer -> Credential.requireBeyondLoopback(peer, config.credential()));
+    var ledger = new RaftLedger(config, lock(config.directory()), dial);
+    try {
+      ledger.acceptor = new Acceptor(config.self().ledger(), config.credential(), ledger.reception);
+    } catch (IOException e) {
+      ledger.close();
+      throw new BadInputException(
+          "cannot listen on " + config.self().ledger() + ": " + e.getMessage());
+    }
+    ledger.threads.add(Daemons.named("ledger-supervise").newThread(ledger.supervisor));
+    ledger.threads.add(Daemons.named("ledger-observe").newThread(ledger.supervisor.observer()));
+    ledger.threads.add(Daemons.named("ledger-witness").newThread(ledger::bearWitness));
+    ledger.threads.forEach(Thread::start);
+    return ledger;
+  }
+
+  private static DirectoryLock lock(Path directory) {
+    try {
+      return DirectoryLock.tryTake(directory, "lock")
+          .orElseThrow(() -> new BadInputException(directory + " is in use by another node"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> submit(UUID request, Command command) {
+    if (command instanceof Command.Conclude conclude) {
+      return conclusions.submit(conclude);
+    }
+    byte[] entry = Codec.encode(new LogEntry(request, command));
+    if (entry.length > LogEntry.MAX_BYTES) {
+      return CompletableFuture.failedFuture(
+          new BadInputException(
+              "an entry of the ledger has at most %d bytes, not %d"
+                  .formatted(LogEntry.MAX_BYTES, entry.length)));
+    }
+    CompletableFuture<Optional<String>> outcome = submitter.submit(request, entry);
+    CompletableFuture<Void> done =
+        outcome.thenAccept(
+            refusal -> {
+              if (refusal.isPresent()) {
+                throw new BadInputException(refusal.get());
+              }
+            });
+    done.whenComplete((ignored, failure) -> outcome.cancel(false));
+    return done;
+  }
+
+  @Override
+  public CompletableFuture<Void> barrier() {
+    return barriers.await();
+  }
+
+  @Override
+  public LedgerView view() {
+    return replica.state();
+  }
+
+  @Override
+  public void addListener(LedgerListener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void removeListener(LedgerListener listener) {
+    listeners.remove(listener);
+  }
+
+  /**
+   * Takes a node, running or dead, out of the members and the voters. A spare member gets its seat.
+   * Refused for the only voter.
+   */
+  public CompletableFuture<Void> removeNode(Address node) {
+    return new Removal(this, supervisor, rpc, stop, node).start();
+  }
+
+  public LedgerStatus status() {
+    Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
+    Optional<Address> leader = supervisor.leader();
+    String waitingFor = supervisor.candidacy().waitingFor();
+    return new LedgerStatus(
+        voter.map(v -> v.leads() ? Role.LEADER : Role.VOTER).orElse(Role.OBSERVER),
+        voter.map(v -> v.identity().seat().id()).orElse(null),
+        leader.orElse(null),
+        supervisor.voters().addresses(),
+        replica.applied(),
+        waitingFor.isEmpty() && leader.isEmpty() ? "a leader" : waitingFor);
+  }
+
+  /** The leader itself if Raft connects this node to it, or else the voter that it observes. */
+  private Optional<Address> nextHop() {
+    return supervisor
+        .raftLeader()
+        .or(() -> supervisor.observer().source().map(Observer.Source::voter));
+  }
+
+  private CompletableFuture<?> send(UUID request, byte[] entry) throws IOException {
+    Address hop = nextHop().orElseThrow(() -> new IOException("no leader is known"));
+    if (hop.equals(self)) {
+      return supervisor.requireOffice().voter().append(entry);
+    }
+    var append = new Request.Append(request, entry, supervisor.raftLeader().isEmpty());
+    return forwarder.send(hop, append);
+  }
+
+  private void bearWitness() {
+    try {
+      while (true) {
+        stop.sleep(WITNESS_PAUSE);
+        supervisor.bearWitness();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    stop.raise();
+    submitter.close();
+    listeners.close();
+    rpc.close();
+    Optional.ofNullable(acceptor).ifPresent(Acceptor::close);
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+      acquaintances.save();
+      replica.close();
+      lock.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to start one node's ledger.
+ *
+ * @param self the node's address; the ledger listens on its {@link Address#ledger}
+ * @param directory the ledger's own
+ * @param initialise found a new cluster, once all of {@code peers} are up and asked to do the same.
+ *     It has no effect if the directory or any of the peers belongs to a cluster already
+ * @param peers the founders, this node included; or else any nodes of the cluster
+ */
+public record RaftLedgerConfig(
+    Address self,
+    Path directory,
+    boolean initialise,
+    List<Address> peers,
+    @Nullable Credential credential) {}

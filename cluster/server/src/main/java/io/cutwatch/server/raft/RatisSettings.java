@@ -1,0 +1,74 @@
+package io.cutwatch.server.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where the ledger departs from the defaults of Ratis, and why. */
+final class RatisSettings {
+  static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf(LogEntry.MAX_BYTES + (1L << 20));
+
+  private RatisSettings() {}
+
+  static RaftProperties of(Path storage) {
+    var properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+    failOverQuickly(properties);
+    commitQuickly(properties);
+    doNotChainAppends(properties);
+    boundMemoryAndDisk(properties);
+    // A loss of power may tear the last entry. VoterDisk has told that from damage by now.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    return properties;
+  }
+
+  private static void failOverQuickly(RaftProperties properties) {
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(150));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(300));
+    // A leader that lost its majority would sit out elections for 10 s, though it may be needed.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
+    // A server would shut down after a pause of a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));
+  }
+
+  private static void commitQuickly(RaftProperties properties) {
+    // Each commit would be followed by an entry that records it, with a sync of its own.
+    Log.setLogMetadataEnabled(properties, false);
+  }
+
+  /**
+   * A follower that chains its appends acknowledges, without writing it, a batch that starts where
+   * one still being written does, even if it is longer or of another term. And one failure fails
+   * the rest of the chain for good.
+   */
+  private static void doNotChainAppends(RaftProperties properties) {
+    Log.setAppendEntriesComposeEnabled(properties, false);
+  }
+
+  private static void boundMemoryAndDisk(RaftProperties properties) {
+    Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
+    Log.Appender.setBufferElementLimit(properties, 64);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 1024));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("16MB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.ONE_MB);
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("48MB"));
+    // A dead follower must not hold the log. One that is just behind should not need a snapshot.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, 128);
+    Log.setPurgeGap(properties, 1);
+    // The state machine tells repeated requests by itself.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5_000));
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

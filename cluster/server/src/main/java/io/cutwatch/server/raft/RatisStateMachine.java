@@ -1,0 +1,164 @@
+package io.cutwatch.server.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Hands what Ratis commits to the {@link Replica}. */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final long SNAPSHOT_AFTER_BYTES = 64 << 20;
+
+  /**
+   * What an entry costs to replay beyond its size, so that many small ones lead to a snapshot too.
+   */
+  private static final long ENTRY_OVERHEAD_BYTES = 8 << 10;
+
+  /** A snapshot holds up a node's subscribers, so the nodes take theirs at different entries. */
+  private final long snapshotAfterBytes =
+      ThreadLocalRandom.current().nextLong(SNAPSHOT_AFTER_BYTES * 3 / 4, SNAPSHOT_AFTER_BYTES);
+
+  private final Replica replica;
+  private final Snapshots snapshots;
+  private final Events events;
+  private final Object progress = new Object();
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private volatile LifeCycle.State state = LifeCycle.State.NEW;
+  private volatile @Nullable Throwable failure;
+
+  /** What the rest of the node must hear of. */
+  interface Events {
+    /** The storage exists, and the server has neither voted nor listened yet. */
+    void storageReady() throws IOException;
+
+    void leaderChanged();
+  }
+
+  RatisStateMachine(Replica replica, Snapshots snapshots, Events events) {
+    this.replica = replica;
+    this.snapshots = snapshots;
+    this.events = events;
+  }
+
+  static byte[] content(LogEntryProto entry) {
+    return entry.getStateMachineLogEntry().getLogData().toByteArray();
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    reinitialize();
+    events.storageReady();
+  }
+
+  @Override
+  public void pause() {
+    state = LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    Position snapshot = snapshots.load(replica);
+    if (snapshot.index() >= 0) {
+      setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));
+    }
+    state = LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return state;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    apply(entry.getTerm(), entry.getIndex(), content(entry));
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    apply(term, index, new byte[0]);
+  }
+
+  private void apply(long term, long index, byte[] entry) {
+    try {
+      replica.apply(index, entry);
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+    bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
+    synchronized (progress) {
+      updateLastAppliedTermIndex(term, index);
+      progress.notifyAll();
+    }
+  }
+
+  long applied() {
+    return getLastAppliedTermIndex().getIndex();
+  }
+
+  /** Waits a while for an entry beyond this index, and returns the last that is applied. */
+  long awaitBeyond(long index, Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    synchronized (progress) {
+      while (applied() <= index && deadline - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(progress, deadline - System.nanoTime());
+      }
+      return applied();
+    }
+  }
+
+  boolean wantsSnapshot() {
+    return bytesSinceSnapshot.get() >= snapshotAfterBytes && applied() == replica.applied();
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    Position position = Position.of(getLastAppliedTermIndex());
+    if (state != LifeCycle.State.RUNNING || !snapshots.take(position, replica)) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    bytesSinceSnapshot.set(0);
+    return position.index();
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    events.leaderChanged();
+  }
+
+  /** Ratis would go on sending heartbeats with a log that takes no more entries. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    failure = cause;
+  }
+
+  @Nullable Throwable failure() {
+    return failure;
+  }
+}

@@ -1,0 +1,87 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.server.transport.Acceptor;
+import io.cutwatch.server.transport.Frame;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Answers what other nodes send to this one's ledger: their {@link Request}s, and Raft's messages.
+ */
+final class Reception implements Acceptor.Handler {
+  private final Supervisor supervisor;
+  private final Acquaintances acquaintances;
+  private final Submitter submitter;
+  private final Courier courier;
+
+  Reception(
+      Supervisor supervisor, Acquaintances acquaintances, Submitter submitter, Courier courier) {
+    this.supervisor = supervisor;
+    this.acquaintances = acquaintances;
+    this.submitter = submitter;
+    this.courier = courier;
+  }
+
+  @Override
+  public byte[] answer(Frame frame) throws IOException, InterruptedException {
+    return frame.kind() == Frame.Kind.REQUEST
+        ? Rpc.serve(frame, this::answer)
+        : supervisor.requireOffice().voter().answer(frame);
+  }
+
+  private CompletableFuture<?> answer(Request request) throws IOException, InterruptedException {
+    if (request instanceof Request.Greet greet) {
+      return CompletableFuture.completedFuture(answerGreeting(greet));
+    }
+    Supervisor.Office office = supervisor.requireOffice();
+    Voter voter = office.voter();
+    if (request instanceof Request.Append append) {
+      return append(append, voter);
+    } else if (request instanceof Request.AppendAll all) {
+      List<CompletableFuture<Boolean>> commits = new ArrayList<>();
+      for (Request.Append append : all.appends()) {
+        commits.add(append(append, voter));
+      }
+      return CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new))
+          .thenApply(done -> true);
+    } else if (request instanceof Request.Collect collect) {
+      if (!collect.group().equals(voter.identity().group())) {
+        throw new IOException("this is another cluster");
+      }
+      return courier.answer();
+    } else if (request instanceof Request.Fetch fetch) {
+      return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
+    } else if (request instanceof Request.ReadSnapshot read) {
+      return CompletableFuture.completedFuture(voter.snapshots().read(read));
+    } else if (request instanceof Request.Apply apply) {
+      return office.leadership().apply(apply);
+    }
+    return office.leadership().dismiss(((Request.Dismiss) request).address());
+  }
+
+  private CompletableFuture<Boolean> append(Request.Append append, Voter voter) throws IOException {
+    return append.relay() && !voter.leads() && supervisor.raftLeader().isPresent()
+        ? submitter
+            .submit(append.request(), append.entry())
+            .orTimeout(Forwarder.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+            .thenApply(refusal -> true)
+        : voter.append(append.entry());
+  }
+
+  private PeerState answerGreeting(Request.Greet greeting) throws IOException {
+    supervisor.office().ifPresent(office -> office.leadership().greeted());
+    UUID group = greeting.group();
+    if (group != null && acquaintances.group() == null) {
+      acquaintances.learn(group, greeting.voters());
+    }
+    return supervisor
+        .voter()
+        .map(voter -> voter.describe(acquaintances.seen()))
+        .or(supervisor.candidacy()::state)
+        .orElseThrow(() -> new IOException("still reading its disk"));
+  }
+}

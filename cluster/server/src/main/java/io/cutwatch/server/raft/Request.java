@@ -1,0 +1,75 @@
+package io.cutwatch.server.raft;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.cutwatch.wire.Address;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes ask of each other's ledgers, beside Raft's own messages. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+@JsonSubTypes({
+  @JsonSubTypes.Type(Request.Greet.class),
+  @JsonSubTypes.Type(Request.Append.class),
+  @JsonSubTypes.Type(Request.AppendAll.class),
+  @JsonSubTypes.Type(Request.Collect.class),
+  @JsonSubTypes.Type(Request.Fetch.class),
+  @JsonSubTypes.Type(Request.ReadSnapshot.class),
+  @JsonSubTypes.Type(Request.Apply.class),
+  @JsonSubTypes.Type(Request.Dismiss.class)
+})
+sealed interface Request {
+  /** Answered with a {@link PeerState}. It also tells a wiped node where its cluster is. */
+  record Greet(@Nullable UUID group, Voters voters) implements Request {}
+
+  /**
+   * Answered with true once the entry is committed.
+   *
+   * @param relay a voter that does not lead should pass it on
+   */
+  record Append(UUID request, byte[] entry, boolean relay) implements Request {}
+
+  /** Answered with true once all of the entries are committed. */
+  record AppendAll(List<Append> appends) implements Request {}
+
+  /**
+   * The leader asks a follower for the entries that it has sent in vain. The follower waits a while
+   * for some, then answers {@link Collected}.
+   */
+  record Collect(UUID group) implements Request {}
+
+  /** The answer to {@link Collect}. */
+  record Collected(List<byte[]> entries) {}
+
+  /**
+   * Asks a voter for committed entries. It waits a moment for some, then answers {@link Fetched}.
+   */
+  record Fetch(long after) implements Request {}
+
+  /**
+   * The answer to {@link Fetch}.
+   *
+   * @param entries consecutive; empty arrays stand for Raft's own
+   * @param snapshot given instead, if the log no longer reaches back that far
+   */
+  record Fetched(
+      UUID group,
+      Voters voters,
+      Address leader,
+      List<byte[]> entries,
+      Snapshots.@Nullable Listing snapshot) {}
+
+  /** Answered with the next bytes of a snapshot's file. */
+  record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}
+
+  /**
+   * Asks the leader for a vote, and is answered with whether there is one to be had.
+   *
+   * @param id null only asks; otherwise a Raft server is ready under this id, and is seated
+   */
+  record Apply(UUID group, Address address, @Nullable String id) implements Request {}
+
+  /** Asks the leader to take a node's vote away. Answered with false if it is the only voter. */
+  record Dismiss(Address address) implements Request {}
+}

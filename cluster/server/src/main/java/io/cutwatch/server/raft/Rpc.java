@@ -1,0 +1,83 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.server.transport.Dialer;
+import io.cutwatch.server.transport.Frame;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Sends and serves {@link Request}s, on the port and the connections that Raft uses too. */
+final class Rpc implements AutoCloseable {
+  /** No caller waits longer. */
+  private static final Duration LONGEST_ANSWER = Duration.ofSeconds(30);
+
+  private final Dialer dialer;
+  private final UnaryOperator<Address> dial;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Daemons.named("ledger-call"));
+
+  /** Answers a request. It may block. */
+  interface Handler {
+    CompletableFuture<?> handle(Request request) throws IOException, InterruptedException;
+  }
+
+  Rpc(@Nullable Credential credential, UnaryOperator<Address> dial) {
+    this.dial = dial;
+    dialer = new Dialer(credential);
+  }
+
+  Dialer dialer() {
+    return dialer;
+  }
+
+  /** Takes a thread for as long as the call lasts. */
+  <T> CompletableFuture<T> call(Address node, Request request, Class<T> answer, Duration silence) {
+    var reply = new CompletableFuture<T>();
+    try {
+      threads.execute(
+          () -> {
+            try {
+              reply.complete(await(node, request, answer, silence));
+            } catch (IOException | RuntimeException e) {
+              reply.completeExceptionally(e);
+            }
+          });
+    } catch (RejectedExecutionException closed) {
+      reply.completeExceptionally(closed);
+    }
+    return reply;
+  }
+
+  <T> T await(Address node, Request request, Class<T> answer, Duration silence) throws IOException {
+    var frame = new Frame(Frame.Kind.REQUEST, Codec.encode(request));
+    return Codec.decode(dialer.call(dial.apply(node), frame, silence), answer);
+  }
+
+  /** Answers a frame that holds a request. */
+  static byte[] serve(Frame frame, Handler handler) throws IOException, InterruptedException {
+    try {
+      CompletableFuture<?> answer = handler.handle(Codec.decode(frame.body(), Request.class));
+      return Codec.encode(answer.get(LONGEST_ANSWER.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    dialer.close();
+  }
+}

@@ -1,0 +1,294 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.server.raft.PeerState.Standing;
+import io.cutwatch.server.transport.Dialer;
+import io.cutwatch.server.transport.Frame;
+import io.cutwatch.server.transport.RaftAnswers;
+import io.cutwatch.server.transport.RaftCalls;
+import io.cutwatch.server.transport.RatisTransport;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/** One running Ratis server, under one identity. */
+final class Voter implements AutoCloseable {
+  /** How long a request for entries waits for some. An observer takes longer silence for death. */
+  static final Duration FETCH_WAIT = Duration.ofMillis(200);
+
+  private static final int FETCH_BYTES = 1 << 20;
+  private static final long OPERATION_MILLIS = 3_000;
+
+  private final Identity identity;
+  private final VoterDisk disk;
+  private final RaftGroupId group;
+  private final Snapshots snapshots;
+  private final RatisStateMachine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftAnswers answers;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private volatile Map.@Nullable Entry<RaftConfiguration, Voters> parsed;
+
+  /**
+   * The right to start voting.
+   *
+   * @param fresh the identity is new, and so is its storage
+   * @param lowestTerm a term that a quorum is known to have reached
+   */
+  record Ticket(Identity identity, boolean fresh, long lowestTerm) {}
+
+  /** How another voter keeps up with this one, which leads. */
+  record Progress(Seat seat, long acknowledged, Duration silence) {}
+
+  Voter(
+      Ticket ticket,
+      VoterDisk disk,
+      Replica replica,
+      Dialer dialer,
+      RatisStateMachine.Events events)
+      throws IOException {
+    identity = ticket.identity();
+    this.disk = disk;
+    group = RaftGroupId.valueOf(identity.group());
+    snapshots = disk.snapshots(identity.group());
+    machine = new RatisStateMachine(replica, snapshots, events);
+    Address self = identity.seat().address();
+    RaftProperties properties = RatisSettings.of(disk.storage());
+    Parameters parameters = RatisTransport.choose(properties, new RaftCalls(self.ledger(), dialer));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(identity.seat().toPeer().getId())
+            .setGroup(RaftGroup.valueOf(group, peers(identity.founders())))
+            .setOption(ticket.fresh() ? StartupOption.FORMAT : StartupOption.RECOVER)
+            .setProperties(properties)
+            .setParameters(parameters)
+            .setThreadGroup(RatisThreads.GROUP)
+            .setStateMachine(machine)
+            .build();
+    division = server.getDivision(group);
+    answers = new RaftAnswers(server, ticket.lowestTerm());
+  }
+
+  void start() throws IOException {
+    server.start();
+  }
+
+  /** Answers another voter's message of Raft. */
+  byte[] answer(Frame message) throws IOException {
+    return answers.answer(message);
+  }
+
+  Identity identity() {
+    return identity;
+  }
+
+  Snapshots snapshots() {
+    return snapshots;
+  }
+
+  Voters voters() {
+    RaftConfiguration configuration = division.getRaftConf();
+    Map.Entry<RaftConfiguration, Voters> known = parsed;
+    if (known == null || !known.getKey().equals(configuration)) {
+      known = Map.entry(configuration, Voters.of(configuration));
+      parsed = known;
+    }
+    return known.getValue();
+  }
+
+  boolean isSeated() {
+    return voters().find(identity.seat().id()).isPresent();
+  }
+
+  /**
+   * It counts in every majority. While a new seat is being agreed, the old voters are still needed.
+   */
+  boolean hasFullVote() {
+    Voters voters = voters();
+    return voters.current().contains(identity.seat())
+        && (voters.previous().isEmpty() || voters.previous().contains(identity.seat()));
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  Optional<Address> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(id -> division.getInfo().isAlive())
+        .flatMap(id -> voters().find(id.toString()))
+        .map(Seat::address);
+  }
+
+  long durable() {
+    return machine.applied();
+  }
+
+  long flushed() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  PeerState describe(Map<String, Long> seen) {
+    Position logged = Position.of(division.getRaftLog().getLastEntryTermIndex());
+    Position applied = Position.of(machine.getLastAppliedTermIndex());
+    return new PeerState(
+        identity.seat().address(),
+        identity.group(),
+        identity.seat().id(),
+        Standing.VOTING,
+        division.getInfo().getCurrentTerm(),
+        Collections.max(List.of(logged, applied)),
+        durable(),
+        voters(),
+        seen,
+        leads()
+            ? followers().stream()
+                .collect(Collectors.toMap(f -> f.seat().id(), Progress::acknowledged, Math::max))
+            : null);
+  }
+
+  /** Empty unless this voter leads. */
+  List<Progress> followers() {
+    long[] acknowledged = division.getInfo().getFollowerMatchIndices();
+    List<ServerRpcProto> followers =
+        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+    if (acknowledged == null || acknowledged.length != followers.size()) {
+      return List.of();
+    }
+    List<Progress> all = new ArrayList<>();
+    for (int i = 0; i < acknowledged.length; i++) {
+      Seat seat = Seat.of(ProtoUtils.toRaftPeer(followers.get(i).getId()));
+      Duration silence = Duration.ofMillis(followers.get(i).getLastRpcElapsedTimeMs());
+      all.add(new Progress(seat, acknowledged[i], silence));
+    }
+    return all;
+  }
+
+  /** Throws if the server has stopped or can no longer write. Takes a snapshot when one is due. */
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // A snapshot that fails is still due at the next call.
+  void maintain() throws IOException {
+    Throwable failure = machine.failure();
+    if (failure != null) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+    if (!division.getInfo().isAlive()) {
+      throw new IOException("the Raft server has stopped");
+    }
+    // A candidate that fails to store its vote never stands again, and tells nobody.
+    if (disk.hasLostTerm(identity) || (division.getInfo().isCandidate() && disk.isFull())) {
+      throw new IOException("it cannot store its vote");
+    }
+    if (machine.wantsSnapshot()) {
+      server.snapshotManagementAsync(
+          SnapshotManagementRequest.newCreate(
+              client, server.getId(), group, calls.incrementAndGet(), OPERATION_MILLIS, 1));
+    }
+  }
+
+  /** Completes once the entry is committed. Fails unless this voter leads. */
+  CompletableFuture<Boolean> append(byte[] entry) throws IOException {
+    return succeeded(
+        server.submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(group)
+                .setCallId(calls.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .build()));
+  }
+
+  /** Fails unless this voter leads, and the voters are still {@code from}. */
+  CompletableFuture<Boolean> changeVoters(List<Seat> from, List<Seat> to) throws IOException {
+    var change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(peers(from))
+            .setListenersInCurrentConf(List.of())
+            .setServersInNewConf(peers(to))
+            .build();
+    return succeeded(
+        server.setConfigurationAsync(
+            new SetConfigurationRequest(
+                client, server.getId(), group, calls.incrementAndGet(), change)));
+  }
+
+  CompletableFuture<Boolean> handOver(Seat to) throws IOException {
+    return succeeded(
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                client, server.getId(), group, calls.incrementAndGet(), to.toPeer().getId(), 500)));
+  }
+
+  /** Serves an observer. A voter that knows no leader may be cut off, so it sends it elsewhere. */
+  Request.Fetched fetch(long after) throws IOException, InterruptedException {
+    long applied = machine.awaitBeyond(after, FETCH_WAIT);
+    Address leader = leader().orElseThrow(() -> new IOException("no leader is known"));
+    if (applied < after) {
+      throw new IOException("this voter is behind");
+    }
+    List<byte[]> entries = new ArrayList<>();
+    int bytes = 0;
+    for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
+      LogEntryProto entry = division.getRaftLog().get(index);
+      if (entry == null) {
+        return new Request.Fetched(
+            identity.group(), voters(), leader, List.of(), snapshots.listLatest());
+      }
+      entries.add(RatisStateMachine.content(entry));
+      bytes += entry.getSerializedSize();
+    }
+    return new Request.Fetched(identity.group(), voters(), leader, entries, null);
+  }
+
+  private static CompletableFuture<Boolean> succeeded(CompletableFuture<RaftClientReply> call) {
+    return call.thenApply(
+        reply -> {
+          if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+          }
+          return true;
+        });
+  }
+
+  private static List<RaftPeer> peers(List<Seat> seats) {
+    return seats.stream().map(Seat::toPeer).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

@@ -1,0 +1,43 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.wire.Address;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.ratis.server.RaftConfiguration;
+
+/**
+ * A Raft configuration.
+ *
+ * @param previous empty except during a change, when a quorum needs a majority of both lists
+ */
+record Voters(List<Seat> current, List<Seat> previous) {
+  static final Voters NONE = new Voters(List.of(), List.of());
+
+  static Voters of(RaftConfiguration configuration) {
+    return new Voters(
+        configuration.getCurrentPeers().stream().map(Seat::of).toList(),
+        configuration.getPreviousPeers().stream().map(Seat::of).toList());
+  }
+
+  List<Seat> all() {
+    return Stream.concat(current.stream(), previous.stream()).distinct().toList();
+  }
+
+  List<Address> addresses() {
+    return all().stream().map(Seat::address).distinct().toList();
+  }
+
+  Optional<Seat> find(String id) {
+    return all().stream().filter(seat -> seat.id().equals(id)).findFirst();
+  }
+
+  boolean isQuorum(Set<String> ids) {
+    return isMajority(current, ids) && (previous.isEmpty() || isMajority(previous, ids));
+  }
+
+  private static boolean isMajority(List<Seat> seats, Set<String> ids) {
+    return 2 * seats.stream().filter(seat -> ids.contains(seat.id())).count() > seats.size();
+  }
+}

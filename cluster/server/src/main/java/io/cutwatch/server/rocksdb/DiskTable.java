@@ -1,0 +1,233 @@
+package io.cutwatch.server.rocksdb;
+
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Table;
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A table in RocksDB, in about 64 MiB of memory however large it grows. Its directory is scratch:
+ * it starts empty, and only what {@link #save} writes is durable.
+ */
+public final class DiskTable implements Table {
+  private static final long WRITE_BUFFER_BYTES = 16 << 20;
+  private static final long CACHE_BYTES = 32 << 20;
+
+  private final Path files;
+  private final Cache cache;
+  private final Filter filter;
+  private final Options options;
+  private final WriteOptions unlogged;
+
+  /** Using a closed database would crash the JVM, so closing waits for its users. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private @Nullable RocksDB database;
+  private volatile boolean failed;
+
+  private interface Use<T extends @Nullable Object> {
+    T of(RocksDB database) throws RocksDBException;
+  }
+
+  public DiskTable(Path directory) {
+    files = directory.resolve("table");
+    try {
+      Files.createDirectories(directory);
+      // By default each start would leave a copy of the library in /tmp when it is killed.
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    cache = new LRUCache(CACHE_BYTES, 2);
+    filter = new BloomFilter(10);
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setStatsDumpPeriodSec(0)
+            .setAvoidFlushDuringShutdown(true)
+            .setAllowFAllocate(false)
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            // Nearly every instance that is looked up is new.
+            .setMemtablePrefixBloomSizeRatio(0.05)
+            .setMemtableWholeKeyFiltering(true)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setFilterPolicy(filter));
+    unlogged = new WriteOptions().setDisableWAL(true);
+    restore(null);
+  }
+
+  /** A ledger for one process, whose detections go to this directory once they are many. */
+  public static Ledger spillingLedger(Path directory) {
+    return LocalLedger.spillingTo(() -> new DiskTable(directory));
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>use(db -> db.get(key));
+  }
+
+  @Override
+  public boolean[] containsEach(List<byte[]> keys) {
+    List<byte[]> values = keys.isEmpty() ? List.of() : use(db -> db.multiGetAsList(keys));
+    boolean[] found = new boolean[keys.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = values.get(i) != null;
+    }
+    return found;
+  }
+
+  @Override
+  public byte @Nullable [] first(byte[] from, byte[] to) {
+    Optional<byte[]> value =
+        use(
+            db -> {
+              try (var end = new Slice(to);
+                  var range = new ReadOptions();
+                  RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
+                cursor.seek(from);
+                cursor.status();
+                return cursor.isValid() ? Optional.of(cursor.value()) : Optional.empty();
+              }
+            });
+    return value.orElse(null);
+  }
+
+  @Override
+  public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
+    use(
+        db -> {
+          try (var batch = new WriteBatch()) {
+            for (Map.Entry<byte[], byte[]> entry : entries) {
+              batch.put(entry.getKey(), entry.getValue());
+            }
+            db.write(unlogged, batch);
+          }
+          return db;
+        });
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    use(
+        db -> {
+          db.deleteRange(unlogged, from, to);
+          return db;
+        });
+  }
+
+  /** Writes a durable copy, mostly of hard links, into a directory that must not exist yet. */
+  public void save(Path target) {
+    use(
+        db -> {
+          try (var flush = new FlushOptions();
+              Checkpoint checkpoint = Checkpoint.create(db)) {
+            db.flush(flush);
+            checkpoint.createCheckpoint(target.toString());
+          }
+          return db;
+        });
+  }
+
+  /** Replaces the content with a saved copy, whose checksums it verifies, or with nothing. */
+  public void restore(@Nullable Path saved) {
+    lock.writeLock().lock();
+    try {
+      closeDatabase();
+      Directories.deleteTree(files);
+      Files.createDirectories(files);
+      for (Path file : saved == null ? List.<Path>of() : Directories.list(saved)) {
+        Path copy = files.resolve(file.getFileName());
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(copy, file); // These never change.
+        } else {
+          Files.copy(file, copy);
+        }
+      }
+      database = RocksDB.open(options, files.toString());
+      database.verifyChecksum();
+      failed = false;
+    } catch (IOException | RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private <T extends @Nullable Object> T use(Use<T> use) {
+    lock.readLock().lock();
+    try {
+      if (database == null) {
+        throw new IllegalStateException("the ledger is closed");
+      }
+      return use.of(database);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** A read or write has failed since the last {@link #restore}. */
+  public boolean hasFailed() {
+    return failed;
+  }
+
+  private UncheckedIOException failure(Exception cause) {
+    failed = true;
+    return new UncheckedIOException(new IOException(files + ": " + cause.getMessage(), cause));
+  }
+
+  private void closeDatabase() {
+    if (database != null) {
+      database.close();
+      database = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      closeDatabase();
+      unlogged.close();
+      options.close();
+      filter.close();
+      cache.close();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+}

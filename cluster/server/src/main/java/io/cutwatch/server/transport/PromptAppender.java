@@ -1,0 +1,220 @@
+package io.cutwatch.server.transport;
+
+import io.cutwatch.os.Daemons;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.AwaitForSignal;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the log to one follower, one call at a time. Unlike Ratis's own blocking appender, it tells
+ * the follower of each commit at once, for the sake of subscribers there, and it keeps up the
+ * heartbeats during a slow call.
+ */
+final class PromptAppender extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(PromptAppender.class);
+
+  /** Twice this is still well below the shortest election timeout. */
+  private static final Duration SLOW_CALL = Duration.ofMillis(50);
+
+  private static final int PROMPT_RETRIES = 3;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(60);
+
+  private final AwaitForSignal wakeUp = new KeptSignal();
+  private volatile boolean calling;
+  private long announced = RaftLog.INVALID_LOG_INDEX;
+
+  PromptAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    super(server, leader, follower);
+  }
+
+  @Override
+  public void run() throws InterruptedException, RaftLogIOException {
+    Thread heartbeats = Daemons.start("ledger-heartbeat", this::beatDuringSlowCalls);
+    try {
+      for (int failures = 0; isRunning(); ) {
+        if (!shouldSendAppendEntries() && !hasCommitToAnnounce()) {
+          wakeUp.await(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        } else if (sendNext()) {
+          failures = 0;
+        } else if (++failures > PROMPT_RETRIES) {
+          Thread.sleep(RETRY_PAUSE.toMillis());
+        }
+      }
+    } finally {
+      heartbeats.interrupt();
+    }
+  }
+
+  private boolean hasCommitToAnnounce() {
+    return Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex())
+        > announced;
+  }
+
+  /** Returns whether that was progress. */
+  private boolean sendNext() throws RaftLogIOException {
+    calling = true;
+    try {
+      SnapshotInfo snapshot = shouldInstallSnapshot();
+      return snapshot == null ? sendEntries() : send(snapshot);
+    } catch (RaftLogIOException e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.debug("{} has no answer", this, e);
+      return false;
+    } finally {
+      calling = false;
+    }
+  }
+
+  /**
+   * Entries go with the term of the one before them. If just that one has been purged, Ratis would
+   * still choose entries, and the failure would end this appender.
+   */
+  @Override
+  public @Nullable SnapshotInfo shouldInstallSnapshot() {
+    SnapshotInfo latest = getServer().getStateMachine().getLatestSnapshot();
+    long next = getFollower().getNextIndex();
+    boolean previousIsPurged =
+        latest != null
+            && next > RaftLog.LEAST_VALID_LOG_INDEX
+            && next <= latest.getIndex()
+            && next == getRaftLog().getStartIndex();
+    return previousIsPurged ? latest : super.shouldInstallSnapshot();
+  }
+
+  private boolean sendEntries() throws IOException {
+    long committed = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+    // It is empty whenever a heartbeat is due, so an absent follower is not sent a full batch.
+    @Nullable AppendEntriesRequestProto request =
+        newAppendEntriesRequest(CallId.getAndIncrement(), !hasAppendEntries());
+    if (request == null) {
+      return true;
+    }
+    resetHeartbeatTrigger();
+    announced = committed;
+    AppendEntriesReplyProto reply = call(request);
+    if (reply.getResult() == AppendResult.INCONSISTENCY) {
+      long first =
+          request.getEntriesCount() == 0
+              ? RaftLog.INVALID_LOG_INDEX
+              : request.getEntries(0).getIndex();
+      long tried = getFollower().getNextIndex();
+      getFollower().setNextIndex(getNextIndexForInconsistency(first, reply.getNextIndex()));
+      // A deposed leader's log may differ in many entries, and each costs a call.
+      return getFollower().getNextIndex() < tried;
+    }
+    if (reply.getResult() != AppendResult.SUCCESS) {
+      return false;
+    }
+    getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+    // A heartbeat's reply proves no match: what the follower holds may not be synced.
+    if (request.getEntriesCount() > 0) {
+      getFollower().updateMatchIndex(reply.getMatchIndex());
+      getFollower().updateNextIndex(reply.getMatchIndex() + 1);
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+    return true;
+  }
+
+  private AppendEntriesReplyProto call(AppendEntriesRequestProto request) throws IOException {
+    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+    AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+    getFollower().updateLastRpcResponseTime();
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      deposedBy(reply.getTerm());
+    }
+    return reply;
+  }
+
+  private boolean send(SnapshotInfo snapshot) throws IOException {
+    for (InstallSnapshotRequestProto chunk :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      getFollower().updateLastRpcSendTime(false);
+      InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
+      getFollower().updateLastRpcResponseTime();
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        break;
+      }
+      if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+        deposedBy(reply.getTerm());
+      }
+      if (reply.getResult() != InstallSnapshotResult.SUCCESS || !isRunning()) {
+        return false;
+      }
+    }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    getFollower().setAttemptedToInstallSnapshot();
+    return true;
+  }
+
+  /**
+   * On another thread, since it takes the server's lock. A leader that is stepping down holds that
+   * lock for up to 5 s while it waits for this thread to end, and answers nobody meanwhile.
+   */
+  private void deposedBy(long term) {
+    Daemons.start("ledger-step-down", () -> onFollowerTerm(term));
+  }
+
+  /** Or a large entry or a slow sync would make the follower stand, and the leader step down. */
+  private void beatDuringSlowCalls() {
+    try {
+      while (isRunning()) {
+        Thread.sleep(SLOW_CALL.toMillis());
+        if (calling
+            && getFollower().getLastRpcResponseTime().elapsedTimeMs() >= SLOW_CALL.toMillis()) {
+          beat();
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("{} stops", this);
+    }
+  }
+
+  /** It may overtake entries, so it names no place in the log. */
+  private void beat() {
+    try {
+      call(
+          getLeaderState()
+              .newAppendEntriesRequestProto(
+                  getFollower(), List.of(), null, CallId.getAndIncrement()));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("{} has no answer to a heartbeat", this, e);
+    }
+  }
+
+  @Override
+  public AwaitForSignal getEventAwaitForSignal() {
+    return wakeUp;
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

@@ -1,0 +1,89 @@
+package io.cutwatch.server.transport;
+
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+
+/** Hands other voters' messages to a Ratis server, with the checks that it lacks. */
+public final class RaftAnswers implements Acceptor.Handler {
+  private final RaftServer server;
+  private final long lowestTerm;
+  private final Object appending = new Object();
+
+  /** Leaders of a term below {@code lowestTerm} are deposed, even if this disk has forgotten it. */
+  public RaftAnswers(RaftServer server, long lowestTerm) {
+    this.server = server;
+    this.lowestTerm = lowestTerm;
+  }
+
+  @Override
+  public byte[] answer(Frame frame) throws IOException {
+    return switch (frame.kind()) {
+      case APPEND ->
+          append(boundCommit(AppendEntriesRequestProto.parseFrom(frame.body()))).toByteArray();
+      case SNAPSHOT -> {
+        var request = InstallSnapshotRequestProto.parseFrom(frame.body());
+        checkLeader(request.getServerRequest(), request.getLeaderTerm());
+        yield server.installSnapshot(request).toByteArray();
+      }
+      case VOTE -> {
+        var request = RequestVoteRequestProto.parseFrom(frame.body());
+        checkRecipient(request.getServerRequest());
+        // Ratis ignores a vote that shows an empty log, for fear of a wiped disk. Here that would
+        // be another member, so this is a founder that is only behind, and may be needed.
+        yield server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+      }
+      case START_ELECTION -> {
+        var request = StartLeaderElectionRequestProto.parseFrom(frame.body());
+        checkRecipient(request.getServerRequest());
+        yield server.startLeaderElection(request).toByteArray();
+      }
+      default -> throw new IOException("not a message of Raft: " + frame.kind());
+    };
+  }
+
+  /**
+   * One batch at a time: Ratis acknowledges at once a batch that repeats one still being written.
+   * Heartbeats pass, so that a slow disk costs no election.
+   */
+  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    if (request.getEntriesCount() == 0) {
+      return server.appendEntries(request);
+    }
+    synchronized (appending) {
+      return server.appendEntries(request);
+    }
+  }
+
+  /**
+   * Where a request names no previous entry, Ratis commits one entry more than it carries. That may
+   * be a deposed leader's, which could then never be replaced.
+   */
+  private static AppendEntriesRequestProto boundCommit(AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long proven = Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L);
+    return request.toBuilder().setLeaderCommit(proven).build();
+  }
+
+  private void checkLeader(RaftRpcRequestProto header, long term) throws IOException {
+    checkRecipient(header);
+    if (term < lowestTerm) {
+      throw new IOException("term " + term + " is over");
+    }
+  }
+
+  /** Or a leader would count a new member's answers as those of the lost one at its address. */
+  private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+    if (!header.getReplyId().equals(server.getId().toByteString())) {
+      throw new IOException("meant for another member");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.cutwatch.server.transport;
+
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Sends a Ratis server's messages to its peers. {@link RaftAnswers} is the other end. */
+public final class RaftCalls implements RaftServerRpc {
+  /** For a message that waits for no disk, or that is of no use late. */
+  private static final Duration PROMPT = Duration.ofSeconds(1);
+
+  private static final Duration SYNC = Duration.ofSeconds(3);
+
+  /** The last chunk is answered only once the snapshot is loaded. */
+  private static final Duration SNAPSHOT = Duration.ofSeconds(20);
+
+  private final Address own;
+  private final Dialer dialer;
+  private final Map<RaftPeerId, Address> addresses = new ConcurrentHashMap<>();
+
+  public RaftCalls(Address own, Dialer dialer) {
+    this.own = own;
+    this.dialer = dialer;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    Duration silence = request.getEntriesCount() == 0 ? PROMPT : SYNC;
+    return AppendEntriesReplyProto.parseFrom(
+        call(Frame.Kind.APPEND, request.getServerRequest(), request, silence));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    Duration silence = request.getSnapshotChunk().getDone() ? SNAPSHOT : SYNC;
+    return InstallSnapshotReplyProto.parseFrom(
+        call(Frame.Kind.SNAPSHOT, request.getServerRequest(), request, silence));
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return RequestVoteReplyProto.parseFrom(
+        call(Frame.Kind.VOTE, request.getServerRequest(), request, PROMPT));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(Frame.Kind.START_ELECTION, request.getServerRequest(), request, PROMPT));
+  }
+
+  private byte[] call(
+      Frame.Kind kind, RaftRpcRequestProto header, MessageLite request, Duration silence)
+      throws IOException {
+    RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
+    Address address = addresses.get(peer);
+    if (address == null) {
+      throw new IOException("no address is known for " + peer);
+    }
+    return dialer.call(address, new Frame(kind, request.toByteArray()), silence);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> addresses.put(peer.getId(), Address.parse(peer.getAddress())));
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return own.resolve();
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RatisTransport();
+  }
+
+  // The connections and the port belong to the ledger, and outlive its Raft servers.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

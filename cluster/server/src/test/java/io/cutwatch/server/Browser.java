@@ -1,0 +1,126 @@
+package io.cutwatch.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cutwatch.node.Patience;
+import io.cutwatch.wire.Address;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.regex.Pattern;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+
+/** Headless Chromium. Opening it skips the test where it or its driver is not on the PATH. */
+final class Browser implements AutoCloseable {
+  /** It warns that it lacks a DevTools binding, which is not used. */
+  private static final Logger SELENIUM_LOG = Logger.getLogger("org.openqa.selenium");
+
+  private final ChromeDriver driver;
+
+  /** Chromium leaves files behind, so it gets a temporary directory that the caller deletes. */
+  Browser(Path temporary) {
+    SELENIUM_LOG.setLevel(Level.SEVERE);
+    var options = new ChromeOptions().setBinary(onPath("chromium"));
+    options.addArguments(
+        "--headless",
+        "--window-size=1300,1100",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-dev-shm-usage",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    var service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(onPath("chromedriver"))
+            .withEnvironment(Map.of("TMPDIR", temporary.toString()));
+    driver = new ChromeDriver(service.build(), options);
+  }
+
+  private static File onPath(String program) {
+    List<File> found =
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(System.getenv("PATH"))
+            .map(directory -> new File(directory, program))
+            .filter(File::canExecute)
+            .toList();
+    assumeTrue(!found.isEmpty(), program + " is not on the PATH");
+    return found.get(0);
+  }
+
+  void open(Address node, String place) {
+    driver.get("http://" + node + "/#" + place);
+  }
+
+  /** Of all the elements that match. */
+  String text(String selector) {
+    return String.valueOf(
+        driver.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent).join('|')",
+            selector));
+  }
+
+  int count(String selector) {
+    return driver.findElements(By.cssSelector(selector)).size();
+  }
+
+  void await(String selector, String expected) {
+    try {
+      Patience.eventually(selector + " shows", () -> text(selector).contains(expected));
+    } catch (AssertionError timedOut) {
+      assertThat(text(selector)).as("%s, with errors %s", selector, errors()).contains(expected);
+    }
+  }
+
+  void click(String selector) {
+    driver.findElement(By.cssSelector(selector)).click();
+  }
+
+  void clickLink(String text) {
+    driver.findElement(By.partialLinkText(text)).click();
+  }
+
+  /** For what is too thin for a pointer to hit every time. */
+  void activate(String selector) {
+    driver.executeScript(
+        "document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click'))", selector);
+  }
+
+  void type(String selector, String text) {
+    driver.findElement(By.cssSelector(selector)).clear();
+    driver.findElement(By.cssSelector(selector)).sendKeys(text);
+  }
+
+  /** Script errors and breaches of the content security policy, since the last call. */
+  List<String> errors() {
+    return driver.manage().logs().get("browser").getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.contains("Failed to load resource"))
+        .toList();
+  }
+
+  void screenshot(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}

@@ -1,0 +1,210 @@
+package io.cutwatch.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.RunInfo;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.launch.FreePorts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.Patience;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** The API as other clients than ours meet it, on a cluster of one. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Isolated
+class HttpApiTest {
+  private TestCluster cluster;
+  private Address node;
+
+  @BeforeAll
+  void startNode(@TempDir Path root) throws InterruptedException {
+    cluster = new TestCluster(root, 1, null);
+    node = cluster.addresses.get(0);
+    cluster.startShipper();
+    cluster.client.startRun(
+        "r", RunStart.watching(List.of(new WatchSpec("held", "lock[$k]@a", null))));
+    try (Probe a = cluster.probe("r", "a")) {
+      IntStream.range(0, 3).forEach(key -> a.keyedFlag("lock").set(key, true));
+    }
+    Patience.eventually(
+        "all are detected", () -> cluster.client.report("r", 0).lastSequence() == 3);
+  }
+
+  @AfterAll
+  void stopNode() {
+    cluster.close();
+  }
+
+  @Test
+  void resumesAStreamFromTheLastEventId() throws IOException {
+    try (Socket socket = send("GET /api/stream?run=r", "", "Last-Event-ID: 2")) {
+      var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).lines();
+      assertThat(lines.filter(line -> line.startsWith("id: ")).findFirst()).contains("id: 3");
+    }
+  }
+
+  @Test
+  void makesAChangeOnceForOneIdempotencyKey() throws IOException {
+    assertThat(ask("POST /api/runs?run=once", "{}", "Idempotency-Key: k")).contains(" 204 ");
+    assertThat(ask("POST /api/runs?run=once", "{}", "Idempotency-Key: k")).contains(" 204 ");
+    assertThat(ask("POST /api/runs?run=once", "{}")).contains(" 400 ", "already exists");
+  }
+
+  @Test
+  void takesARunsNameInNfcAsProbesDo() throws IOException {
+    assertThat(ask("POST /api/runs?run=e%CC%81", "{}")).contains(" 204 ");
+    assertThat(ask("GET /api/report?run=e%CC%81", "")).contains(" 200 ");
+    assertThat(cluster.client.runs()).extracting(RunInfo::name).contains("\u00e9");
+  }
+
+  @Test
+  void refusesBadInputWithItsCause() throws IOException {
+    assertThat(ask("GET /api/report", "")).contains(" 400 ", "run", "is missing");
+    assertThat(ask("GET /api/report?run=nope", "")).contains(" 400 ", "there is no run");
+    assertThat(ask("GET /api/report?run=r&limit=x", "")).contains(" 400 ", "whole number");
+    assertThat(ask("GET /api/detections?run=r&limit=10001", "")).contains(" 400 ", "10000");
+    assertThat(ask("POST /api/runs?run=x", "{\"rooster\":[]}")).contains(" 400 ", "rooster");
+    assertThat(ask("POST /api/runs?run=x", "{\"roster\":[null]}")).contains(" 400 ");
+    assertThat(ask("POST /api/runs?run=x", "null")).contains(" 400 ");
+    assertThat(ask("POST /api/watches?run=r", "[{\"name\":\"w\"}]")).contains(" 400 ", "condition");
+    assertThat(ask("POST /api/abandon?run=r", "{}")).contains(" 400 ", "kind");
+    // One byte too many: with more, the node could hang up while they were still being written.
+    assertThat(ask("POST /api/runs?run=x", " ".repeat((8 << 20) + 1))).contains(" 413 ");
+    assertThat(cluster.client.runs()).extracting(RunInfo::name).doesNotContain("x");
+  }
+
+  @Test
+  void refusesOtherSitesPages() throws IOException {
+    assertThat(ask("DELETE /api/runs?run=r", "", "Origin: http://other.example")).contains(" 403 ");
+    assertThat(ask("GET /api/runs", "", "Host: other.example:" + node.port())).contains(" 403 ");
+    assertThat(ask("GET /api/runs", "", "Origin: http://" + node))
+        .contains(" 200 ", "\"name\":\"r\"");
+  }
+
+  @Test
+  void servesMetrics() throws IOException {
+    assertThat(ask("GET /metrics", ""))
+        .contains(
+            "cutwatch_node_up{node=\"" + node + "\"} 1.0",
+            "cutwatch_watch_detections{run=\"r\",watch=\"held\"} 3.0",
+            "cutwatch_host_connected{host=\"host\"} 1.0",
+            "cutwatch_host_spool_bytes{",
+            "cutwatch_node_disk_used_bytes{",
+            "cutwatch_node_missing_copies{",
+            "cutwatch_watch_lag_bytes{",
+            "cutwatch_process_confirmed_bytes{");
+  }
+
+  @Test
+  void aLiveProcessHasALag() throws IOException {
+    cluster.client.startRun("live", RunStart.watching(List.of()));
+    try (Probe probe = cluster.probe("live", "b")) {
+      probe.flag("up").set(true);
+      Patience.eventually(
+          "it is seen alive",
+          () ->
+              cluster.client.status().runs().stream()
+                  .flatMap(run -> run.processes().stream())
+                  .anyMatch(p -> p.name().equals("b") && p.lagMillis() != null));
+      assertThat(ask("GET /metrics", ""))
+          .containsPattern("cutwatch_process_lag_seconds.*process=\"b\"");
+    }
+  }
+
+  @Test
+  void statusCountsTheCheckersFiles() throws IOException {
+    Files.write(cluster.directory(0).resolve("checkers/filler"), new byte[1 << 20]);
+    assertThat(cluster.client.status().nodes().get(0).checkerDiskBytes())
+        .isGreaterThanOrEqualTo(1 << 20);
+  }
+
+  @Test
+  void aReportCanLeaveOutGaps() throws IOException {
+    assertThat(ask("GET /api/report?run=r", "")).contains("run not finished");
+    assertThat(ask("GET /api/report?run=r&gaps=0", ""))
+        .contains("\"held\"")
+        .doesNotContain("run not finished");
+  }
+
+  @Test
+  void keepsASecondNodeOutOfItsDirectory() throws IOException {
+    Path directory = cluster.directory(0);
+    var second =
+        new NodeConfig(
+            FreePorts.forNodes(1).get(0), directory, NodeConfig.Start.RESTART, List.of(), null);
+    assertThatThrownBy(() -> Node.start(second)).hasMessageContaining("another node is using");
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(directory.resolve("store"))))
+        .isEqualTo("rwx------");
+  }
+
+  @Test
+  void anEmptyDirectoryDoesNotPassForARestart(@TempDir Path empty) {
+    var config =
+        new NodeConfig(
+            FreePorts.forNodes(1).get(0), empty, NodeConfig.Start.RESTART, List.of(), null);
+    assertThatThrownBy(() -> Node.start(config)).hasMessageContaining("holds no node");
+  }
+
+  @Test
+  void withACredentialItServesOnlyItsHolders(@TempDir Path root) {
+    Credential ours = CredentialGenerator.create(root.resolve("ours"));
+    try (var secure = new TestCluster(root, 1, ours)) {
+      assertThat(secure.client.runs()).isEmpty();
+      for (Credential other :
+          Arrays.asList(null, CredentialGenerator.create(root.resolve("theirs")))) {
+        try (var stranger = new ClusterClient(secure.addresses, other, Duration.ZERO)) {
+          assertThatThrownBy(stranger::runs).isInstanceOf(DebuggerException.class);
+        }
+      }
+    }
+  }
+
+  private String ask(String request, String body, String... headers) throws IOException {
+    try (Socket socket = send(request, body, headers)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  /** By hand, since HTTP clients refuse to set the headers that a browser sets. */
+  private Socket send(String request, String body, String... headers) throws IOException {
+    List<String> lines = new ArrayList<>(List.of(request + " HTTP/1.1", "Connection: close"));
+    lines.addAll(List.of(headers));
+    if (lines.stream().noneMatch(line -> line.startsWith("Host:"))) {
+      lines.add("Host: " + node);
+    }
+    lines.add("Content-Length: " + body.length());
+    var socket = new Socket(node.host(), node.port());
+    socket
+        .getOutputStream()
+        .write((String.join("\r\n", lines) + "\r\n\r\n" + body).getBytes(UTF_8));
+    return socket;
+  }
+}

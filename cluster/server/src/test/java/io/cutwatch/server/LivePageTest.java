@@ -1,0 +1,205 @@
+package io.cutwatch.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.Patience;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.shipper.RecordedHistory;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Uses the page as a person would. It leaves screenshots in target/screenshots. */
+@Timeout(180)
+@Isolated
+class LivePageTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final int WORKERS = 600;
+  private static final int LOCKS = 10_000;
+
+  private static Browser browser;
+  private static TestCluster cluster;
+  private static Address node;
+
+  @BeforeAll
+  static void start(@TempDir Path root, @TempDir Path temporary) throws InterruptedException {
+    browser = new Browser(temporary);
+    cluster = new TestCluster(root, 1, null);
+    cluster.startShipper();
+    node = cluster.addresses.get(0);
+  }
+
+  @AfterEach
+  void theBrowserSawNoError() {
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @AfterAll
+  static void stop() {
+    if (browser != null) {
+      browser.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void followsALiveRunFromANearMissToADetection() throws IOException {
+    cluster.client.startRun("live", RunStart.watching(List.of()));
+    browser.open(node, "run=live");
+    browser.await("#pulse", "1 of 1 node up");
+    browser.await("#watches", "No watch yet");
+    addWatch("split-brain", "leader@east OR leader@west");
+    browser.await("#add-error", "OR");
+    addWatch("split-brain", "leader@east AND leader@west");
+    browser.await("#watches", "no process has declared the flag leader");
+    assertThat(browser.text("#add-error")).isEmpty();
+
+    try (Probe east = cluster.probe("live", "east");
+        Probe relay = cluster.probe("live", "relay");
+        Probe west = cluster.probe("live", "west")) {
+      east.flag("leader").set(true, "term 1");
+      east.flag("leader").set(false);
+      relay.accept(east.stamp());
+      west.accept(relay.stamp());
+      west.flag("leader").set(true, "term 2");
+      Patience.eventually(
+          "there is a near miss",
+          () -> cluster.client.explainWatch("live", "split-brain").excerpt() != null);
+      browser.click("button[data-action=refresh]");
+      browser.await("#explanation", "relay sent a message, which west received");
+      assertThat(browser.count(".diagram line.chain")).isEqualTo(2);
+      browser.await("#watches .badge", "not so far");
+      browser.screenshot("near-miss");
+
+      east.flag("leader").set(true, "term 3");
+      browser.await("#watches .badge", "detected");
+      browser.await("#explanation", "Detection 1 of split-brain");
+      assertThat(browser.text(".diagram .label")).contains("raised leader (term 3)");
+      assertThat(browser.count(".diagram rect.interval")).isEqualTo(2);
+      assertThat(browser.count(".diagram line.cut")).isEqualTo(1);
+      browser.screenshot("detection");
+
+      browser.click("button[data-action=rearm]");
+      browser.await("#watches", "since");
+      assertThat(cluster.client.watches("live").get(0).sinceMicros()).isNotNull();
+    }
+  }
+
+  @Test
+  void usersTextStaysText() {
+    String quoted = '"' + MARKUP + '"';
+    var watch = new WatchSpec(MARKUP, quoted + "[$k]@" + quoted + " AND up@b", null);
+    cluster.client.startRun(MARKUP, RunStart.watching(List.of(watch)));
+    try (Probe a = cluster.probe(MARKUP, MARKUP);
+        Probe b = cluster.probe(MARKUP, "b")) {
+      a.keyedFlag(MARKUP).set(MARKUP, true, MARKUP);
+      b.flag("up").set(true);
+      browser.open(node, "run=absent");
+      browser.await("#trouble", "there is no run");
+      browser.await("#runs", MARKUP);
+      browser.clickLink(MARKUP);
+      for (String part : List.of("#watches", "#detections", ".words", ".diagram")) {
+        browser.await(part, MARKUP);
+      }
+      assertThat(browser.count("main img")).isZero();
+    }
+  }
+
+  @Test
+  void staysSmallWithSixHundredProcessesAndTenThousandDetections() throws IOException {
+    check(
+        "wide",
+        workersThatAllEndUpWaiting(),
+        new WatchSpec("all-stuck", "ALL waiting@worker-*", null),
+        new WatchSpec("double-lock", "lock[$k]@$a AND lock[$k]@$b", null));
+    browser.open(node, "run=wide&watch=double-lock");
+    browser.await("#detections", "9,991–10,000 of 10,000");
+    browser.clickLink("Older");
+    browser.await("#detections", "9,981–9,990 of 10,000");
+    String number = browser.text("#detections tbody tr:first-child a").replace(",", "");
+    browser.click("#detections tbody tr:first-child a");
+    browser.await("#explanation", "Detection " + number + " of double-lock");
+    assertThat(browser.count("*")).isLessThan(1_000);
+
+    browser.clickLink("all-stuck");
+    browser.await("#explanation", "3 of the cut's 600 processes");
+    assertThat(browser.count(".overview rect")).isEqualTo(WORKERS);
+    assertThat(browser.count(".diagram rect.interval")).isGreaterThanOrEqualTo(3);
+    browser.screenshot("wide");
+    browser.activate(".overview a[href$='worker-123']");
+    browser.await(".names", "worker-123");
+  }
+
+  private static void addWatch(String name, String condition) {
+    browser.type("#add-watch input", name);
+    browser.type("#add-watch textarea", condition);
+    browser.click("#add-watch button");
+  }
+
+  /** They talk at random, stop one by one, and later resume. Two hold the same locks throughout. */
+  private static List<RecordedHistory> workersThatAllEndUpWaiting() {
+    var random = new Random(1);
+    List<ScriptedProbe> scripts =
+        IntStream.range(0, WORKERS)
+            .mapToObj(i -> ScriptedProbe.open("wide", "worker-" + i, i + 1, StampKind.DIRECT))
+            .toList();
+    List<Probe> workers = new ArrayList<>(scripts.stream().map(ScriptedProbe::probe).toList());
+    for (Probe holder : workers.subList(0, 2)) {
+      IntStream.range(0, LOCKS).forEach(key -> holder.keyedFlag("lock").set(key, true));
+    }
+    Runnable talk =
+        () ->
+            workers
+                .get(random.nextInt(WORKERS))
+                .accept(workers.get(random.nextInt(WORKERS)).stamp());
+    IntStream.range(0, 20 * WORKERS).forEach(i -> talk.run());
+    for (boolean waiting : new boolean[] {true, false}) {
+      Collections.shuffle(workers, random);
+      for (Probe worker : workers) {
+        worker.flag("waiting").set(waiting);
+        IntStream.range(0, 10).forEach(i -> talk.run());
+      }
+    }
+    workers.forEach(Probe::close);
+    return IntStream.range(0, WORKERS)
+        .mapToObj(i -> new RecordedHistory(i + 1, "worker-" + i, scripts.get(i).bytes()))
+        .toList();
+  }
+
+  private static void check(String run, List<RecordedHistory> histories, WatchSpec... watches) {
+    List<String> roster = histories.stream().map(RecordedHistory::process).toList();
+    long total = histories.stream().mapToLong(history -> history.bytes().length).sum();
+    cluster.client.startRun(run, RunStart.onlyOn("recorder", roster, List.of(watches)));
+    Shipper shipper = Shipper.ofRecorded("recorder", List.of(node.store()), null, run, histories);
+    try (shipper) {
+      Patience.eventually(
+          "all is confirmed",
+          () ->
+              cluster.client.histories(run).stream().mapToLong(StoredHistory::length).sum()
+                  == total);
+      cluster.client.finishRun(run, RunFinish.of(null));
+      assertThat(cluster.client.awaitVerdicts(run, Patience.PATIENCE)).isTrue();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Report;
+import io.cutwatch.launch.FreePorts;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Real nodes in this process, on loopback, with one host's shipper. */
+public final class TestCluster implements AutoCloseable {
+  final List<Address> addresses;
+  final Debugger client;
+  private final Path root;
+  private final @Nullable Credential credential;
+  private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+  private @Nullable Shipper shipper;
+
+  TestCluster(Path root, int size, @Nullable Credential credential) {
+    this.root = root;
+    this.credential = credential;
+    addresses = FreePorts.forNodes(size);
+    for (int i = 0; i < size; i++) {
+      start(i, NodeConfig.Start.INITIALISE);
+    }
+    client = new ClusterClient(addresses, credential, PATIENCE);
+  }
+
+  Path directory(int node) {
+    return root.resolve("node-" + node);
+  }
+
+  Node start(int node, NodeConfig.Start start) {
+    Node started =
+        Node.start(
+            new NodeConfig(addresses.get(node), directory(node), start, addresses, credential));
+    nodes.put(node, started);
+    return started;
+  }
+
+  void stop(int node) {
+    Objects.requireNonNull(nodes.remove(node)).close();
+  }
+
+  /** As a racer does when the run outgrows its spread. */
+  void raiseSpread(String run, int spread) {
+    nodes.values().iterator().next().ledger().submit(new Command.RaiseSpread(run, spread)).join();
+  }
+
+  /** As some node's ledger has it. */
+  Run run(String name) {
+    return nodes.values().iterator().next().ledger().view().run(name);
+  }
+
+  void startShipper() throws InterruptedException {
+    List<Address> stores = addresses.stream().map(Address::store).toList();
+    shipper =
+        Shipper.start(new ShipperConfig("host", root.resolve("spool"), stores, credential, null));
+    assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+  }
+
+  void stopShipper() {
+    if (shipper != null) {
+      shipper.close();
+      shipper = null;
+    }
+  }
+
+  Probe probe(String run, String process) {
+    return Probe.builder(process).run(run).spool(root.resolve("spool")).open();
+  }
+
+  Report finalReport(String run) {
+    assertThat(client.awaitVerdicts(run, PATIENCE)).as("verdicts are final").isTrue();
+    return client.report(run, 100);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    stopShipper();
+    nodes.values().parallelStream().forEach(Node::close);
+  }
+}

@@ -1,0 +1,241 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.api.Verdict.DETECTED;
+import static io.cutwatch.api.Verdict.INCOMPLETE;
+import static io.cutwatch.api.Verdict.NEVER_HELD;
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Prelude;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Runs with a retention, on real nodes. Three processes pass a lock and the leadership round. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Isolated
+class TrimmingTest {
+  private static final List<String> ROSTER = List.of("a", "b", "c");
+  private static final WatchSpec CLASH =
+      new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
+  private static final WatchSpec SPLIT = new WatchSpec("split", "leader@a AND leader@c", null);
+  private static final int KEYS = 5;
+
+  private TestCluster cluster;
+  private Debugger client;
+
+  @BeforeAll
+  void startCluster(@TempDir Path root) throws InterruptedException {
+    cluster = new TestCluster(root, 3, null);
+    client = cluster.client;
+    cluster.startShipper();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void theAnswersOutliveAWipedNodeAndEveryCheckpoint() throws IOException {
+    var app = new App("faults", Duration.ofSeconds(1));
+    Detection first = app.clash(0);
+    app.runPastATrim();
+
+    cluster.stop(0);
+    app.runPastATrim();
+    app.clash(1);
+    Directories.deleteTree(cluster.directory(0));
+    cluster.start(0, NodeConfig.Start.RESTART);
+    app.runUntil("the wiped node has caught up", this::isHealthy);
+
+    for (int node = 0; node < 3; node++) {
+      cluster.stop(node);
+      Directories.deleteTree(cluster.directory(node).resolve("checkers"));
+    }
+    cluster.start(0, NodeConfig.Start.RESTART);
+    cluster.start(1, NodeConfig.Start.RESTART);
+    app.clash(2);
+    cluster.start(2, NodeConfig.Start.RESTART);
+    app.runUntil("all are back", this::isHealthy);
+
+    assertThatThrownBy(() -> client.explainDetection("faults", 1, List.of()))
+        .hasMessageContaining("has been trimmed");
+    Prelude prelude = client.preludes("faults").get(0);
+    assertThatThrownBy(
+            () -> client.readHistory("faults", HistoryIds.parse(prelude.history()), 0, 1))
+        .hasMessageContaining("has been trimmed up to byte");
+    assertThat(client.histories("faults")).extracting(StoredHistory::process).isEqualTo(ROSTER);
+    client.addWatches("faults", List.of(new WatchSpec("late", "leader@a AND leader@b", null)));
+    app.runPastATrim();
+
+    List<WatchReport> end = app.finish().watches();
+    assertThat(end)
+        .extracting(WatchReport::verdict)
+        .containsExactly(DETECTED, NEVER_HELD, INCOMPLETE);
+    assertThat(end.get(0).detections()).hasSize(3);
+    assertThat(end.get(0).detections().get(0).detection()).isEqualTo(first);
+    assertThat(end.get(1).terms().get(0).held()).isEqualTo(app.rounds);
+    assertThat(end.get(2).gaps())
+        .extracting(Gap::reason)
+        .containsExactly("history was trimmed before the watch was added");
+  }
+
+  @Test
+  void aPausedProcessKeepsWhatItCouldStillMatch() {
+    var app = new App("paused", Duration.ofSeconds(1));
+    app.runPastATrim();
+    long nextTerm = app.rounds + 1;
+    app.awake = 2;
+    app.runUntil(
+        "status names the paused process",
+        () ->
+            app.retention().holds().stream().filter(hold -> hold.reason().endsWith(" on c")).count()
+                == 2);
+
+    app.probes.get(2).flag("leader").set(true);
+    app.probes.get(2).flag("leader").set(false);
+    assertThat(app.awaitDetection(1).cut())
+        .extracting(CutEntry::interval)
+        .containsExactly(nextTerm, nextTerm);
+    app.awake = 3;
+    app.runUntil("nothing is held back", () -> app.retention().holds().isEmpty());
+    assertThat(app.finish().watches()).allMatch(watch -> watch.gaps().isEmpty());
+  }
+
+  @Test
+  void historyThatIsStillKeptServesExplanationsAndLateWatches() {
+    var app = new App("kept", Duration.ofSeconds(8));
+    app.clash(0);
+    app.runUntil("a base is made", () -> cluster.run("kept").retention().newest().number() > 0);
+    client.addWatches("kept", List.of(new WatchSpec("late", CLASH.condition(), null)));
+    app.runUntil(
+        "a base covers the late watch",
+        () -> cluster.run("kept").retention().newest().lastWatchId() == 3);
+
+    Report end = app.finish();
+    assertThat(end.watches().get(2).gaps()).isEmpty();
+    assertThat(end.watches().get(2).detections().get(0).detection().cut())
+        .extracting(CutEntry::interval)
+        .containsOnly(1L);
+    Explanation explanation = client.explainDetection("kept", 1, List.of());
+    assertThat(explanation.excerpt().lanes()).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  private boolean isHealthy() {
+    return client.status().nodes().stream()
+        .allMatch(node -> node.up() && node.problems().isEmpty() && node.missingCopies() == 0);
+  }
+
+  private final class App {
+    final String run;
+    final List<Probe> probes;
+    int awake = 3;
+    long rounds;
+
+    App(String run, Duration retention) {
+      this.run = run;
+      client.startRun(
+          run, new RunStart(ROSTER, List.of(), List.of(CLASH, SPLIT)).retaining(retention));
+      probes = ROSTER.stream().map(name -> cluster.probe(run, name)).toList();
+      for (Probe probe : probes) {
+        probe.flag("leader");
+        probe.keyedFlag("lock");
+      }
+    }
+
+    /** Each process that is awake leads and locks every key once, in turn. */
+    void round() {
+      rounds++;
+      for (int turn = 0; turn < awake; turn++) {
+        Probe holder = probes.get(turn);
+        holder.flag("leader").set(true);
+        for (int key = 0; key < KEYS; key++) {
+          holder.keyedFlag("lock").set(key, true);
+          holder.keyedFlag("lock").set(key, false);
+        }
+        holder.flag("leader").set(false);
+        probes.get((turn + 1) % awake).accept(holder.stamp());
+      }
+    }
+
+    void runUntil(String what, BooleanSupplier condition) {
+      eventually(
+          what,
+          () -> {
+            for (int i = 0; i < 20; i++) {
+              round();
+            }
+            return condition.getAsBoolean();
+          });
+    }
+
+    /** Until all that has been confirmed by now has been trimmed. */
+    void runPastATrim() {
+      long confirmed = client.histories(run).stream().mapToLong(StoredHistory::length).sum();
+      runUntil("history is trimmed", () -> retention().trimmedBytes() > confirmed + 20_000);
+    }
+
+    /** Has a and b hold a key at once, and requires its report with the right numbers. */
+    Detection clash(int key) {
+      List<Probe> both = probes.subList(0, 2);
+      // So that both holds follow all of the last round.
+      both.get(1).accept(both.get(0).stamp());
+      both.forEach(probe -> probe.keyedFlag("lock").set(key, true));
+      both.forEach(probe -> probe.keyedFlag("lock").set(key, false));
+      both.get(0).accept(both.get(1).stamp());
+      Detection found = awaitDetection(key + 1);
+      assertThat(found.bindings()).containsEntry("k", Integer.toString(key));
+      assertThat(found.cut()).extracting(CutEntry::interval).containsOnly(rounds + 1);
+      assertThat(found.afterGaps()).isEmpty();
+      return found;
+    }
+
+    Detection awaitDetection(int number) {
+      eventually("it is detected", () -> !client.detections(run, null, number - 1, 1).isEmpty());
+      return client.detections(run, null, number - 1, 1).get(0).detection();
+    }
+
+    Status.Retention retention() {
+      return Objects.requireNonNull(
+          client.status().runs().stream()
+              .filter(r -> r.name().equals(run))
+              .findAny()
+              .orElseThrow()
+              .retention());
+    }
+
+    Report finish() {
+      probes.forEach(Probe::close);
+      client.finishRun(run, RunFinish.of(null));
+      return cluster.finalReport(run);
+    }
+  }
+}

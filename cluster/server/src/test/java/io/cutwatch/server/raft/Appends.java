@@ -1,0 +1,71 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.server.transport.Frame;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/** What a leader sends to one follower, for tests that play the leader. */
+record Appends(UUID group, long term, Seat from, Seat to) {
+  /** The first entry of a log, which names the voters. */
+  Frame opening(List<Seat> voters) {
+    var configuration = RaftConfigurationProto.newBuilder();
+    voters.forEach(seat -> configuration.addPeers(seat.toPeer().getRaftPeerProto()));
+    return frame(
+        startingAt(0)
+            .setInitializing(!voters.contains(to))
+            .addEntries(entry(0).setConfigurationEntry(configuration)));
+  }
+
+  /** For a follower that is known to hold so many entries. */
+  Frame heartbeat(long held, long committed) {
+    return frame(startingAt(held).setLeaderCommit(committed));
+  }
+
+  Frame batch(long first, int count, ByteString content) {
+    AppendEntriesRequestProto.Builder request = startingAt(first);
+    for (long index = first; index < first + count; index++) {
+      var data =
+          StateMachineLogEntryProto.newBuilder()
+              .setLogData(content)
+              .setClientId(ClientId.emptyClientId().toByteString());
+      request.addEntries(entry(index).setStateMachineLogEntry(data));
+    }
+    return frame(request);
+  }
+
+  private AppendEntriesRequestProto.Builder startingAt(long first) {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setLeaderTerm(term)
+            .setLeaderCommit(-1)
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(ByteString.copyFromUtf8(from.id()))
+                    .setReplyId(ByteString.copyFromUtf8(to.id()))
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder()
+                            .setId(RaftGroupId.valueOf(group).toByteString())));
+    if (first > 0) {
+      request.setPreviousLog(TermIndexProto.newBuilder().setTerm(term).setIndex(first - 1));
+    }
+    return request;
+  }
+
+  private LogEntryProto.Builder entry(long index) {
+    return LogEntryProto.newBuilder().setTerm(term).setIndex(index);
+  }
+
+  private static Frame frame(AppendEntriesRequestProto.Builder request) {
+    return new Frame(Frame.Kind.APPEND, request.build().toByteArray());
+  }
+}

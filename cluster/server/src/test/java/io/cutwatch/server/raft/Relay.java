@@ -1,0 +1,90 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.os.Daemons;
+import io.cutwatch.wire.Address;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Passes loopback connections on to one address, until it falls silent like a firewall. */
+final class Relay implements AutoCloseable {
+  private final Address target;
+  private final ServerSocket listener;
+  private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
+  private volatile boolean silent;
+
+  Relay(Address target) {
+    this.target = target;
+    try {
+      listener = new ServerSocket(0, 0, InetAddress.getByName(Address.LOOPBACK));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    open.add(listener);
+    Daemons.start("relay", this::accept);
+  }
+
+  Address address() {
+    return new Address(Address.LOOPBACK, listener.getLocalPort());
+  }
+
+  /** From now on, bytes vanish. */
+  void silence() {
+    silent = true;
+  }
+
+  private void accept() {
+    while (!listener.isClosed()) {
+      try {
+        Socket caller = listener.accept();
+        var callee = new Socket();
+        open.add(caller);
+        open.add(callee);
+        Daemons.start("relay", () -> connect(caller, callee));
+      } catch (IOException e) {
+        return;
+      }
+    }
+  }
+
+  private void connect(Socket caller, Socket callee) {
+    try (caller;
+        callee) {
+      callee.connect(target.resolve());
+      Daemons.start("relay", () -> copy(callee, caller));
+      copy(caller, callee);
+    } catch (IOException e) {
+      return; // The caller sees its connection end.
+    }
+  }
+
+  private void copy(Socket from, Socket to) {
+    byte[] buffer = new byte[8192];
+    try (to) {
+      to.setTcpNoDelay(true);
+      for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+        if (!silent) {
+          to.getOutputStream().write(buffer, 0, count);
+        }
+      }
+    } catch (IOException e) {
+      return; // Closing one side ends the other.
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      for (Closeable socket : open) {
+        socket.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Findings;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.ledger.RecordedDetection;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Directories;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Real ledgers on loopback: in this JVM, or in child processes that can be paused and killed. */
+final class TestCluster implements AutoCloseable {
+  static final String RUN = "soak";
+  static final String WATCH = "clash";
+  static final long WATCH_ID = 1;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** A loopback address of its own, or another test might take the port of a node that is down. */
+  private final String host =
+      ThreadLocalRandom.current()
+          .ints(3, 1, 255)
+          .mapToObj(String::valueOf)
+          .collect(Collectors.joining(".", "127.", ""));
+
+  private final Path root;
+  private final @Nullable Credential credential;
+  private final List<Address> addresses = new ArrayList<>();
+  private final Map<Integer, RaftLedger> ledgers = new TreeMap<>();
+  private final Map<Integer, Process> children = new TreeMap<>();
+  private List<Address> founders = List.of();
+  private final Map<List<Address>, Relay> relays = new ConcurrentHashMap<>();
+  private boolean relayed;
+  private long recorded;
+
+  TestCluster(Path root, @Nullable Credential credential) {
+    this.root = root;
+    this.credential = credential;
+  }
+
+  /** Founds a cluster, and starts a run on it. */
+  void found(int nodes) {
+    plan(nodes);
+    IntStream.range(0, nodes).forEach(node -> start(node, true));
+    startRun(0);
+  }
+
+  void plan(int nodes) {
+    founders = IntStream.range(0, nodes).mapToObj(this::address).toList();
+  }
+
+  void startRun(int via) {
+    founders.forEach(founder -> enrol(via, founder));
+    List<WatchSpec> watches =
+        List.of(
+            new WatchSpec(WATCH, "lock[$key]@$a AND lock[$key]@$b", null),
+            new WatchSpec("quiet", "up[$key]@a", null));
+    done(node(via).submit(new Command.StartRun(RUN, null, List.of(), watches, 1)));
+  }
+
+  void enrol(int via, Address member) {
+    done(node(via).submit(new Command.PutMember(new Member(member.toString(), Map.of()))));
+  }
+
+  RaftLedger start(int node, boolean initialise) {
+    return start(node, initialise, founders);
+  }
+
+  RaftLedger start(int node, boolean initialise, List<Address> peers) {
+    Address self = address(node);
+    return start(node, initialise, peers, to -> relayed ? relay(self, to).address() : to.ledger());
+  }
+
+  /** Starts a node whose requests are refused whenever the condition holds. */
+  RaftLedger startCutOffWhile(int node, BooleanSupplier condition) {
+    Address nobody = address(addresses.size());
+    return start(node, false, founders, to -> (condition.getAsBoolean() ? nobody : to).ledger());
+  }
+
+  private RaftLedger start(
+      int node, boolean initialise, List<Address> peers, UnaryOperator<Address> dial) {
+    var config =
+        new RaftLedgerConfig(address(node), directory(node), initialise, peers, credential);
+    ledgers.put(node, RaftLedger.start(config, dial));
+    return node(node);
+  }
+
+  /** Sends the nodes' requests to each other through relays. Call it before they start. */
+  void relayCalls() {
+    relayed = true;
+  }
+
+  void silenceCalls(int from, int to) {
+    relay(address(from), address(to)).silence();
+  }
+
+  private Relay relay(Address from, Address to) {
+    return relays.computeIfAbsent(List.of(from, to), pair -> new Relay(to.ledger()));
+  }
+
+  void startChild(int node, boolean initialise) throws IOException {
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            LedgerProcess.class.getName(),
+            address(node).toString(),
+            directory(node).toString(),
+            String.valueOf(initialise),
+            founders.stream().map(Address::toString).collect(Collectors.joining(",")));
+    Process child =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(root.resolve(node + ".log").toFile()))
+            .start();
+    children.put(node, child);
+  }
+
+  Process child(int node) {
+    return Objects.requireNonNull(children.get(node));
+  }
+
+  void signal(int node, String signal) throws IOException, InterruptedException {
+    String kill = "kill -" + signal + " " + child(node).pid();
+    assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();
+  }
+
+  RaftLedger node(int node) {
+    return Objects.requireNonNull(ledgers.get(node));
+  }
+
+  void stop(int... nodes) {
+    for (int node : nodes) {
+      node(node).close();
+      ledgers.remove(node);
+    }
+  }
+
+  Path directory(int node) {
+    return root.resolve("node-" + node);
+  }
+
+  Address address(int node) {
+    while (addresses.size() <= node) {
+      Address free = freeAddress();
+      if (!addresses.contains(free)) {
+        addresses.add(free);
+      }
+    }
+    return addresses.get(node);
+  }
+
+  /**
+   * Below the ports that the system gives to outgoing connections, so that a restart finds it free.
+   */
+  private Address freeAddress() {
+    while (true) {
+      var address = new Address(host, ThreadLocalRandom.current().nextInt(10_000, 20_000));
+      try (var socket = new ServerSocket()) {
+        socket.bind(address.ledger().resolve());
+        return address;
+      } catch (IOException e) {
+        continue;
+      }
+    }
+  }
+
+  int leader(int asSeenBy) {
+    return addresses.indexOf(status(asSeenBy, status -> status.leader() != null).leader());
+  }
+
+  /** Waits until the node votes, and returns its identity. */
+  String seated(int node) {
+    return Objects.requireNonNull(
+        status(node, status -> status.memberId() != null && status.leader() != null).memberId());
+  }
+
+  /** The very status that met the condition: an election may undo it at any moment. */
+  private LedgerStatus status(int node, Predicate<LedgerStatus> condition) {
+    var last = new AtomicReference<LedgerStatus>();
+    until(() -> condition.test(last.updateAndGet(before -> node(node).status())));
+    return last.get();
+  }
+
+  /** Commits the next detections. */
+  void record(int via, int count) {
+    done(node(via).record(RUN, WATCH_ID, Findings.range(WATCH, recorded, recorded + count)));
+    recorded += count;
+  }
+
+  /** The node shows just what {@link #record} has committed, in that order. */
+  void assertComplete(int node) {
+    done(node(node).barrier());
+    LedgerView view = node(node).view();
+    assertThat(view.run(RUN).watch(WATCH).detections()).isEqualTo(recorded);
+    for (long from = 0; from < recorded; from += 1000) {
+      assertThat(view.detections(RUN, WATCH, from, 1000))
+          .extracting(RecordedDetection::detection)
+          .isEqualTo(Findings.range(WATCH, from, Math.min(from + 1000, recorded)));
+    }
+  }
+
+  /** For longer than a restart with a quorum takes, the nodes neither answer nor elect a leader. */
+  void assertStalled(int... nodes) {
+    var any =
+        CompletableFuture.anyOf(
+            IntStream.of(nodes).mapToObj(n -> node(n).barrier()).toArray(CompletableFuture[]::new));
+    assertThatThrownBy(() -> any.get(Admission.GRACE.toMillis() + 1500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    IntStream.of(nodes).forEach(n -> assertThat(node(n).status().leader()).isNull());
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    Directories.deleteTree(to);
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  List<Path> files(int node, String pattern) throws IOException {
+    try (Stream<Path> files = Files.walk(directory(node).resolve("voter"))) {
+      return files.filter(f -> f.toFile().getName().matches(pattern)).sorted().toList();
+    }
+  }
+
+  void done(CompletableFuture<Void> future) {
+    until(future::isDone, future);
+    future.join();
+  }
+
+  void until(BooleanSupplier condition) {
+    until(condition, new CompletableFuture<>());
+  }
+
+  private void until(BooleanSupplier condition, CompletableFuture<Void> wake) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError(
+            "stuck: " + ledgers.values().stream().map(RaftLedger::status).toList());
+      }
+      wake.exceptionally(e -> null).completeOnTimeout(null, 10, TimeUnit.MILLISECONDS).join();
+    }
+  }
+
+  @Override
+  public void close() {
+    children.values().forEach(child -> child.destroyForcibly().onExit().join());
+    ledgers.values().forEach(RaftLedger::close);
+    relays.values().forEach(Relay::close);
+  }
+}

@@ -1,0 +1,176 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.server.transport.Acceptor;
+import io.cutwatch.server.transport.Dialer;
+import io.cutwatch.server.transport.Frame;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One voter, whose peers the test plays. */
+class VoterTest extends ClusterFixture {
+  private static final long TERM = 1_000;
+  private static final ByteString SLOW_TO_SYNC = ByteString.copyFrom(new byte[1 << 20]);
+
+  private final UUID group = UUID.randomUUID();
+  private final Dialer dialer = new Dialer(null);
+  private final Submitter submitter = new Submitter((request, entry) -> new CompletableFuture<>());
+  private final Deque<AutoCloseable> started = new ArrayDeque<>();
+  private Voter voter;
+
+  @AfterEach
+  void stop() throws Exception {
+    for (AutoCloseable part : started) {
+      part.close();
+    }
+    dialer.close();
+    submitter.close();
+  }
+
+  /** As when a leader gives up on a slow call, and sends its batch again with more. */
+  @Test
+  void aBatchThatOverlapsOneBeingWrittenIsAcknowledgedOnlyOnceItIsSynced() throws Exception {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat leader = Seat.fresh(cluster.address(1));
+    start(self, List.of(self, leader));
+    for (long first = 0; first < 24; first += 2) {
+      Frame shorter = batch(leader, self, first, 1);
+      var racing = new FutureTask<>(() -> append(shorter));
+      Daemons.start("racing", racing);
+      // Every other round, the very same batch comes in between.
+      if (first % 4 == 0) {
+        assertThat(append(shorter)).isEqualTo(first);
+      }
+      assertThat(append(batch(leader, self, first, 2))).isEqualTo(first + 1);
+      assertThat(racing.get()).isEqualTo(first);
+    }
+  }
+
+  /** As when a cluster's first leader is deposed before anyone else has its first entry. */
+  @Test
+  void aHeartbeatDoesNotCommitAFirstEntryThatTheLeaderNeverHad() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat first = Seat.fresh(cluster.address(1));
+    Seat second = Seat.fresh(cluster.address(2));
+    List<Seat> founders = List.of(self, first, second);
+    start(self, founders);
+    append(new Appends(group, TERM, first, self).opening(founders));
+    var successor = new Appends(group, TERM + 1, second, self);
+    voter.answer(successor.heartbeat(0, 0));
+    assertThat(append(successor.opening(founders))).isZero();
+  }
+
+  /** As when a cluster's first leader dies before its slowest founder has had any entry. */
+  @Test
+  void aFounderWithAnEmptyLogCompletesAMajority() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat dead = Seat.fresh(cluster.address(1));
+    Seat slowest = Seat.fresh(cluster.address(2));
+    List<Seat> founders = List.of(self, dead, slowest);
+    start(self, founders);
+    var firstTerm = new Appends(group, TERM, dead, self);
+    append(firstTerm.opening(founders));
+    voter.answer(firstTerm.heartbeat(1, 0));
+    cluster.until(() -> voter.durable() == 0);
+
+    Voter empty = startVoter(slowest, founders);
+    try (var unused = new Acceptor(slowest.address().ledger(), null, empty::answer)) {
+      cluster.until(voter::leads);
+      assertThat(empty.flushed()).isPositive();
+    }
+  }
+
+  @Test
+  void aMessageForAnEarlierMemberAtThisAddressIsRefused() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat leader = Seat.fresh(cluster.address(1));
+    start(self, List.of(self, leader));
+    assertThatThrownBy(() -> append(batch(leader, Seat.fresh(self.address()), 0, 1)))
+        .hasMessageContaining("another member");
+  }
+
+  /** Ratis fails the change under its own lock, for which an application may be waiting. */
+  @Test
+  void aChangeOfVotersCanFailWhileAnotherApplicationHoldsTheLeadershipsLock() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat absent = Seat.fresh(cluster.address(1));
+    start(self, List.of(self));
+    cluster.until(voter::leads);
+    try (var members = LocalLedger.inMemory()) {
+      cluster.done(
+          members.submit(new Command.PutMember(new Member(absent.address().toString(), Map.of()))));
+      var leadership = new Leadership(voter, members.view());
+      CompletableFuture<Boolean> change =
+          leadership.apply(new Request.Apply(group, absent.address(), absent.id()));
+      assertThat(change).isNotDone();
+      synchronized (leadership) {
+        Daemons.start("deposing", new FutureTask<>(() -> voter.answer(batch(absent, self, 0, 0))));
+        cluster.until(change::isDone);
+      }
+      assertThat(change).isCompletedExceptionally();
+    }
+  }
+
+  /** Ratis has a handler of its own, which would let a node's threads die unnoticed. */
+  @Test
+  void theProgramKeepsItsHandlerOfUncaughtExceptions() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    start(self, List.of(self));
+    cluster.until(voter::leads);
+    assertThat(Thread.getDefaultUncaughtExceptionHandler()).isNull();
+  }
+
+  private void start(Seat self, List<Seat> founders) throws IOException {
+    voter = startVoter(self, founders);
+  }
+
+  private Voter startVoter(Seat seat, List<Seat> founders) throws IOException {
+    Path directory = Files.createDirectory(root.resolve(seat.id()));
+    var disk = new VoterDisk(directory.resolve("voter"));
+    disk.erase();
+    var replica = new Replica(directory.resolve("scratch"), submitter);
+    started.push(replica::close);
+    var events =
+        new RatisStateMachine.Events() {
+          @Override
+          public void storageReady() {}
+
+          @Override
+          public void leaderChanged() {}
+        };
+    var ticket = new Voter.Ticket(new Identity(group, seat, founders), true, 0);
+    var fresh = new Voter(ticket, disk, replica, dialer, events);
+    started.push(fresh);
+    fresh.start();
+    return fresh;
+  }
+
+  /** Returns the index that is acknowledged, having checked that it is on disk. */
+  private long append(Frame batch) throws IOException {
+    long acknowledged = AppendEntriesReplyProto.parseFrom(voter.answer(batch)).getMatchIndex();
+    assertThat(voter.flushed()).isGreaterThanOrEqualTo(acknowledged);
+    return acknowledged;
+  }
+
+  private Frame batch(Seat from, Seat to, long first, int count) {
+    return new Appends(group, TERM, from, to).batch(first, count, SLOW_TO_SYNC);
+  }
+}
