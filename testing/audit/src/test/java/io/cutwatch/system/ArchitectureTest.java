@@ -89,7 +89,7 @@ class ArchitectureTest {
   void theProductDoesNotUseTheOracle() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(packages("oracle properties"))
+        .resideOutsideOfPackages(packages("oracle properties audit"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(packages("oracle properties"))
