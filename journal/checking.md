@@ -45,6 +45,22 @@ be listed. Three designs were weighed before any code:
 make everything after one bad stamp unknown for ever. The rescue is that no event precedes its own
 past: an end that follows the damaged receive cannot have been its cause.
 
+That rescue first gave up whenever the starts' past had missing records, since they might hold more damage. Every later
+start has a lost host in its past, so one bad stamp and one loss ended all detection across processes. No property noticed:
+they demanded only matches that no fault preceded. Now the latest point of each missing stretch is a *suspect*, like a damaged
+receive, and an end that follows every suspect is safe. `RecoveryTest` lets the faults end, has the survivors talk, and demands every later match.
+
+| choice | why |
+| --- | --- |
+| Missing records that an untainted point has heard of are no suspect | otherwise an end must follow a lost host whose last words never come its way |
+| That point must be in the starts' past | any other might arrive after a candidate was passed over, and two checkers would disagree |
+| A candidate is passed over only when no late record could save it | the same |
+| A prelude keeps the receives that brought news of a suspect, up to eight for each other history | without them, a chain through a process that fell quiet is trimmed, and no end can be shown to follow |
+| Only suspects whose news was left out count as preceding every start | counting all trimmed ones was tried. Seed 587 of `RecoveryTest` then stopped for good, on damage that nobody had heard of |
+
+A base of format 1 has no such receives. All of its suspects count as preceding every start, and if it heard of lost records,
+no tainted start matches, as before.
+
 **Keys that change hands in strict turns.** With a track for each process and key, every lock touched
 three or four scattered pages. A replay of the standard load filled a 192 MiB page cache in under a
 minute, and its cost for each tenth of the run then rose from about 1.6 s to 3.4 s. `Turns` notes such

@@ -4,6 +4,7 @@ import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
@@ -19,6 +20,11 @@ final class Moment {
   /** The latest time whose record is missing. 0 if there is none. */
   long missingUpTo;
 
+  /** The latest time that is known to follow no unreadable stamp. */
+  long untaintedUpTo;
+
+  private boolean tainted;
+
   /** The position of the latest event. The two differ where records are missing. */
   long leastPosition;
 
@@ -29,6 +35,8 @@ final class Moment {
     copy.heard = heard.clone();
     copy.damagedAt = damagedAt;
     copy.missingUpTo = missingUpTo;
+    copy.untaintedUpTo = untaintedUpTo;
+    copy.tainted = tainted;
     copy.leastPosition = leastPosition;
     return copy;
   }
@@ -52,6 +60,11 @@ final class Moment {
       damagedAt = record.time();
     } else if (type == SKIP) {
       missing(record.time());
+    }
+    tainted |= type == DAMAGE || type == TAINT;
+    // A taint that came during a gap is recorded just after the SKIP.
+    if (!tainted && type != SKIP) {
+      untaintedUpTo = record.time();
     }
     leastPosition = record.position();
     return true;

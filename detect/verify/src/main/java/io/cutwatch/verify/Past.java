@@ -20,6 +20,7 @@ final class Past {
   private final LongFunction<Moments> histories;
   private final Long2LongHashMap reached = new Long2LongHashMap(0);
   private final Map<Long, Long> damagedAt = new HashMap<>();
+  private final Map<Long, Long> untaintedUpTo = new HashMap<>();
   private final Queue<Point> unread =
       new PriorityQueue<>(Comparator.comparingLong(Point::time).reversed());
   private long hiddenUpTo;
@@ -73,6 +74,7 @@ final class Past {
       }
     }
     hiddenUpTo = Math.max(hiddenUpTo, moment.missingUpTo - 1);
+    untaintedUpTo.put(point.history, moment.untaintedUpTo);
     if (moment.damagedAt > 0) {
       damagedAt.put(point.history, moment.damagedAt);
     }
@@ -95,8 +97,14 @@ final class Past {
     return hiddenUpTo;
   }
 
-  /** For each history, the time of the latest event that is, or may be, an unreadable stamp. */
+  /**
+   * For each history, the time of the latest event that is, or may be, an unreadable stamp. A
+   * missing one is not if an untainted point has it in its past.
+   */
   Map<Long, Long> damage() {
-    return damagedAt;
+    Past untainted = new Past(histories, untaintedUpTo).readAll();
+    Map<Long, Long> damage = new HashMap<>(damagedAt);
+    damage.entrySet().removeIf(at -> untainted.reached(at.getKey()) >= at.getValue());
+    return damage;
   }
 }

@@ -48,6 +48,14 @@ final class Runs {
     return new RunFacts(4, roster(recording), true, List.of(), listed(recording), losses);
   }
 
+  /** Each history that was cut off, by its id, even if none of it was stored. */
+  static List<RunFacts.Loss> namedLosses(Recording recording) {
+    return recording.histories().stream()
+        .filter(History::cutOff)
+        .map(history -> new RunFacts.Loss(history.id(), history.name(), "abandoned"))
+        .toList();
+  }
+
   static Verifier verifier(Recording recording) {
     return new Verifier(
         new StoredRun(

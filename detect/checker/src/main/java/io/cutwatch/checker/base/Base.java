@@ -65,6 +65,16 @@ public final class Base {
     return contents.hiddenThrough();
   }
 
+  /** Whether the cut heard of lost records, and its preludes may not say which. */
+  public boolean hasUnnamedLosses() {
+    return contents.unnamedLosses();
+  }
+
+  /** By history, a time that any start may follow with no record in a prelude to show it. */
+  public Map<Long, Long> untraced() {
+    return contents.untraced();
+  }
+
   public byte[] prelude(long history) {
     Contents.HistoryEntry entry = contents.histories().get(history);
     return entry == null ? new byte[0] : bytes.read(entry.preludeAt(), entry.preludeBytes());

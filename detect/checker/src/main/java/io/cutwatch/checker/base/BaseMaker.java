@@ -103,7 +103,10 @@ public final class BaseMaker {
     for (long history : lengths.keySet()) {
       if (cut.bytes(history) > 0) {
         var out = new Packing();
-        histories.put(history, condenser.condense(history, cut.bytes(history), out, offset));
+        histories.put(
+            history,
+            condenser.condense(
+                history, cut.bytes(history), cut.newsOfSuspects(history), out, offset));
         offset += out.size();
         sink.accept(out.toByteArray());
       }
@@ -120,6 +123,10 @@ public final class BaseMaker {
           watches.put(watch, new Contents.WatchEntry(id, standing, uncounted));
         });
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
-    sink.accept(new Contents(hidden, histories, watches).encode(offset));
+    Map<Long, Long> untraced = cut.untraced();
+    parent.untraced().forEach((history, time) -> untraced.merge(history, time, Math::max));
+    sink.accept(
+        new Contents(hidden, parent.hasUnnamedLosses(), untraced, histories, watches)
+            .encode(offset));
   }
 }

@@ -54,10 +54,15 @@ final class Condenser {
     return uncounted.getOrDefault(term, new long[1])[0];
   }
 
-  /** Condenses so many bytes into {@code out}, which will start at this offset of the base. */
-  Contents.HistoryEntry condense(long history, long bytes, Packing out, long offset) {
+  /**
+   * Condenses so many bytes into {@code out}, which will start at this offset of the base.
+   *
+   * @param receives where those to keep end, in ascending order
+   */
+  Contents.HistoryEntry condense(
+      long history, long bytes, long[] receives, Packing out, long offset) {
     var replay = new Replay(source, history, bytes, BUFFER_BYTES);
-    var prelude = new Prelude(replay, wanted);
+    var prelude = new Prelude(replay, wanted, receives);
     prelude.take(replay.next());
     Map<PartShape, Map<String, Long>> counts = countsSoFar(history, prelude.process());
     count(replay, prelude.process(), counts, 1, prelude::take);

@@ -2,6 +2,7 @@ package io.cutwatch.checker.base;
 
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
+import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -92,6 +94,20 @@ final class ConsistentCut {
     return silent;
   }
 
+  /** Where the history's receives end that brought news of {@link Suspects}, in ascending order. */
+  long[] newsOfSuspects(long history) {
+    return edgeOf(history).suspects.receives();
+  }
+
+  /** By history, the latest of its suspects whose news some prelude leaves out. */
+  Map<Long, Long> untraced() {
+    Map<Long, Long> untraced = new TreeMap<>();
+    edges.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
+    absent.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
+    untraced.values().removeIf(time -> time == 0);
+    return untraced;
+  }
+
   /** Lost records in the cut may have heard anything older than this time. */
   long hiddenThrough() {
     return hiddenThrough;
@@ -124,6 +140,7 @@ final class ConsistentCut {
   private final class Edge {
     final Replay replay;
     final List<Edge> peers = new ArrayList<>();
+    final Suspects suspects = new Suspects();
     final long limit;
     final long preludeBytes;
     String name;
@@ -194,9 +211,12 @@ final class ConsistentCut {
     private boolean isSent() {
       Edge sender = sender();
       long sentAt = replay.record.sentAt();
-      // A cut never goes back, even for a sender that was lost and has since turned up.
-      if (sentAt <= sender.time || replay.offset() <= preludeBytes) {
+      if (sentAt <= sender.time) {
         return true;
+      }
+      if (replay.offset() <= preludeBytes) {
+        // A cut never goes back, even for a sender that was lost and has since turned up.
+        return sender.bytes >= sender.preludeBytes;
       }
       if (sender.isLost && sender.exhausted) {
         // Should those bytes turn up after all, this receive will not be there to order them.
@@ -206,8 +226,24 @@ final class ConsistentCut {
       return false;
     }
 
+    private void hear(Edge sender, HistoryDecoder record) {
+      long sentAt = record.sentAt();
+      if (record.direct()) {
+        suspects.heardDirect(sender.suspects, sentAt, record.heardAt(), replay.offset());
+      } else {
+        suspects.heardEntry(sender.suspects, sentAt, record.heardAt(), replay.offset());
+      }
+      if (sentAt > sender.time) {
+        suspects.heardLost(sender.suspects, sentAt, record.heardAt(), replay.offset());
+      }
+    }
+
     private void take(int type) {
-      if (type == OPEN) {
+      if (type == HEARD) {
+        hear(sender(), replay.record);
+      } else if (type == DAMAGE) {
+        suspects.addOwn(replay.record.time());
+      } else if (type == OPEN) {
         name = replay.record.text();
       } else if (type == PEER) {
         peers.add(edgeOf(replay.record.id()));
@@ -215,6 +251,7 @@ final class ConsistentCut {
         inHole = true;
       } else if (type == SKIP && inHole) {
         inHole = false;
+        suspects.addOwn(replay.record.time());
         // A vector stamp brings its whole clock, so a hole elsewhere hides none of its causes.
         hiddenThrough = Math.max(hiddenThrough, replay.record.direct() ? replay.record.time() : 1);
       }

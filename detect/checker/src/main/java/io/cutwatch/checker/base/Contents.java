@@ -15,12 +15,19 @@ import java.util.Map;
  * </pre>
  *
  * @param hiddenThrough lost records before the cut may have heard anything older than this time
+ * @param unnamedLosses the preludes may lack the receives that name lost records, as in format 1
+ * @param untraced by history, the latest time of which the preludes may not say who follows it,
+ *     though it may have {@link Suspects} behind it
  */
 record Contents(
-    long hiddenThrough, Map<Long, HistoryEntry> histories, Map<String, WatchEntry> watches) {
-  static final Contents EMPTY = new Contents(0, Map.of(), Map.of());
+    long hiddenThrough,
+    boolean unnamedLosses,
+    Map<Long, Long> untraced,
+    Map<Long, HistoryEntry> histories,
+    Map<String, WatchEntry> watches) {
+  static final Contents EMPTY = new Contents(0, false, Map.of(), Map.of(), Map.of());
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The tables are by the text of their {@link PartShape}. */
   record HistoryEntry(
@@ -31,7 +38,10 @@ record Contents(
 
   /** The bytes that end a base which has so many before them. */
   byte[] encode(long offset) {
-    Packing out = new Packing().number(VERSION).number(hiddenThrough).number(histories.size());
+    Packing out = new Packing().number(VERSION).number(hiddenThrough).flag(unnamedLosses);
+    out.number(untraced.size());
+    untraced.forEach((history, time) -> out.number(history).number(time));
+    out.number(histories.size());
     histories.values().forEach(history -> put(out, history));
     out.number(watches.size());
     watches.values().forEach(watch -> put(out, watch));
@@ -43,13 +53,24 @@ record Contents(
     long offset = new Unpacking(bytes.read(end, Long.BYTES)).fixed(Long.BYTES);
     var in = new Unpacking(bytes.read(offset, Math.toIntExact(end - offset)));
     long version = in.number();
-    if (version != VERSION) {
-      throw new IllegalStateException("a base has format " + version + ", not " + VERSION);
+    if (version < 1 || version > VERSION) {
+      throw new IllegalStateException("a base has format " + version + ", not 1 to " + VERSION);
     }
-    var contents = new Contents(in.number(), new LinkedHashMap<>(), new LinkedHashMap<>());
+    long hiddenThrough = in.number();
+    boolean unnamedLosses = version == 1 ? hiddenThrough > 0 : in.flag();
+    Map<Long, Long> untraced = new LinkedHashMap<>();
+    for (int left = version == 1 ? 0 : in.count(); left > 0; left--) {
+      untraced.put(in.number(), in.number());
+    }
+    var contents =
+        new Contents(
+            hiddenThrough, unnamedLosses, untraced, new LinkedHashMap<>(), new LinkedHashMap<>());
     for (int left = in.count(); left > 0; left--) {
       HistoryEntry history = history(in);
       contents.histories.put(history.cutoff().history(), history);
+      if (version == 1) {
+        untraced.put(history.cutoff().history(), history.cutoff().time());
+      }
     }
     for (int left = in.count(); left > 0; left--) {
       WatchEntry watch = watch(in);

@@ -24,6 +24,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  * ends it with the same tables, flags and numbers, and can go on with the rest of the history.
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
- * its last fall; the last word of each process that has ended; and the rare records of restarts,
- * gaps and damage. A SKIP with no GAP before it leads from each to the next.
+ * its last fall; the last word of each process that has ended; the receives that brought news of
+ * {@link Suspects}; and the rare records of restarts, gaps and damage. A SKIP with no GAP before it
+ * leads from each to the next.
  */
 final class Prelude {
   /**
@@ -65,6 +67,7 @@ final class Prelude {
 
   private final Replay replay;
   private final Wanted wanted;
+  private final long[] receives;
   private final BitSet silentPeers = new BitSet();
   private final Map<Long, Kept> lastWords = new HashMap<>();
   private final Map<Key, Kept> rises = new HashMap<>();
@@ -83,7 +86,8 @@ final class Prelude {
   private long time;
   private long wall;
 
-  Prelude(Replay replay, Wanted wanted) {
+  Prelude(Replay replay, Wanted wanted, long[] receives) {
+    this.receives = receives;
     this.replay = replay;
     this.wanted = wanted;
   }
@@ -93,7 +97,9 @@ final class Prelude {
     HistoryDecoder record = replay.record;
     switch (type) {
       case HEARD -> {
-        if (silentPeers.get((int) record.argument())) {
+        if (Arrays.binarySearch(receives, replay.offset()) >= 0) {
+          rare.add(keep(type));
+        } else if (silentPeers.get((int) record.argument())) {
           lastWords.merge(
               record.argument(), keep(type), (a, b) -> a.number() >= b.number() ? a : b);
         }

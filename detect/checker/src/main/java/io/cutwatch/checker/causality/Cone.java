@@ -84,7 +84,7 @@ public final class Cone {
     return unscanned.size() > 4 * reached.length + 1024;
   }
 
-  /** Adds a point, which must have been read, with its past. */
+  /** Adds a point with its past. Only {@link #complete} allows for one that has not been read. */
   public void add(Timeline timeline, long time) {
     refresh();
     if (time > newestPoint) {
@@ -164,6 +164,21 @@ public final class Cone {
     }
     scanAbove(time);
     return missingAbove(time);
+  }
+
+  /** As {@link #reaches}, but LATE if records that are yet to arrive could make it so. */
+  public Answer shows(Timeline timeline, long time) {
+    if (reaches(timeline, time)) {
+      return Answer.YES;
+    }
+    scanAbove(time);
+    for (Timeline unread : dangling) {
+      if (reached[unread.number()] > time && !unread.isSpent()) {
+        awaited = unread;
+        return Answer.LATE;
+      }
+    }
+    return Answer.NO;
   }
 
   /** Whatever a missing record refers to is older than the record. */

@@ -1,32 +1,47 @@
 package io.cutwatch.checker.causality;
 
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether an end could precede some starts by way of a stamp that could not be read.
  *
  * <p>Such a stamp may have come from anywhere, at any Lamport time. But no event precedes its own
- * past: an end that follows every damaged receive behind the starts cannot have caused one.
+ * past. Every damaged receive behind the starts is at or behind a <em>suspect</em>: a damaged
+ * receive that the records show, or the latest point of some missing records. An end that follows
+ * every suspect cannot have caused a start. Missing records are no suspect if an untainted point
+ * has heard of them, since their damage would have tainted it.
  */
 public final class HiddenCauses {
-  private record Damage(Timeline timeline, long time) {}
+  private record Suspect(Timeline timeline, long time, boolean missing) {}
 
+  private final RunIndex run;
   private final Cone cone;
-  private final List<Damage> damages = new ArrayList<>();
+  private final List<Suspect> suspects = new ArrayList<>();
   private boolean tainted;
-  private Answer unseen = Answer.NO;
 
-  public HiddenCauses(Cones cones) {
+  /** The taint may come from a place that no record shows. */
+  private boolean untraceable;
+
+  /** The latest point behind the starts whose records are yet to arrive. */
+  private @Nullable Suspect late;
+
+  private @Nullable Timeline awaited;
+
+  public HiddenCauses(RunIndex run, Cones cones) {
+    this.run = run;
     cone = cones.create();
   }
 
   public void clear() {
     cone.clear();
-    damages.clear();
+    suspects.clear();
     tainted = false;
-    unseen = Answer.NO;
+    untraceable = false;
+    late = null;
   }
 
   public void addStart(Timeline timeline, long time) {
@@ -37,41 +52,76 @@ public final class HiddenCauses {
   }
 
   /** Call after the last start has been added, and before the first question. */
-  public void findDamage() {
+  public void findSuspects() {
     if (!tainted) {
       return;
     }
-    for (Timeline timeline : cone.complete()) {
-      long time = cone.reached(timeline);
-      boolean unread = time > timeline.known();
-      if (timeline.breaks().lastMissing(time) > 0 || (unread && timeline.isSpent())) {
-        unseen = Answer.LOST;
-      } else if (unread && unseen == Answer.NO) {
-        unseen = Answer.LATE;
-      }
-      long damaged = timeline.breaks().lastDamage(time);
-      if (damaged > 0) {
-        damages.add(new Damage(timeline, damaged));
-      }
+    if (run.base().hasUnnamedLosses()) {
+      untraceable = true;
+      return;
     }
-    if (unseen == Answer.NO && damages.isEmpty()) {
-      unseen = Answer.LOST;
+    run.base().untraced().forEach((history, time) -> cone.add(run.timeline(history), time));
+    List<Timeline> past = cone.complete();
+    long[] reached = past.stream().mapToLong(cone::reached).toArray();
+    cone.clear();
+    for (int i = 0; i < reached.length; i++) {
+      Timeline timeline = past.get(i);
+      long read = Math.min(reached[i], timeline.known());
+      addSuspects(timeline, read, reached[i]);
+      cone.add(timeline, timeline.breaks().lastUntainted(read));
+    }
+    suspects.removeIf(suspect -> suspect.missing && cone.reaches(suspect.timeline, suspect.time));
+    untraceable = suspects.isEmpty();
+  }
+
+  private void addSuspects(Timeline timeline, long read, long reached) {
+    long damaged = timeline.breaks().lastDamage(read);
+    if (damaged > 0) {
+      suspects.add(new Suspect(timeline, damaged, false));
+    }
+    long dropped = timeline.breaks().lastMissing(read);
+    if (dropped > damaged) {
+      suspects.add(new Suspect(timeline, dropped, true));
+    }
+    if (reached > read) {
+      Suspect unread = new Suspect(timeline, reached, true);
+      suspects.add(unread);
+      if (!timeline.isSpent() && (late == null || reached > late.time)) {
+        late = unread;
+      }
     }
   }
 
-  /** Whether this point, or anything after it on its timeline, may be a hidden cause. Never YES. */
+  /**
+   * Whether this point, or anything after it on its timeline, may be a hidden cause. Never YES, and
+   * LOST only if no history that is yet to arrive could change that.
+   */
   public Answer mayInclude(Timeline timeline, long time) {
-    if (!tainted || unseen != Answer.NO) {
-      return unseen;
+    if (!tainted || untraceable) {
+      return tainted ? Answer.LOST : Answer.NO;
     }
     cone.clear();
     cone.add(timeline, time);
-    for (Damage damage : damages) {
-      Answer follows = cone.contains(damage.timeline, damage.time);
-      if (follows != Answer.YES) {
-        return follows == Answer.LATE ? Answer.LATE : Answer.LOST;
+    Answer answer = Answer.NO;
+    for (Suspect suspect : suspects) {
+      Answer follows = cone.shows(suspect.timeline, suspect.time);
+      if (follows == Answer.LATE) {
+        awaited = cone.awaited();
+        answer = Answer.LATE;
+      } else if (follows == Answer.NO) {
+        // Late records may clear missing ones: by being them, or by having heard them untainted.
+        if (!suspect.missing || late == null || late.time < suspect.time) {
+          return Answer.LOST;
+        }
+        awaited = late.timeline;
+        answer = Answer.LATE;
       }
     }
-    return Answer.NO;
+    return answer;
+  }
+
+  /** The history that the last LATE was waiting for. */
+  public @Nullable Timeline awaited() {
+    return awaited;
   }
 }

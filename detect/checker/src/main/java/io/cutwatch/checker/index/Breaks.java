@@ -63,6 +63,14 @@ public final class Breaks {
     return time > taintedAfter;
   }
 
+  /** The latest time, up to this one, that is known to be untainted. */
+  public long lastUntainted(long time) {
+    long last = Math.min(time, taintedAfter);
+    // A taint that came during a gap is recorded only after it.
+    boolean inHole = last > 0 && lastMissing(last) == last;
+    return inHole ? holeStart(pairs.countAtMost(holes, 0, last - 1) - 1) : last;
+  }
+
   /** The time of the last damaged stamp at or before this time, or 0. */
   public long lastDamage(long time) {
     long count = pairs.countAtMost(damages, 0, time);

@@ -49,7 +49,7 @@ final class Elimination {
     effort = watch.run().effort();
     limits = watch.limits();
     starts = new Starts(watch.handoffs().cones());
-    hidden = new HiddenCauses(watch.handoffs().cones());
+    hidden = new HiddenCauses(watch.run(), watch.handoffs().cones());
   }
 
   /** Drops what it can from parts that it has not seen before, until one has no interval left. */
@@ -187,7 +187,7 @@ final class Elimination {
         proved = false;
       }
       if (parts.size() > 1 && mayEnd(part)) {
-        proved &= accept(part, starts.mayFollow(part.timeline(), part.end()));
+        proved &= accept(part, starts.mayFollow(part.timeline(), part.end()), starts.awaited());
       }
     }
     if (!proved || parts.size() == 1) {
@@ -195,12 +195,15 @@ final class Elimination {
     }
     hidden.clear();
     parts.forEach(part -> hidden.addStart(part.timeline(), part.start()));
-    hidden.findDamage();
+    hidden.findSuspects();
     for (Intervals part : parts) {
       long lastKnown = part.isOpen() ? part.through() : part.end();
       if (mayEnd(part)) {
-        Answer answer = hidden.mayInclude(part.timeline(), lastKnown);
-        proved &= accept(part, answer == Answer.NO ? watch.origin().mayHide(part, parts) : answer);
+        Answer answer =
+            watch.origin().mayHide(part, parts)
+                ? Answer.LOST
+                : hidden.mayInclude(part.timeline(), lastKnown);
+        proved &= accept(part, answer, hidden.awaited());
       }
     }
     return proved;
@@ -211,13 +214,13 @@ final class Elimination {
     return part.through() < watch.origin().floor(part.timeline());
   }
 
-  private boolean accept(Intervals part, Answer endPrecedesAStart) {
+  private boolean accept(Intervals part, Answer endPrecedesAStart, @Nullable Timeline late) {
     if (endPrecedesAStart == Answer.LOST && !part.isOpen()) {
       watch.skippedCandidate();
       part.drop();
       changed = true;
     } else if (endPrecedesAStart != Answer.NO) {
-      awaited = endPrecedesAStart == Answer.LATE ? starts.awaited() : part.timeline();
+      awaited = endPrecedesAStart == Answer.LATE ? late : part.timeline();
     }
     return endPrecedesAStart == Answer.NO;
   }

@@ -4,7 +4,6 @@ import io.cutwatch.checker.base.Amender;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.Standing;
-import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
@@ -32,7 +31,6 @@ final class Origin {
   private static final long DECLARING_MICROS = 10_000_000;
 
   private final RunIndex run;
-  private final Cones cones;
   private final Base base;
   private final Standing standing;
   private final Condition condition;
@@ -45,7 +43,6 @@ final class Origin {
 
   Origin(RunIndex run, Cones cones, Assignment assignment, Condition condition) {
     this.run = run;
-    this.cones = cones;
     this.condition = condition;
     base = run.base();
     standing = base.standing(assignment.spec(), assignment.id());
@@ -82,37 +79,12 @@ final class Origin {
   }
 
   /**
-   * Whether lost records or a damaged stamp in the cut could carry a part's end to one of the
-   * starts, now that no search can come across them. Never YES.
+   * Whether lost records in the cut could carry a part's end to one of the starts, now that no
+   * search can come across them.
    */
-  Answer mayHide(Intervals part, List<? extends Intervals> parts) {
-    if (base.isEmpty()) {
-      return Answer.NO;
-    }
+  boolean mayHide(Intervals part, List<? extends Intervals> parts) {
     long end = part.end();
-    if (end < base.hiddenThrough() && parts.stream().anyMatch(other -> other.start() > end)) {
-      return Answer.LOST;
-    }
-    if (parts.stream().noneMatch(other -> other.timeline().breaks().isTainted(other.start()))) {
-      return Answer.NO;
-    }
-    Answer answer = base.hiddenThrough() > 0 ? Answer.LOST : Answer.NO;
-    for (Cutoff cutoff : base.cutoffs()) {
-      answer = answer == Answer.NO ? mayPrecedeDamage(part, cutoff) : answer;
-    }
-    return answer;
-  }
-
-  private Answer mayPrecedeDamage(Intervals part, Cutoff cutoff) {
-    Timeline other = run.timeline(cutoff.history());
-    if (other.known() < cutoff.time()) {
-      return Answer.LATE;
-    }
-    long damage = other.breaks().lastDamage(cutoff.time());
-    long lastKnown = part.isOpen() ? part.through() : part.end();
-    Answer follows =
-        damage == 0 ? Answer.YES : cones.of(part.timeline(), lastKnown).contains(other, damage);
-    return follows == Answer.YES ? Answer.NO : follows == Answer.LATE ? follows : Answer.LOST;
+    return end < base.hiddenThrough() && parts.stream().anyMatch(other -> other.start() > end);
   }
 
   boolean hadSkipped() {

@@ -1,0 +1,29 @@
+package io.cutwatch.checker.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ContentsTest {
+  @Test
+  void formatOneIsTakenToTraceNoDamage() {
+    assertThat(read(formatOne(0)).unnamedLosses()).isFalse();
+    Contents migrated = read(formatOne(7));
+    var entry = new Contents.HistoryEntry(new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of());
+    assertThat(migrated)
+        .isEqualTo(new Contents(7, true, Map.of(5L, 30L), Map.of(5L, entry), Map.of()));
+    assertThat(read(migrated.encode(0))).isEqualTo(migrated);
+  }
+
+  private static byte[] formatOne(int hiddenThrough) {
+    byte[] contents = {1, (byte) hiddenThrough, 1, 5, 1, 'a', 40, 30, 20, 2, 9, 0, 0, 0, 0};
+    return Arrays.copyOf(contents, contents.length + Long.BYTES);
+  }
+
+  private static Contents read(byte[] bytes) {
+    return Contents.read(
+        (at, length) -> Arrays.copyOfRange(bytes, (int) at, (int) at + length), bytes.length);
+  }
+}
