@@ -1,14 +1,14 @@
-"""The two kinds of stamp. A clock raises ValueError for a stamp that it cannot read."""
+"""The two kinds of stamp. A clock raises ValueError for a damaged stamp, and OtherRun for a foreign one."""
 
 from dataclasses import dataclass, field
 
-from . import encoding
+from . import encoding, stamps
 from .history import Writer
+from .stamps import DIFFERENCE, SHOWS_KEY, TAINTED, WHOLE, OtherRun
 
 MAX_ENTRIES = 1 << 14
 
 _TIME_LIMIT = 1 << 46
-_WHOLE, _DIFFERENCE, _TAINTED = 1, 2, 0x80
 
 
 @dataclass
@@ -18,6 +18,7 @@ class Link:
     sent_hash: int = 0
     sent_times: list[int] = field(default_factory=list)
     accepted_hash: int = 0
+    accepted_key: int | None = None
     accepted_ids: list[int] = field(default_factory=list)
 
 
@@ -25,7 +26,7 @@ class DirectClock:
     """A message carries its sender's history id and Lamport time."""
 
     def __init__(self, run: str, history: int, writer: Writer) -> None:
-        self._key = encoding.hash64(2, run.encode())
+        self._keys = stamps.RunKeys(run)
         self._id = history
         self._writer = writer
         self._numbers: dict[int, int] = {}
@@ -33,16 +34,15 @@ class DirectClock:
 
     def stamp(self, link: Link | None) -> bytes:
         state = self._writer.state
-        body = encoding.history_id(self._id) + (2 * state.time + state.tainted).to_bytes(6, "little")
-        return body + encoding.check(encoding.hash64(self._key, body))
+        return stamps.direct(self._keys.direct, self._id, 2 * state.time + state.tainted)
 
     def accept(self, stamp: bytes, link: Link | None) -> None:
-        if len(stamp) != 16 or stamp[12:] != encoding.check(encoding.hash64(self._key, stamp[:12])):
-            raise ValueError("failed check")
+        if len(stamp) != stamps.DIRECT_BYTES:
+            self._keys.refuse(stamp)
+        sent_at, tainted = divmod(stamps.direct_clock(self._keys.direct, stamp), 2)
         sender = int.from_bytes(stamp[:6], "little")
-        sent_at, tainted = divmod(int.from_bytes(stamp[6:12], "little"), 2)
         state = self._writer.state
-        if sent_at >= _TIME_LIMIT or (sender == self._id and sent_at > state.time):
+        if sender == self._id and sent_at > state.time:
             raise ValueError("impossible time")
         if tainted and not state.tainted:
             self._writer.taint()
@@ -72,7 +72,7 @@ class VectorClock:
     """A message carries the latest event time of every history heard of, or what changed of that."""
 
     def __init__(self, run: str, history: int, writer: Writer, saved: dict[int, int]) -> None:
-        self._key = encoding.hash64(1, run.encode())
+        self._keys = stamps.RunKeys(run)
         self._id = history
         self._writer = writer
         self._times = dict(saved)
@@ -89,23 +89,33 @@ class VectorClock:
             )
         else:
             entries = self._difference(link, latest)
-        form = (_DIFFERENCE if link else _WHOLE) + (_TAINTED if self._writer.state.tainted else 0)
-        body = bytes([form]) + (encoding.varint(latest) + entries if entries else b"")
-        hashed = encoding.hash64(self._key ^ (link.sent_hash if link else 0), body)
+        key = self._keys.vector
+        form = (DIFFERENCE if link else WHOLE) + (TAINTED if self._writer.state.tainted else 0)
+        body = bytes([form]) if link and link.sent_hash else bytes([form + SHOWS_KEY]) + key.to_bytes(8, "little")
+        body += encoding.varint(latest) + entries if entries else b""
+        hashed = encoding.hash64(key ^ (link.sent_hash if link else 0), body)
         if link:
             link.sent_hash = hashed
             link.sent_times = list(self._times.values())
         return body + encoding.check(hashed)
 
     def accept(self, stamp: bytes, link: Link | None) -> None:
-        form = stamp[0] & ~_TAINTED
-        chain = link if form == _DIFFERENCE else None
-        hashed = encoding.hash64(self._key ^ (chain.accepted_hash if chain else 0), stamp[:-4])
-        if len(stamp) < 5 or not (form == _WHOLE or chain) or stamp[-4:] != encoding.check(hashed):
-            raise ValueError("failed check")
-        if stamp[0] & _TAINTED and not self._writer.state.tainted:
+        form = stamp[0] & ~(TAINTED | SHOWS_KEY)
+        chain = link if form == DIFFERENCE else None
+        if stamp[0] & SHOWS_KEY:
+            key, entries_at = int.from_bytes(stamp[1:9], "little"), 9
+        else:
+            key, entries_at = (chain and chain.accepted_key) or self._keys.vector, 1
+        hashed = encoding.hash64(key ^ (chain.accepted_hash if chain else 0), stamp[:-4])
+        if len(stamp) < entries_at + 4 or not (form == WHOLE or chain) or stamp[-4:] != encoding.check(hashed):
+            self._keys.refuse(stamp)
+        if key != self._keys.vector:
+            if chain:
+                chain.accepted_hash, chain.accepted_key = hashed, key
+            raise OtherRun
+        if stamp[0] & TAINTED and not self._writer.state.tainted:
             self._writer.taint()
-        self._merge_entries(encoding.Reader(stamp[1:-4]), chain)
+        self._merge_entries(encoding.Reader(stamp[entries_at:-4]), chain)
         if chain:
             chain.accepted_hash = hashed
 

@@ -1,7 +1,9 @@
 """Opens a probe: on its dead predecessor's history if there is one, and else on a new one."""
 
+import functools
 import logging
 import os
+import pwd
 import re
 import secrets
 import time
@@ -46,14 +48,20 @@ def open_probe(
     limit = _limit_from_environment() if spool_limit is None else spool_limit
     if limit < _LEAST_LIMIT:
         raise ValueError(f"the spool limit must be at least {_LEAST_LIMIT} bytes, not {limit}")
-    root = Path(spool or os.environ.get("CUTWATCH_SPOOL") or Path.home() / ".cutwatch" / "spool")
-    return Probe(_open_recorder(_run_directory(root, run), run, process, kind == "direct", limit))
+    root = Path(spool or os.environ.get("CUTWATCH_SPOOL") or _home() / ".cutwatch" / "spool")
+    open_recorder = functools.partial(_open_recorder, _run_directory(root, run), run, process, kind == "direct", limit)
+    # A forked child is no restart: continuing a dead sibling's history would order the two.
+    return Probe(open_recorder(inherit=True), open_in_child=lambda: open_recorder(inherit=False))
 
 
-def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit: int) -> Recorder | None:
+def _home() -> Path:
+    return Path(os.environ.get("HOME") or pwd.getpwuid(os.getuid()).pw_dir)
+
+
+def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit: int, inherit: bool) -> Recorder | None:
     if _has_finished(directory, run):
         return None
-    path, history, lock = _claim_history(directory, process, direct)
+    path, history, lock = _claim_history(directory, process, direct, inherit)
     try:
         if not path.exists():
             spool_file.create(path, history, process, direct)
@@ -78,9 +86,10 @@ def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit:
         raise
 
 
-def _claim_history(directory: Path, process: str, direct: bool) -> tuple[Path, int, WriterLock]:
+def _claim_history(directory: Path, process: str, direct: bool, inherit: bool) -> tuple[Path, int, WriterLock]:
     prefix = _hashed(process)
-    earlier = (spool_file.continuable(path, process, direct) for path in directory.glob(f"{prefix}-*.spool"))
+    namesakes = list(directory.glob(f"{prefix}-*.spool")) if inherit else []
+    earlier = (spool_file.continuable(path, process, direct) for path in namesakes)
     newest_first = [history for _, history in sorted(filter(None, earlier), reverse=True)]
     for history in [*newest_first, _new_id(directory)]:
         path = directory / f"{prefix}-{history:012x}.spool"

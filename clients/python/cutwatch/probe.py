@@ -1,11 +1,12 @@
 """The application's view: a probe, its flags and its channels."""
 
 import base64
-import os
-import threading
+import logging
 import weakref
 from collections.abc import Callable
 
+from . import writer_lock
+from .calls import CALLS
 from .clocks import Link
 from .encoding import storable
 from .recorder import Recorder
@@ -18,16 +19,26 @@ _UNREADABLE = b"\xff"
 class Probe:
     """One process's connection to Cutwatch, from open_probe.
 
-    Every method is thread-safe, and none waits for the debugger. Don't call one from a signal
-    handler or a finalizer. A forked child must open its own probe; in it, this one records nothing.
+    Every method is thread-safe, may be called from a finalizer or a signal handler, and never waits
+    for the debugger. In a forked child the probe records a history of its own, under the same name.
     """
 
-    def __init__(self, recorder: Recorder | None, enabled: bool = True) -> None:
+    def __init__(
+        self,
+        recorder: Recorder | None,
+        enabled: bool = True,
+        open_in_child: Callable[[], Recorder | None] = lambda: None,
+    ) -> None:
         self.enabled = enabled
         """Whether a run is configured. If not, stamps are empty."""
-        self._lock = threading.Lock()
         self._recorder = recorder
         self._stamper = recorder
+        self._open_in_child = open_in_child
+        self._names: dict[str, None] = {}
+        self._forks = 0
+        # In a forked child that has recorded nothing yet: its parent's stamp at the fork.
+        self._fork_stamp: bytes | None = None
+        self._parents_flags: set[tuple[str, str | None]] = set()
         _PROBES.add(self)
 
     def flag(self, name: str) -> "Flag":
@@ -40,14 +51,14 @@ class Probe:
 
     def stamp(self) -> bytes:
         """The stamp for an outgoing message, or to store beside a value."""
-        return self._stamp(None)
+        return self._stamp(None, self._forks)
 
     def stamp_text(self) -> str:
         """The stamp as URL-safe text."""
         return base64.urlsafe_b64encode(self.stamp()).rstrip(b"=").decode()
 
     def accept(self, stamp: bytes | None) -> None:
-        """Takes in an incoming stamp. None or empty counts as unstamped; a damaged one is a gap."""
+        """Takes in an incoming stamp. None, empty or another run's counts as unstamped; a damaged one is a gap."""
         self._accept(stamp, None)
 
     def accept_text(self, stamp: str | None) -> None:
@@ -65,11 +76,7 @@ class Probe:
 
     def close(self) -> None:
         """Ends the history. Call it after the last receive."""
-        with self._lock:
-            # Let go first: after a KeyboardInterrupt in here, any further record would be corrupt.
-            recorder, self._recorder = self._recorder, None
-            if recorder:
-                recorder.close()
+        CALLS.run(self._close)
 
     def __enter__(self) -> "Probe":
         return self
@@ -77,40 +84,93 @@ class Probe:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _close(self) -> None:
+        # Let go first: after a KeyboardInterrupt in here, any further record would be corrupt.
+        recorder, self._recorder = self._recorder, None
+        self._open_in_child = lambda: None
+        if recorder:
+            recorder.close()
+
     def _declare(self, name: str) -> str:
         normal = storable(name)
-        self._record(lambda recorder: recorder.declare(normal))
+
+        def declare() -> None:
+            if normal not in self._names:
+                self._names[normal] = None
+                self._record(lambda recorder: recorder.declare(normal))
+
+        CALLS.run(declare)
         return normal
 
     def _set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
         text = None if note is None else storable(note)
-        self._record(lambda recorder: recorder.set(name, key, value, text))
 
-    def _stamp(self, link: Link | None) -> bytes:
-        with self._lock:
-            if self._stamper:
-                return self._stamper.stamp(link)
-            return _UNREADABLE if self.enabled else b""
+        def change(recorder: Recorder) -> None:
+            if (name, key) in self._parents_flags:
+                self._parents_flags.remove((name, key))
+                if not value:  # The child has acted as this flag's holder, which its history does not show.
+                    recorder.note_gap()
+            recorder.set(name, key, value, text)
+
+        CALLS.run(lambda: self._record(change))
+
+    def _stamp(self, link: Link | None, link_forks: int) -> bytes:
+        stamp = _UNREADABLE if self.enabled else b""  # It stays so inside another call.
+        wanted = True
+
+        def make() -> None:
+            nonlocal stamp
+            if wanted and self._stamper:
+                # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
+                stamp = self._stamper.stamp(link if link_forks == self._forks else None)
+            elif wanted and self._fork_stamp:
+                stamp = self._fork_stamp
+
+        CALLS.run(make)
+        wanted = False
+        return stamp
 
     def _accept(self, stamp: bytes | None, link: Link | None) -> None:
-        with self._lock:
+        copy = bytes(stamp or b"")
+
+        def hear() -> None:
+            if not self._record(lambda recorder: recorder.accept(copy, link)) and copy:
+                self._stamper = self._fork_stamp = None  # No stamp can tell what this process has heard.
+
+        CALLS.run(hear)
+
+    def _record(self, action: Callable[[Recorder], None]) -> bool:
+        """Returns whether there is a history to record in."""
+        try:
+            if self._fork_stamp:
+                self._start_childs_history(self._fork_stamp)
             if self._recorder:
-                self._record_locked(lambda recorder: recorder.accept(bytes(stamp or b""), link))
-            elif stamp:
-                self._stamper = None  # No stamp can tell any more what this process has heard.
-
-    def _record(self, action: Callable[[Recorder], None]) -> None:
-        with self._lock:
-            self._record_locked(action)
-
-    def _record_locked(self, action: Callable[[Recorder], None]) -> None:
-        if recorder := self._recorder:
-            try:
-                action(recorder)
-            except BaseException:  # A KeyboardInterrupt, which can leave a record half made.
-                self._recorder = self._stamper = None
+                action(self._recorder)
+            return self._recorder is not None
+        except BaseException:  # A KeyboardInterrupt, which can leave a record half made.
+            recorder, self._recorder, self._stamper = self._recorder, None, None
+            if recorder:
                 recorder.give_up()
-                raise
+            raise
+
+    def _start_childs_history(self, parents_stamp: bytes) -> None:
+        self._fork_stamp = None
+        try:
+            self._recorder = self._stamper = self._open_in_child()
+        except OSError as error:
+            logging.getLogger("cutwatch").error("a forked child is not recorded: %s", error)
+        if self._recorder:
+            for name in self._names:
+                self._recorder.declare(name)
+            self._recorder.accept(parents_stamp, None)
+
+    def _leave_parent(self, between_calls: bool) -> None:
+        """A history has one writer, and that is the parent."""
+        self._forks += 1
+        if self._stamper:
+            self._fork_stamp = self._stamper.stamp(None) if between_calls else _UNREADABLE
+            self._parents_flags.update(self._stamper.true_flags())
+        self._recorder = self._stamper = None
 
 
 class Flag:
@@ -141,9 +201,10 @@ class Channel:
     def __init__(self, probe: Probe) -> None:
         self._probe = probe
         self._link = Link()
+        self._forks = probe._forks
 
     def stamp(self) -> bytes:
-        return self._probe._stamp(self._link)
+        return self._probe._stamp(self._link, self._forks)
 
     def accept(self, stamp: bytes | None) -> None:
         self._probe._accept(stamp, self._link)
@@ -152,11 +213,10 @@ class Channel:
 _PROBES: "weakref.WeakSet[Probe]" = weakref.WeakSet()
 
 
-def _disown_after_fork() -> None:
-    """A history has one writer, and that is the parent."""
-    for probe in _PROBES:
-        probe._lock = threading.Lock()
-        probe._recorder = probe._stamper = None
+def _leave_parent(between_calls: bool) -> None:
+    writer_lock.forget_after_fork()
+    for probe in list(_PROBES):
+        probe._leave_parent(between_calls)
 
 
-os.register_at_fork(after_in_child=_disown_after_fork)
+CALLS.on_fork(_leave_parent)

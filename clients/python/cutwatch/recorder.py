@@ -3,6 +3,7 @@
 from . import encoding
 from .clocks import DirectClock, Link, VectorClock
 from .history import Record, Writer
+from .stamps import OtherRun
 
 _RESTART_BYTES = 40
 _MAX_TRUE_FLAGS = 1 << 14
@@ -31,6 +32,16 @@ class Recorder:
         writer.event(Record.RESTART)
         self._clock.after_event()
         writer.sink.overdrawing = False
+
+    def true_flags(self) -> frozenset[tuple[str, str | None]]:
+        return frozenset(self._true)
+
+    def note_gap(self) -> None:
+        """Records that something is missing here. The next call goes on from it."""
+        if not self._writer.state.dropping:
+            self._clock.before_event()
+            self._writer.gap()
+            self._clock.after_event()
 
     def declare(self, name: str) -> None:
         if self._numbers.get(name) is None:
@@ -62,6 +73,8 @@ class Recorder:
             return
         try:
             self._clock.accept(stamp, link)
+        except OtherRun:
+            self._writer.unstamped(1)
         except ValueError:
             self._event(Record.DAMAGE)
 

@@ -2,62 +2,74 @@
 
 import fcntl
 import os
-import threading
+import struct
 import time
 from pathlib import Path
 
+from .ownership import Owner, Ownership
+
 _TURN, _ALIVE = 0, 1
 _PATIENCE_SECONDS = 5
+_FLOCK = struct.Struct("hhqqi4x")
 
-# POSIX locks belong to the process, and closing any descriptor of the file drops them. So a file
-# that this process has locked is never opened again.
-_held: set[Path] = set()
-_held_lock = threading.Lock()
+_open_locks: set["WriterLock"] = set()
 
 
-def _forget_after_fork() -> None:
-    """A child inherits no POSIX lock, nor the thread that may have been holding the mutex."""
-    global _held_lock
-    _held_lock = threading.Lock()
-    _held.clear()
-
-
-os.register_at_fork(after_in_child=_forget_after_fork)
+def forget_after_fork() -> None:
+    """A child's copy of a descriptor would keep the locks past its parent's death."""
+    while _open_locks:
+        os.close(_open_locks.pop()._descriptor)
 
 
 class WriterLock:
-    """A living probe's hold on its history's lock file."""
+    """A living probe's hold on its history's lock file.
 
-    def __init__(self, descriptor: int, spool_file: Path) -> None:
-        self._descriptor = descriptor
-        self._spool_file = spool_file
+    The locks belong to the open file, not to the process, so the application cannot drop them by
+    reading its own spool.
+    """
+
+    def __init__(self, spool_file: Path) -> None:
+        self._descriptor = os.open(f"{spool_file}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        _open_locks.add(self)
 
     @staticmethod
     def acquire(spool_file: Path) -> "WriterLock | None":
         """Waits for a sealer, but returns None if another probe has the history."""
-        with _held_lock:
-            if spool_file in _held:
-                return None
-            lock = WriterLock(os.open(f"{spool_file}.lock", os.O_RDWR | os.O_CREAT, 0o600), spool_file)
-            _held.add(spool_file)
-        deadline = time.monotonic() + _PATIENCE_SECONDS
-        while not (lock._try(_TURN, fcntl.LOCK_EX) and lock._try(_ALIVE, fcntl.LOCK_EX)):
-            if not lock._try(_ALIVE, fcntl.LOCK_SH) or time.monotonic() > deadline:
+        lock, taken = WriterLock(spool_file), False
+        try:
+            taken = lock._take(Ownership(spool_file))
+        finally:
+            if not taken:
                 lock.close()
-                return None
-            lock._try(_ALIVE, fcntl.LOCK_UN)
-            time.sleep(0.001)
-        return lock
+        return lock if taken else None
 
     def close(self) -> None:
-        with _held_lock:
-            os.close(self._descriptor)
-            _held.remove(self._spool_file)
+        self._try(_ALIVE, fcntl.F_UNLCK)  # A child that is just being forked shares the open file.
+        self._try(_TURN, fcntl.F_UNLCK)
+        _open_locks.remove(self)
+        os.close(self._descriptor)
 
-    def _try(self, byte: int, operation: int) -> bool:
+    def _take(self, ownership: Ownership) -> bool:
+        deadline = time.monotonic() + _PATIENCE_SECONDS
+        while time.monotonic() < deadline:
+            if self._try(_TURN, fcntl.F_WRLCK):
+                owner = ownership.owner()
+                if owner is Owner.ALIVE:
+                    return False
+                if owner is Owner.NONE and self._try(_ALIVE, fcntl.F_WRLCK):
+                    ownership.erase()
+                    return True
+                self._try(_TURN, fcntl.F_UNLCK)
+            elif self._try(_ALIVE, fcntl.F_RDLCK):
+                self._try(_ALIVE, fcntl.F_UNLCK)
+            else:
+                return False
+            time.sleep(0.001)
+        return False
+
+    def _try(self, byte: int, kind: int) -> bool:
         try:
-            flags = operation if operation == fcntl.LOCK_UN else operation | fcntl.LOCK_NB
-            fcntl.lockf(self._descriptor, flags, 1, byte)
+            fcntl.fcntl(self._descriptor, fcntl.F_OFD_SETLK, _FLOCK.pack(kind, os.SEEK_SET, byte, 1, 0))
             return True
         except (BlockingIOError, PermissionError):
             return False

@@ -3,11 +3,14 @@
 import os
 import signal
 import tempfile
+import threading
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
-from cutwatch import Probe, open_probe, writer_lock
+from cutwatch import Probe, open_probe
+from cutwatch.calls import CALLS
 from cutwatch.history import Writer
 from cutwatch.spool_file import SpoolFile
 
@@ -80,29 +83,60 @@ class ProbeTest(unittest.TestCase):
             self.assertEqual(self.open("b").stamp(), UNREADABLE)
         self.assertEqual(len(self.histories()), 1)
 
+    def assert_in_child(self, check: Callable[[], bool]) -> None:
+        child = os.fork()
+        if child == 0:
+            try:
+                signal.alarm(20)  # Turns a deadlock into a failure.
+                os._exit(0 if check() else 1)
+            finally:
+                os._exit(2)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
     def test_a_forked_child_leaves_its_parents_history_alone(self) -> None:
         probe = self.open("a")
         flag = probe.flag("x")
-        before = self.histories()[0].read_bytes()
-        child = os.fork()
-        if child == 0:
+        (parents,) = self.histories()
+        before = parents.read_bytes()
+
+        def change_and_close() -> bool:
             flag.set(True)
             probe.close()
-            os._exit(0 if probe.stamp() == UNREADABLE else 1)
-        self.assertEqual(os.waitpid(child, 0)[1], 0)
-        self.assertEqual(self.histories()[0].read_bytes(), before)
+            return len(self.histories()) == 2
 
-    def test_a_child_can_open_though_forked_while_another_thread_was_opening(self) -> None:
-        with writer_lock._held_lock:
-            child = os.fork()
-            if child == 0:
-                try:
-                    signal.alarm(20)  # Turns a deadlock into a failure.
-                    self.open("child").close()
-                finally:
-                    os._exit(0)
-        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assert_in_child(change_and_close)
+        self.assertEqual(parents.read_bytes(), before)
+
+    def test_a_child_that_only_sends_has_its_parents_stamp_and_no_history(self) -> None:
+        probe = self.open("a")
+        probe.flag("x").set(True)
+        stamp = probe.stamp()
+        self.assert_in_child(lambda: probe.stamp() == stamp)
         self.assertEqual(len(self.histories()), 1)
+
+    def test_a_child_sends_whole_stamps_on_its_parents_channel(self) -> None:
+        probe = self.open("a", "vector")
+        channel = probe.channel()
+        channel.stamp()
+
+        def change_and_send() -> bool:
+            probe.flag("x").set(True)
+            return channel.stamp() == probe.stamp() != probe.channel().stamp()
+
+        self.assert_in_child(change_and_send)
+
+    def test_a_fork_waits_for_another_threads_call(self) -> None:
+        probe = self.open("a")
+        inside, forking = threading.Event(), threading.Event()
+        os.register_at_fork(before=forking.set)
+
+        def call_until_fork() -> None:
+            inside.set()
+            forking.wait()
+
+        threading.Thread(target=CALLS.run, args=(call_until_fork,)).start()
+        inside.wait()
+        self.assert_in_child(lambda: probe.stamp() != UNREADABLE and self.open("child").enabled)
 
     def test_nothing_is_written_after_an_interrupted_close(self) -> None:
         probe = self.open("a")

@@ -106,7 +106,7 @@ def play(words: list[str], processes: dict[str, Process]) -> str:
 class VectorsTest(unittest.TestCase):
     def test_every_line_gives_its_bytes(self) -> None:
         scripts = re.findall(r"```vectors\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
-        self.assertEqual(len(scripts), 3)
+        self.assertEqual(len(scripts), 4)
         for script in scripts:
             processes: dict[str, Process] = {}
             for line in script.splitlines():

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * probe.accept(message.stamp());  // every incoming one, before acting on it
  * }</pre>
  *
- * <p>Every method is thread-safe. None waits for the debugger, opens a socket or throws. When no
+ * <p>Every method is thread-safe. None waits for the debugger, uses the network or throws. When no
  * run is configured the probe does nothing and its stamps are empty.
  *
  * <p>A stamp from this interface stands alone: it may be accepted late, twice, by many processes or
@@ -68,8 +68,9 @@ public interface Probe extends AutoCloseable {
   int maxStampBytes();
 
   /**
-   * Takes in an incoming message's stamp. Null or empty counts as an unstamped message. A stamp
-   * that is damaged, or of another run or kind, is recorded as a gap.
+   * Takes in an incoming message's stamp. Null, empty or a sound stamp of another run counts as an
+   * unstamped message. A stamp that is damaged, or of this run but the other kind, is recorded as a
+   * gap.
    */
   void accept(byte @Nullable [] stamp);
 

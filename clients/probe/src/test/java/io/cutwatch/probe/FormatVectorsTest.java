@@ -28,7 +28,7 @@ class FormatVectorsTest {
     List<MatchResult> scripts =
         Pattern.compile("```vectors\n(.*?)```", Pattern.DOTALL).matcher(page).results().toList();
 
-    assertThat(scripts).hasSize(3);
+    assertThat(scripts).hasSize(4);
     for (MatchResult script : scripts) {
       for (String line : script.group(1).lines().toList()) {
         String[] sides = (line + "=").split("=", -1);

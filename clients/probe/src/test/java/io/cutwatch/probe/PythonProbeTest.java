@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Holds the Python probe's spools to the shipper's reader, and runs its own tests. */
 class PythonProbeTest {
-  private static final Path CLIENT = Path.of("..", "python").toAbsolutePath();
+  static final Path CLIENT = Path.of("..", "python").toAbsolutePath();
 
   /** Runs each line of its input, and answers with the probe's stamp. */
   private static final String PUPPET =
@@ -37,10 +43,12 @@ class PythonProbeTest {
 
   @BeforeAll
   static void needsPython() {
-    assumeTrue(
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "python3"))),
-        "python3 is not installed");
+    assumeTrue(isPythonInstalled(), "python3 is not installed");
+  }
+
+  static boolean isPythonInstalled() {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "python3")));
   }
 
   @AfterEach
@@ -142,6 +150,81 @@ class PythonProbeTest {
         Shipment b = new Shipment(root, "b")) {
       assertThat(a.shipAll().trueFlags).hasSize(1).isEqualTo(b.shipAll().trueFlags);
     }
+  }
+
+  @Test
+  void bothLanguagesHaveTheSameDefaultSpool() throws IOException {
+    start("", "");
+    tell("import os; del os.environ['CUTWATCH_SPOOL']; os.environ['HOME'] = '" + root + "'");
+    tell("cutwatch.open_probe('b')");
+
+    assertThat(Shipment.histories(Spool.defaultRoot(Map.of("HOME", root.toString())))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachForkedChildRecordsAHistoryThatFollowsItsParents(StampKind kind) throws Exception {
+    start(kind.toString(), "");
+    tell("busy.set(True); busy.set(False)");
+    try (Shipment parent = new Shipment(root, "a")) {
+      tell(inChild("busy.set(True)"));
+      tell(inChild("busy.set(True)"));
+
+      assertThat(parent.shipAll().position).isEqualTo(2);
+      assertThat(historiesBeside(parent))
+          .hasSize(2)
+          .allSatisfy(
+              child -> {
+                assertThat(child.heard).isEqualTo(Map.of(parent.entry.id(), 2L));
+                assertThat(child.last(1)).containsExactly("raise busy");
+                assertThat(child.count("gap") + child.count("damage")).isZero();
+              });
+    }
+  }
+
+  @Test
+  void aChildThatLowersItsParentsFlagLeavesAGap() throws Exception {
+    start("", "");
+    tell("busy.set(True)");
+    try (Shipment parent = new Shipment(root, "a")) {
+      tell(inChild("busy.set(False)"));
+
+      assertThat(historiesBeside(parent).get(0).last(3)).containsExactly("gap", "skip", "resume");
+    }
+  }
+
+  @Test
+  void aChildDoesNotKeepItsDeadParentAlive() throws Exception {
+    start("", "");
+    tell("import os, time; ready, told = os.pipe()");
+    tell("os.read(ready, 1) if os.fork() else (os.write(told, b'x'), time.sleep(60), os._exit(0))");
+    List<ProcessHandle> children = python.children().toList();
+    try (Shipment parent = new Shipment(root, "a")) {
+      kill();
+
+      assertThat(children).singleElement().matches(ProcessHandle::isAlive);
+      assertThat(parent.reader.state()).isEqualTo(State.DEAD);
+    } finally {
+      children.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  private static String inChild(String call) {
+    return "import os; os.wait() if os.fork() else (" + call + ", os._exit(0))";
+  }
+
+  private List<DecodedHistory> historiesBeside(Shipment parent) throws IOException {
+    List<DecodedHistory> others = new ArrayList<>();
+    for (SpoolEntry entry : Shipment.histories(root)) {
+      if (!entry.equals(parent.entry)) {
+        try (SpoolReader reader = entry.open()) {
+          byte[] bytes = new byte[(int) reader.length()];
+          reader.read(0, bytes, 0, bytes.length);
+          others.add(new DecodedHistory(bytes));
+        }
+      }
+    }
+    return others;
   }
 
   private void start(String stamps, String limit) throws IOException {

@@ -2,10 +2,10 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.probe.internal.DirectStamp;
 import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -89,8 +89,8 @@ class RecordLengthsTest {
   }
 
   private static byte[] stamp(long sender, long time) {
-    ByteBuffer stamp = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
-    stamp.putLong(0, sender).putLong(6, 2 * time);
-    return stamp.putInt(12, (int) (Hash.of(Hash.of(2, "run"), stamp.array(), 12) >>> 32)).array();
+    ByteBuffer stamp = ByteBuffer.allocate(16);
+    DirectStamp.put(stamp, Hash.of(2, "run"), sender, 2 * time);
+    return stamp.array();
   }
 }

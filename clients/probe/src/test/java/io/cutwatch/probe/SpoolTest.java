@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,24 @@ class SpoolTest {
       assertThat(shipment.reader.length()).isBetween(19_900L, 20_016L);
 
       assertResumes(shipment, 100_001);
+    }
+  }
+
+  @Test
+  void aGapEndsThoughTheApplicationsLoggingThrows() throws Exception {
+    Logger logger = Logger.getLogger("io.cutwatch.probe");
+    logger.setFilter(
+        record -> {
+          throw new NoClassDefFoundError("a logging library");
+        });
+    try (Probe probe = Shipment.probe(root, "a", DIRECT).spoolLimit(20_000).open();
+        Shipment shipment = new Shipment(root, "a")) {
+      toggle(probe, 50_000);
+      probe.flag("leader").set(true);
+
+      assertResumes(shipment, 100_001);
+    } finally {
+      logger.setFilter(null);
     }
   }
 

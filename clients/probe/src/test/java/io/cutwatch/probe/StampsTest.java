@@ -132,7 +132,7 @@ class StampsTest {
     for (int i = 0; i < 50_000; i++) {
       byte[] noise = new byte[1 + random.nextInt(40)];
       random.nextBytes(noise);
-      noise[0] = (byte) random.nextInt(3);
+      noise[0] = (byte) random.nextInt(7);
       channel.accept(noise);
     }
     receiver.probe().acceptText("not base64!");
@@ -146,10 +146,9 @@ class StampsTest {
 
   @ParameterizedTest
   @EnumSource
-  void aStampOfAnotherRunOrKindOrFromOnesOwnFutureIsDamage(StampKind kind) {
+  void aStampOfAnotherKindOrFromOnesOwnFutureIsDamage(StampKind kind) {
     StampKind other = kind == StampKind.DIRECT ? StampKind.VECTOR : StampKind.DIRECT;
-    for (ScriptedProbe sender :
-        List.of(ScriptedProbe.open("other", "p", 0xa, kind), open(0xa, other), open(0xb, kind))) {
+    for (ScriptedProbe sender : List.of(open(0xa, other), open(0xb, kind))) {
       ScriptedProbe receiver = open(0xb, kind);
       receiver.probe().accept(stampAfterEvent(sender));
       assertThat(DecodedHistory.of(receiver).records).containsExactly("open p", "damage");
@@ -301,8 +300,10 @@ class StampsTest {
     return probe.probe().stamp();
   }
 
-  private static int directTime(byte[] stamp) {
-    return ByteBuffer.wrap(stamp).order(ByteOrder.LITTLE_ENDIAN).getInt(6) / 2;
+  private static long directTime(byte[] stamp) {
+    int clockBits = 13 + 8 * (stamp[11] >> 5 & 3);
+    long field = ByteBuffer.wrap(stamp).order(ByteOrder.LITTLE_ENDIAN).getLong(6);
+    return (field & ((1L << clockBits) - 1)) / 2;
   }
 
   private static ScriptedProbe open(long id, StampKind kind) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.DirectoryLock;
+import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Credential;
@@ -49,6 +50,7 @@ public final class Shipper implements AutoCloseable {
     checkAddresses(config.stores(), config.credential());
     Path root = config.spoolRoot();
     DirectoryLock lock = lock(root);
+    new Spool(root).announceShipper();
     return new Shipper(
         config.host(),
         config.stores(),
@@ -138,7 +140,7 @@ public final class Shipper implements AutoCloseable {
   /** Keeps a second shipper away, since a spool must have one reader. */
   private static DirectoryLock lock(Path root) {
     try {
-      return DirectoryLock.tryTake(root, "shipper.lock")
+      return DirectoryLock.tryTake(root, Spool.SHIPPER_LOCK_FILE)
           .orElseThrow(() -> new BadInputException("the spool " + root + " already has a shipper"));
     } catch (IOException e) {
       throw new BadInputException("cannot use " + root + " as a spool: " + e);

@@ -1,10 +1,10 @@
 package io.cutwatch.benchmarks;
 
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.internal.DirectStamp;
 import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.HistoryFormat;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Random;
 
 /**
@@ -14,10 +14,8 @@ import java.util.Random;
 final class NewsStamps {
   static final int STAMP_BYTES = 16;
 
-  private static final int CHECKED_BYTES = 12;
   private static final long KEY = Hash.of(2, ScratchSpool.RUN);
 
-  private final ByteBuffer stamp = ByteBuffer.allocate(STAMP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final Random random = new Random(1);
   private final long[] peers;
   private final int inARow;
@@ -38,14 +36,13 @@ final class NewsStamps {
   /** Fills the whole of a buffer with new stamps. */
   void fill(ByteBuffer stamps) {
     stamps.clear();
+    long peer = 0;
     for (int made = 0; stamps.hasRemaining(); made++) {
       time += 1 + random.nextInt(100);
       if (made % inARow == 0) {
-        stamp.putLong(0, peers[random.nextInt(peers.length)]);
+        peer = peers[random.nextInt(peers.length)] & HistoryFormat.ID_MASK;
       }
-      stamp.putLong(HistoryFormat.ID_BYTES, 2 * time);
-      stamp.putInt(CHECKED_BYTES, (int) (Hash.of(KEY, stamp.array(), CHECKED_BYTES) >>> 32));
-      stamps.put(stamp.array());
+      DirectStamp.put(stamps, KEY, peer, 2 * time);
     }
   }
 }

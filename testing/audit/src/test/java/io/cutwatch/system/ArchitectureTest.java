@@ -97,10 +97,19 @@ class ArchitectureTest {
   }
 
   @Test
-  void theProbeOpensNoSocket() {
+  void theProbesOnlySocketIsTheLocalOneThatShowsItAlive() {
     noClasses()
         .that()
         .resideInAPackage(ROOT + "probe..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.net\\.(Inet|UR|http).*")
+        .check(MAIN);
+    noClasses()
+        .that()
+        .resideInAPackage(ROOT + "probe..")
+        .and()
+        .haveNameNotMatching(".*\\.LivenessSocket(\\$.*)?")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("java\\.(net\\..*|nio\\.channels\\..*(Socket|Datagram).*)")

@@ -13,21 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Direct stamps: a message carries its sender's history id and Lamport time. A send takes no lock.
  * Stamps need no channel state, so the probe is its own channel.
- *
- * <pre>
- * bytes 0-5    history id
- *       6-11   time * 2 + taint
- *       12-15  check: the high half of the run's hash of bytes 0-11        all little-endian
- * </pre>
  */
 final class DirectProbe extends RecordingProbe implements Channel {
-  private static final int STAMP_BYTES = 16;
-  private static final int CHECKED_BYTES = 12;
-  private static final int ID_BITS = 48;
+  private static final int STAMP_BYTES = DirectStamp.BYTES;
   private static final long LOW_HALF = 0xffff_ffffL;
   private static final long CLOCK_LOST = -1;
   private static final int NO_SLOT = -1;
 
+  private final RunKeys keys;
   private final long key;
   private long[] peers = HeardTable.empty();
   private int peerMask = HeardTable.mask(peers);
@@ -55,10 +48,12 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   DirectProbe(String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     super(id, sink, state, wallMicros);
-    key = Hash.of(Stamps.DIRECT_SEED, run);
-    lastSent = check(id, 0); // Both start as this history's stamp at time 0, which tells nothing.
-    heardFirst = id;
-    heardSecond = lastSent;
+    keys = RunKeys.of(run);
+    key = keys.direct();
+    long field = DirectStamp.field(key, 0); // This history's stamp at time 0 tells nothing.
+    heardFirst = DirectStamp.firstWord(id, field);
+    lastSent = DirectStamp.check(key, heardFirst, field);
+    heardSecond = DirectStamp.secondWord(field, lastSent);
   }
 
   @Override
@@ -86,11 +81,11 @@ final class DirectProbe extends RecordingProbe implements Channel {
       refuse(now, into);
       return;
     }
-    long first = id | (now << ID_BITS);
-    long rest = now >>> (Long.SIZE - ID_BITS);
+    long field = DirectStamp.field(key, now);
+    long first = DirectStamp.firstWord(id, field);
     long checked = lastSent;
     if ((checked & LOW_HALF) != now) {
-      checked = check(first, rest);
+      checked = DirectStamp.check(key, first, field);
       if (now <= LOW_HALF) {
         lastSent = checked | now;
       }
@@ -98,7 +93,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
     int at = into.position();
     try {
       LittleEndian.putWord(into, at, first);
-      LittleEndian.putWord(into, at + Long.BYTES, rest | (checked & ~LOW_HALF));
+      LittleEndian.putWord(into, at + Long.BYTES, DirectStamp.secondWord(field, checked));
       into.position(at + STAMP_BYTES);
     } catch (ReadOnlyBufferException noRoom) {
       refuse(now, into);
@@ -110,7 +105,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
     if (stamp != null && stamp.length == STAMP_BYTES) {
       acceptWords(LittleEndian.word(stamp, 0), LittleEndian.word(stamp, Long.BYTES));
     } else {
-      acceptOtherLength(stamp == null ? 0 : stamp.length);
+      acceptOtherLength(stamp);
     }
   }
 
@@ -123,8 +118,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
       from.position(at + STAMP_BYTES);
       acceptWords(LittleEndian.word(from, at), LittleEndian.word(from, at + Long.BYTES));
     } else {
-      acceptOtherLength(from.remaining());
-      from.position(from.limit());
+      acceptOtherLength(from);
     }
   }
 
@@ -146,8 +140,21 @@ final class DirectProbe extends RecordingProbe implements Channel {
     }
   }
 
-  private void acceptOtherLength(int length) {
-    if (length == 0) {
+  private void acceptOtherLength(ByteBuffer from) {
+    if (!from.hasRemaining()) {
+      acceptUnstamped();
+    } else if (from.remaining() > VectorCodec.MAX_STAMP_BYTES) {
+      from.position(from.limit());
+      acceptUnreadable();
+    } else {
+      byte[] stamp = new byte[from.remaining()];
+      from.get(stamp);
+      acceptOtherLength(stamp);
+    }
+  }
+
+  private void acceptOtherLength(byte @Nullable [] stamp) {
+    if (stamp == null || stamp.length == 0 || keys.isOfAnotherRun(stamp, stamp.length)) {
       acceptUnstamped();
     } else {
       acceptUnreadable();
@@ -167,10 +174,13 @@ final class DirectProbe extends RecordingProbe implements Channel {
   }
 
   private void hear(long first, long second) {
-    long rest = second & LOW_HALF;
-    long sent = (first >>> ID_BITS) | (rest << (Long.SIZE - ID_BITS));
-    if (second != (rest | check(first, rest)) || sent >= 2 * Stamps.TIME_LIMIT) {
-      acceptUnreadable();
+    long sent = DirectStamp.clock(key, first, second);
+    if (sent < 0) {
+      if (sent == DirectStamp.OTHER_RUN) {
+        acceptUnstamped();
+      } else {
+        acceptUnreadable();
+      }
       return;
     }
     lock.lock();
@@ -228,10 +238,5 @@ final class DirectProbe extends RecordingProbe implements Channel {
     peers = HeardTable.with(peers, peerCount++, sender, number);
     peerMask = HeardTable.mask(peers);
     return HeardTable.slotOf(peers, sender);
-  }
-
-  /** {@link Hash#of} over the two words, with the result left in the high half. */
-  private long check(long first, long rest) {
-    return Hash.mix(Hash.mix((key + CHECKED_BYTES) ^ first) ^ rest) & ~LOW_HALF;
   }
 }

@@ -7,11 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What both kinds of stamp share. */
 final class Stamps {
-  /** The keys of the two kinds are hashes of the run's name from these seeds. */
-  static final long VECTOR_SEED = 1;
-
-  static final long DIRECT_SEED = 2;
-
   /** No real clock gets this far, and the margin keeps a direct stamp's 47 bits from wrapping. */
   static final long TIME_LIMIT = 1L << 46;
 

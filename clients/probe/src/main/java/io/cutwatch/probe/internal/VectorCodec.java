@@ -10,25 +10,35 @@ import org.jspecify.annotations.Nullable;
  * written as its age: how far it is behind the greatest. Not thread-safe.
  *
  * <pre>
- * form         one byte: WHOLE or DIFFERENCE, plus TAINTED
+ * form         one byte: WHOLE or DIFFERENCE, plus SHOWS_KEY and TAINTED
+ * key          eight bytes, if SHOWS_KEY: in a whole stamp and in a channel's first difference
  * latest       varint; left out if there are no entries
  * entries      whole:       id, varint age
  *              difference:  varint indexes skipped, id if the index is new to the channel, varint age
  * check        four bytes: the high half of the hash of the above
  * </pre>
  *
- * A difference's hash is seeded with the channel's previous hash, so it reads only in its turn.
+ * The hash is seeded with the sender's key, which is shown so that another run can check it too. A
+ * difference's seed also has the channel's previous hash, so it reads only in its turn.
  */
 final class VectorCodec {
   static final int MAX_STAMP_BYTES = maxBytes(PeerTable.CAPACITY);
 
   private static final int WHOLE = 1;
   private static final int DIFFERENCE = 2;
+  private static final int SHOWS_KEY = 4;
   private static final int TAINTED = 0x80;
   private static final int CHECK_BYTES = 4;
   private static final int MAX_TIME_BYTES = 7;
   private static final int MAX_INDEX_BYTES = 2;
   private static final long MALFORMED = -1;
+
+  /** What {@link #verify} finds a stamp to be. */
+  enum Origin {
+    THIS_RUN,
+    OTHER_RUN,
+    DAMAGE
+  }
 
   /** What one end of a connection remembers of the stamps that it has sent and accepted. */
   static final class Link {
@@ -36,12 +46,17 @@ final class VectorCodec {
     private long sentVersion;
     private int sentEntries;
     private long acceptedHash;
+
+    /** The other end's key XOR this run's: 0 unless the other end is in another run. */
+    private long keyDifference;
+
     private int acceptedEntries;
 
     /** This clock's index for each of the other end's. */
     private char[] localIndexes = new char[0];
   }
 
+  private final RunKeys keys;
   private final long key;
   private final VectorClock clock;
   private final Encoder out = new Encoder();
@@ -51,22 +66,37 @@ final class VectorCodec {
   private int end;
 
   VectorCodec(String run, VectorClock clock) {
-    this.key = Hash.of(Stamps.VECTOR_SEED, run);
+    this.keys = RunKeys.of(run);
+    this.key = keys.vector();
     this.clock = clock;
   }
 
   static int maxBytes(int entries) {
     int entryBytes = MAX_INDEX_BYTES + ID_BYTES + MAX_TIME_BYTES;
-    return 1 + MAX_TIME_BYTES + entries * entryBytes + CHECK_BYTES;
+    return 1 + Long.BYTES + MAX_TIME_BYTES + entries * entryBytes + CHECK_BYTES;
   }
 
   static boolean isTainted(byte[] stamp) {
     return (stamp[0] & TAINTED) != 0;
   }
 
+  static boolean isWholeOfAnotherRun(long key, byte[] stamp, int length) {
+    if (length <= Long.BYTES + CHECK_BYTES || (stamp[0] & 0xff & ~TAINTED) != (WHOLE | SHOWS_KEY)) {
+      return false;
+    }
+    long senderKey = LittleEndian.word(stamp, 1);
+    int end = length - CHECK_BYTES;
+    return senderKey != key && hasCheck(stamp, end, Hash.of(senderKey, stamp, end));
+  }
+
   /** Encodes the clock; with a link, its difference. Call {@link #sent} if the result is used. */
   Encoder encode(@Nullable Link link, boolean tainted) {
-    out.clear().littleEndian((link == null ? WHOLE : DIFFERENCE) | (tainted ? TAINTED : 0), 1);
+    int form = (link == null ? WHOLE : DIFFERENCE) | (tainted ? TAINTED : 0);
+    if (link == null || link.sentHash == 0) {
+      out.clear().littleEndian(form | SHOWS_KEY, 1).littleEndian(key, Long.BYTES);
+    } else {
+      out.clear().littleEndian(form, 1);
+    }
     if (link == null) {
       encodeWhole();
     } else if (link.sentVersion != clock.version()) {
@@ -85,26 +115,30 @@ final class VectorCodec {
   }
 
   /** Checks a stamp and, if it is sound, makes it the one that {@link #merge} reads. */
-  boolean verify(byte[] stamp, int length, @Nullable Link link) {
-    if (length <= CHECK_BYTES) {
-      return false;
-    }
-    int form = stamp[0] & 0xff & ~TAINTED;
+  Origin verify(byte[] stamp, int length, @Nullable Link link) {
+    int form = stamp[0] & 0xff & ~(TAINTED | SHOWS_KEY);
+    boolean showsKey = (stamp[0] & SHOWS_KEY) != 0;
     Link chain = form == DIFFERENCE ? link : null;
-    if (form != WHOLE && chain == null) {
-      return false;
-    }
     in = stamp;
-    at = 1;
+    at = showsKey ? 1 + Long.BYTES : 1;
     end = length - CHECK_BYTES;
-    long hash = Hash.of(chain == null ? key : key ^ chain.acceptedHash, stamp, end);
-    if (hash >>> 32 != LittleEndian.number(stamp, end, CHECK_BYTES)) {
-      return false;
+    if (at <= end && (form == WHOLE || chain != null)) {
+      long knownKey = chain == null ? key : key ^ chain.keyDifference;
+      long senderKey = showsKey ? LittleEndian.word(stamp, 1) : knownKey;
+      long hash = Hash.of(chain == null ? senderKey : senderKey ^ chain.acceptedHash, stamp, end);
+      if (hasCheck(stamp, end, hash)) {
+        if (chain != null) {
+          chain.acceptedHash = hash;
+          chain.keyDifference = senderKey ^ key;
+        }
+        return senderKey == key ? Origin.THIS_RUN : Origin.OTHER_RUN;
+      }
     }
-    if (chain != null) {
-      chain.acceptedHash = hash;
-    }
-    return true;
+    return keys.isOfAnotherRun(stamp, length) ? Origin.OTHER_RUN : Origin.DAMAGE;
+  }
+
+  private static boolean hasCheck(byte[] stamp, int end, long hash) {
+    return hash >>> 32 == LittleEndian.number(stamp, end, CHECK_BYTES);
   }
 
   /** Merges the verified stamp into the clock. Returns false if only a part of it could be. */

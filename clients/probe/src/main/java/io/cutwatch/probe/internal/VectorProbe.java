@@ -4,6 +4,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 
 import io.cutwatch.probe.Channel;
 import io.cutwatch.probe.internal.VectorCodec.Link;
+import io.cutwatch.probe.internal.VectorCodec.Origin;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
@@ -149,10 +150,17 @@ final class VectorProbe extends RecordingProbe {
   }
 
   private void hear(@Nullable Link link, byte[] stamp, int length) {
+    Origin origin = codec.verify(stamp, length, link);
+    if (origin == Origin.OTHER_RUN) {
+      if (!closed) {
+        writer.unstamped(1);
+      }
+      return;
+    }
     if (!canHear()) {
       return;
     }
-    boolean verified = codec.verify(stamp, length, link);
+    boolean verified = origin == Origin.THIS_RUN;
     if (verified && VectorCodec.isTainted(stamp) && !writer.tainted) {
       writer.taint();
     }

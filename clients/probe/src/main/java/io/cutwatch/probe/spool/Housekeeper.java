@@ -1,5 +1,6 @@
 package io.cutwatch.probe.spool;
 
+import io.cutwatch.probe.internal.Warnings;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -12,6 +13,10 @@ final class Housekeeper {
   private static final long RETRY_NANOS = 50_000_000;
 
   private static final Set<SpoolSink> SINKS = ConcurrentHashMap.newKeySet();
+
+  /** The sinks whose last turn threw, each of which has been reported once. */
+  private static final Set<SpoolSink> FAILING = ConcurrentHashMap.newKeySet();
+
   private static final Thread THREAD = new Thread(Housekeeper::run, "cutwatch-spool");
 
   static {
@@ -27,6 +32,7 @@ final class Housekeeper {
 
   static void dismiss(SpoolSink sink) {
     SINKS.remove(sink);
+    FAILING.remove(sink);
   }
 
   static void wake() {
@@ -35,9 +41,11 @@ final class Housekeeper {
 
   private static void run() {
     while (true) {
-      boolean retry = false;
-      for (SpoolSink sink : SINKS) {
-        retry |= sink.tend();
+      boolean retry;
+      try {
+        retry = tendAll();
+      } catch (RuntimeException | Error cannotReport) {
+        retry = true; // The heap is full, or the application's logging throws.
       }
       Thread.interrupted(); // Frameworks interrupt stray threads, after which parking would spin.
       if (retry) {
@@ -46,5 +54,21 @@ final class Housekeeper {
         LockSupport.park();
       }
     }
+  }
+
+  private static boolean tendAll() {
+    boolean retry = false;
+    for (SpoolSink sink : SINKS) {
+      try {
+        retry |= sink.tend();
+        FAILING.remove(sink);
+      } catch (RuntimeException | Error e) {
+        retry = true;
+        if (FAILING.add(sink)) {
+          Warnings.warn("cannot look after the spool of " + sink.process() + " just now: " + e);
+        }
+      }
+    }
+    return retry;
   }
 }

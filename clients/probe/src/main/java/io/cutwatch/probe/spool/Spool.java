@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.Texts;
+import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +20,11 @@ import java.util.Map;
  * holds one directory for each run. Names appear in paths only as hashes.
  */
 public final class Spool {
+  /** The file in the root that its one shipper keeps locked. */
+  public static final String SHIPPER_LOCK_FILE = "shipper.lock";
+
+  static final String SHIPPER_IDENTITY_FILE = "shipper.owner";
+
   private static final String RUN_SUFFIX = ".run";
   private static final String NAME_FILE = "name";
 
@@ -36,9 +42,25 @@ public final class Spool {
   /** The default root under these environment variables. */
   public static Path defaultRoot(Map<String, String> environment) {
     String configured = environment.getOrDefault(ProbeBuilder.SPOOL_VARIABLE, "");
-    return configured.isEmpty()
-        ? Path.of(System.getProperty("user.home"), ".cutwatch", "spool")
-        : Path.of(configured);
+    if (!configured.isEmpty()) {
+      return Path.of(configured);
+    }
+    // HOME comes first, as in a shell and in Python. The JVM's property ignores it.
+    String home = environment.getOrDefault("HOME", "");
+    return Path.of(home.isEmpty() ? System.getProperty("user.home") : home, ".cutwatch", "spool");
+  }
+
+  /** Tells probes which process ships this spool. The caller holds {@link #SHIPPER_LOCK_FILE}. */
+  public void announceShipper() {
+    try {
+      ProcessIdentity shipper = ProcessIdentity.current();
+      if (shipper != null) {
+        shipper.writeTo(root.resolve(SHIPPER_IDENTITY_FILE));
+      }
+    } catch (IOException e) {
+      // A shipper must start on a full disk, and probes manage without knowing it.
+      Warnings.warn("cannot name the shipper in " + root + ": " + e);
+    }
   }
 
   /** The runs that have a directory here. */

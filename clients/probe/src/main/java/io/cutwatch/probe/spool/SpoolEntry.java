@@ -56,6 +56,7 @@ public record SpoolEntry(String run, long id, Path file) {
   /** Removes the history's files. A process that restarts afterwards cannot inherit its clock. */
   public void delete() throws IOException {
     Files.deleteIfExists(file);
+    Files.deleteIfExists(socketFile());
     for (Path rest : PrivateFiles.list(directory(), file.getFileName() + ".", "")) {
       Files.deleteIfExists(rest);
     }
@@ -63,6 +64,15 @@ public record SpoolEntry(String run, long id, Path file) {
 
   Path lockFile() {
     return file.resolveSibling(file.getFileName() + ".lock");
+  }
+
+  Path ownerFile() {
+    return file.resolveSibling(file.getFileName() + ".owner");
+  }
+
+  /** Its name is short, as a socket's whole path must be. */
+  Path socketFile() {
+    return file.resolveSibling(HexFormat.of().toHexDigits(id, ID_DIGITS) + ".sock");
   }
 
   Path overflowFile(long number) {

@@ -158,8 +158,13 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     // Waiting for half the space keeps a struggling shipper from causing a stream of short gaps.
     if (length() - released() <= limitBytes / 2 && (hasHalfTheSlots() || spill())) {
       resume.set(null);
-      if (!resumer.getAsBoolean()) {
-        resume.set(resumer);
+      boolean resumed = false;
+      try {
+        resumed = resumer.getAsBoolean();
+      } finally {
+        if (!resumed) {
+          resume.set(resumer);
+        }
       }
     }
     return resume.get() != null;

@@ -1,6 +1,7 @@
 package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.internal.Warnings;
+import io.cutwatch.probe.spool.Ownership.Owner;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * predecessor.
  *
  * <p>POSIX locks belong to the process, and closing any descriptor of the file drops them all. So
- * the handles of a JVM share one channel, which closes with the last of them.
+ * the handles of a JVM share one channel, which closes with the last of them. The application may
+ * still open the file, so a free lock counts only if the history's {@link Ownership} is free too.
  */
 final class WriterLock implements AutoCloseable {
   private static final int TURN_BYTE = 0;
@@ -40,12 +42,14 @@ final class WriterLock implements AutoCloseable {
 
   private final Path path;
   private final SharedChannel shared;
+  private final Ownership ownership;
   private @Nullable FileLock turn;
   private @Nullable FileLock alive;
   private boolean closed;
 
   WriterLock(SpoolEntry entry) throws IOException {
     path = entry.lockFile();
+    ownership = new Ownership(entry);
     synchronized (OPEN) {
       SharedChannel existing = OPEN.get(path);
       if (existing == null) {
@@ -63,25 +67,49 @@ final class WriterLock implements AutoCloseable {
   boolean tryTakeTurn() throws IOException {
     synchronized (OPEN) {
       if (turn == null) {
-        turn = tryLock(TURN_BYTE, false);
+        FileLock taken = tryLock(TURN_BYTE, false);
+        try {
+          if (taken != null && ownership.owner() == Owner.NONE) {
+            ownership.erase();
+            turn = taken;
+          }
+        } finally {
+          if (turn == null) {
+            release(taken);
+          }
+        }
       }
       return turn != null;
     }
   }
 
-  /** Fails only for the instant in which another process asks {@link #isProbeAlive}. */
+  /** Follows {@link #tryTakeTurn}. Fails only while another process tests or takes a lock. */
   boolean tryShowAlive() throws IOException {
     synchronized (OPEN) {
       alive = tryLock(ALIVE_BYTE, false);
-      return alive != null;
+      if (alive == null) {
+        return false;
+      }
+      ownership.claim();
+      // Another thread may have dropped the turn before the claim could be seen, so take it again.
+      release(turn);
+      turn = tryLock(TURN_BYTE, false);
+      if (turn != null && ownership.isIntact()) {
+        return true;
+      }
+      unlock();
+      return false;
     }
   }
 
   boolean isProbeAlive() throws IOException {
     synchronized (OPEN) {
       try (FileLock test = tryLock(ALIVE_BYTE, true)) {
-        return test == null;
+        if (test == null) {
+          return true;
+        }
       }
+      return ownership.owner() == Owner.ALIVE;
     }
   }
 
@@ -92,17 +120,32 @@ final class WriterLock implements AutoCloseable {
         return;
       }
       closed = true;
+      boolean last = --shared.handles == 0;
+      if (last) {
+        OPEN.remove(path);
+      }
       try {
-        if (--shared.handles == 0) {
-          OPEN.remove(path);
-          shared.channel.close();
-        } else {
-          release(alive);
-          release(turn);
+        try {
+          unlock();
+        } finally {
+          if (last) {
+            shared.channel.close();
+          }
         }
       } catch (IOException e) {
         Warnings.warn("cannot unlock " + path + ": " + e);
       }
+    }
+  }
+
+  private void unlock() throws IOException {
+    try {
+      ownership.release();
+    } finally {
+      release(alive);
+      release(turn);
+      alive = null;
+      turn = null;
     }
   }
 

@@ -1,0 +1,113 @@
+package io.cutwatch.probe.spool;
+
+import io.cutwatch.probe.internal.Warnings;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Java probe's claim on its history. Unlike a POSIX lock, it survives the application's opening
+ * and closing of the spool's files. The owner file names the process. Where the shipper may be
+ * unable to see that process, a {@link LivenessSocket} stands for it. There is not always one,
+ * because some archivers fail on a socket. See journal/liveness.md.
+ */
+final class Ownership {
+  enum Owner {
+    /** There is none, or it has died. */
+    NONE,
+
+    ALIVE,
+
+    /** Only the running shipper can see it, and will erase its claim once it has died. */
+    HIDDEN
+  }
+
+  private final Path ownerFile;
+  private final Path socketFile;
+  private final Path root;
+  private @Nullable ProcessIdentity claimant;
+  private @Nullable LivenessSocket socket;
+
+  Ownership(SpoolEntry entry) {
+    ownerFile = entry.ownerFile();
+    socketFile = entry.socketFile();
+    root = entry.file().resolveSibling("..");
+  }
+
+  Owner owner() throws IOException {
+    ProcessIdentity owner = ProcessIdentity.readFrom(ownerFile);
+    if (owner == null) {
+      return Owner.NONE;
+    }
+    if (owner.isVisible()) {
+      return owner.isAlive() ? Owner.ALIVE : Owner.NONE;
+    }
+    if (Files.exists(socketFile)) {
+      return LivenessSocket.isListening(socketFile) ? Owner.ALIVE : Owner.NONE;
+    }
+    ProcessIdentity shipper = shipper();
+    boolean watched = shipper != null && shipper.view().equals(owner.view()) && isShipperRunning();
+    return watched ? Owner.HIDDEN : Owner.NONE;
+  }
+
+  /** The caller has the turn to write, and has {@link #erase}d any earlier claim. */
+  void claim() {
+    try {
+      ProcessIdentity self = ProcessIdentity.current();
+      if (self != null) {
+        self.writeTo(ownerFile);
+        claimant = self;
+        ProcessIdentity shipper = shipper();
+        if (shipper == null || !shipper.isVisible() || !shipper.isAlive()) {
+          socket = LivenessSocket.listen(socketFile);
+        }
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      // A history must go on when the disk is full, or sockets are forbidden.
+      Warnings.warn("this process must not open its spool's files, for lack of a claim: " + e);
+    }
+  }
+
+  /** Whether no other process has written over this claim. */
+  boolean isIntact() throws IOException {
+    return claimant == null || claimant.equals(ProcessIdentity.readFrom(ownerFile));
+  }
+
+  /** Gives up this claim, if one was made. */
+  void release() throws IOException {
+    try {
+      if (claimant != null && isIntact()) {
+        erase();
+      }
+    } finally {
+      claimant = null;
+      if (socket != null) {
+        socket.close();
+        socket = null;
+      }
+    }
+  }
+
+  /** Removes a claim whose owner writes no more. */
+  void erase() throws IOException {
+    Files.deleteIfExists(socketFile);
+    ProcessIdentity.erase(ownerFile);
+  }
+
+  private @Nullable ProcessIdentity shipper() throws IOException {
+    return ProcessIdentity.readFrom(root.resolve(Spool.SHIPPER_IDENTITY_FILE));
+  }
+
+  /** Only for a shipper in another container: closing the file would unlock one in this process. */
+  private boolean isShipperRunning() throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(Spool.SHIPPER_LOCK_FILE))) {
+      return channel.tryLock(0, 1, true) == null;
+    } catch (NoSuchFileException | OverlappingFileLockException noneElsewhere) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.cutwatch.probe.spool;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process as one mount of /proc shows it. Each container has its own mount, and its own pids.
+ * Files are read as streams, since a caller's interrupt would fail a channel.
+ *
+ * @param view the mount's device number
+ * @param started in clock ticks since the boot, which tells the users of one pid apart
+ */
+record ProcessIdentity(String view, String pid, String started) {
+  private static final Path PROC = Path.of("/proc");
+
+  // Fields of /proc/PID/stat, counted from the one after the command's name.
+  private static final int STATE = 0;
+  private static final int THREADS = 17;
+  private static final int STARTED = 19;
+
+  /** Null on a system without /proc. */
+  static @Nullable ProcessIdentity current() throws IOException {
+    Path self = PROC.resolve("self");
+    if (!Files.exists(self)) {
+      return null;
+    }
+    String pid = Files.readSymbolicLink(self).toString();
+    return new ProcessIdentity(currentView(), pid, status(pid)[STARTED]);
+  }
+
+  /** Null if the file is missing or names no process. */
+  static @Nullable ProcessIdentity readFrom(Path file) throws IOException {
+    if (file.toFile().length() == 0) {
+      return null;
+    }
+    String line = read(file);
+    String[] words = line.strip().split(" ", -1);
+    return line.matches("[0-9]+ [0-9]+ [0-9]+\n")
+        ? new ProcessIdentity(words[0], words[1], words[2])
+        : null;
+  }
+
+  static void erase(Path file) throws IOException {
+    if (file.toFile().length() > 0) {
+      new FileOutputStream(file.toFile()).close();
+    }
+  }
+
+  void writeTo(Path file) throws IOException {
+    PrivateFiles.create(file);
+    try (OutputStream out = new FileOutputStream(file.toFile())) {
+      out.write(String.join(" ", view, pid, started).concat("\n").getBytes(ISO_8859_1));
+    }
+  }
+
+  /** Whether this process's /proc is the one in which the pid has its meaning. */
+  boolean isVisible() throws IOException {
+    return Files.exists(PROC) && view.equals(currentView());
+  }
+
+  /** Whether a visible process is running or paused. */
+  boolean isAlive() throws IOException {
+    try {
+      String[] status = status(pid);
+      boolean exited = "ZX".contains(status[STATE]) && Integer.parseInt(status[THREADS]) <= 1;
+      return status[STARTED].equals(started) && !exited;
+    } catch (IOException unreadable) {
+      if (Files.exists(PROC.resolve(pid))) {
+        throw unreadable;
+      }
+      return false;
+    }
+  }
+
+  private static String currentView() throws IOException {
+    return Files.getAttribute(PROC, "unix:dev").toString();
+  }
+
+  private static String[] status(String pid) throws IOException {
+    String line = read(PROC.resolve(pid).resolve("stat"));
+    return line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
+  }
+
+  private static String read(Path file) throws IOException {
+    try (InputStream in = new FileInputStream(file.toFile())) {
+      return new String(in.readAllBytes(), ISO_8859_1);
+    }
+  }
+}

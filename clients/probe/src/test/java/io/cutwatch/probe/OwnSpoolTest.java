@@ -1,0 +1,153 @@
+package io.cutwatch.probe;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolReader.State;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Applications that read every file of their own spool, which drops a process's POSIX locks. */
+class OwnSpoolTest {
+  enum Language {
+    JAVA,
+    PYTHON
+  }
+
+  private static final String PYTHON_READER =
+      """
+      import cutwatch, os, pathlib, sys
+      probe = cutwatch.open_probe("a")
+      for path in pathlib.Path(os.environ["CUTWATCH_SPOOL"]).rglob("*"):
+          if path.is_file():
+              path.read_bytes()
+      print("ready", flush=True)
+      sys.stdin.read()
+      """;
+
+  static final class JavaReader {
+    private JavaReader() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Probe.open("a");
+      try (Stream<Path> files = Files.walk(Spool.defaultRoot())) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.readAllBytes(file);
+        }
+      }
+      System.out.println("ready");
+      System.exit(System.in.read()); // Until the test ends, however it does.
+    }
+  }
+
+  private final List<Process> children = new ArrayList<>();
+  private Path root;
+
+  @BeforeEach
+  void useAPathTooLongForASocket(@TempDir Path directory) throws IOException {
+    root = Files.createDirectory(directory.resolve("deep".repeat(30)));
+  }
+
+  @AfterEach
+  void killAll() throws InterruptedException {
+    for (Process child : children) {
+      child.destroyForcibly().waitFor();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "JAVA,JAVA,false",
+    "JAVA,JAVA,true",
+    "JAVA,PYTHON,false",
+    "JAVA,PYTHON,true",
+    "PYTHON,JAVA,false",
+    "PYTHON,PYTHON,false"
+  })
+  void aHistoryIsNeitherSealedNorTakenUntilItsProcessDies(
+      Language first, Language namesake, boolean otherContainer) throws Exception {
+    Process reader = start(first);
+    try (Shipment shipment = new Shipment(root, "a")) {
+      if (otherContainer) {
+        moveToAnotherContainer(Path.of(shipment.entry.file() + ".owner"));
+      }
+      for (int look = 0; look < 5; look++) { // More than fill a socket's backlog.
+        assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
+        assertThat(shipment.reader.seal(0)).isFalse();
+      }
+      start(namesake);
+      assertThat(Shipment.histories(root)).hasSize(2);
+
+      reader.destroyForcibly().waitFor();
+      assertThat(shipment.reader.state()).isEqualTo(State.DEAD);
+      start(namesake);
+      assertThat(shipment.shipAll().count("restart")).isOne();
+    }
+  }
+
+  @Test
+  void aShipperThatSeesTheProcessLeavesTheSpoolWithPlainFilesOnly() throws IOException {
+    new Spool(root).announceShipper();
+    start(Language.JAVA);
+
+    try (Stream<Path> all = Files.walk(root)) {
+      assertThat(all).allMatch(path -> Files.isRegularFile(path) || Files.isDirectory(path));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSuccessorThatCannotSeeTheProcessWaitsForTheShipperThatCan(Language successor)
+      throws Exception {
+    new Spool(root).announceShipper();
+    start(Language.JAVA);
+    try (Shipment shipment = new Shipment(root, "a");
+        FileChannel shipper =
+            FileChannel.open(root.resolve(Spool.SHIPPER_LOCK_FILE), CREATE, WRITE)) {
+      shipper.lock();
+      moveToAnotherContainer(Path.of(shipment.entry.file() + ".owner"));
+      moveToAnotherContainer(root.resolve("shipper.owner"));
+      start(successor);
+
+      assertThat(shipment.shipAll().count("restart")).isZero();
+      assertThat(Shipment.histories(root)).hasSize(2);
+    }
+  }
+
+  /** Makes the file name a mount of /proc that no process here has. */
+  private static void moveToAnotherContainer(Path owner) throws IOException {
+    Files.writeString(owner, Files.readString(owner).replaceFirst("[0-9]+", "0"));
+  }
+
+  private Process start(Language language) throws IOException {
+    assumeTrue(language == Language.JAVA || PythonProbeTest.isPythonInstalled());
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    ProcessBuilder command =
+        language == Language.JAVA
+            ? new ProcessBuilder(java, "-cp", classes, JavaReader.class.getName())
+            : new ProcessBuilder("python3", "-c", PYTHON_READER)
+                .directory(PythonProbeTest.CLIENT.toFile());
+    command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);
+    command.environment().put(ProbeBuilder.SPOOL_VARIABLE, root.toString());
+    Process child = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    children.add(child);
+    assertThat(child.inputReader().readLine()).isEqualTo("ready");
+    return child;
+  }
+}

@@ -1,0 +1,93 @@
+"""Reads a Java probe's claim on a history, which holds even if its application dropped the locks."""
+
+import fcntl
+import os
+import re
+import socket
+from enum import Enum, auto
+from pathlib import Path
+from typing import NamedTuple
+
+# Fields of /proc/PID/stat, counted from the one after the command's name.
+_STATE, _THREADS, _STARTED = 0, 17, 19
+
+
+class Owner(Enum):
+    NONE = auto()
+    ALIVE = auto()
+    HIDDEN = auto()
+    """Only the running shipper can see it, and will erase its claim once it has died."""
+
+
+class _Process(NamedTuple):
+    view: int
+    pid: int
+    started: int
+
+
+class Ownership:
+    def __init__(self, spool_file: Path) -> None:
+        self._owner_file = Path(f"{spool_file}.owner")
+        self._socket_file = spool_file.with_name(f"{spool_file.stem[-12:]}.sock")
+        self._root = spool_file.parents[1]
+
+    def owner(self) -> Owner:
+        owner = _named_in(self._owner_file)
+        if owner is None:
+            return Owner.NONE
+        if owner.view == os.stat("/proc").st_dev:
+            return Owner.ALIVE if _is_alive(owner) else Owner.NONE
+        if self._socket_file.exists():
+            return Owner.ALIVE if _is_listening(self._socket_file) else Owner.NONE
+        shipper = _named_in(self._root / "shipper.owner")
+        watched = shipper and shipper.view == owner.view and _is_locked(self._root / "shipper.lock")
+        return Owner.HIDDEN if watched else Owner.NONE
+
+    def erase(self) -> None:
+        """Removes the claim of an owner that has died."""
+        self._socket_file.unlink(missing_ok=True)
+        if self._owner_file.exists():
+            os.truncate(self._owner_file, 0)
+
+
+def _named_in(path: Path) -> _Process | None:
+    try:
+        line = re.fullmatch(rb"([0-9]+) ([0-9]+) ([0-9]+)\n", path.read_bytes())
+    except FileNotFoundError:
+        return None
+    return _Process(*map(int, line.groups())) if line else None
+
+
+def _is_alive(process: _Process) -> bool:
+    try:
+        status = Path(f"/proc/{process.pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    exited = status[_STATE] in b"ZX" and int(status[_THREADS]) <= 1
+    return int(status[_STARTED]) == process.started and not exited
+
+
+def _is_listening(path: Path) -> bool:
+    directory = os.open(path.parent, os.O_RDONLY)  # A socket's address is too short for a deep path.
+    try:
+        with socket.socket(socket.AF_UNIX) as caller:
+            caller.setblocking(False)
+            caller.connect(f"/proc/self/fd/{directory}/{path.name}")
+        return True
+    except BlockingIOError:  # Its backlog is full.
+        return True
+    except (ConnectionRefusedError, FileNotFoundError):
+        return False
+    finally:
+        os.close(directory)
+
+
+def _is_locked(path: Path) -> bool:
+    try:
+        with path.open("rb") as file:
+            fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB, 1)
+        return False
+    except FileNotFoundError:
+        return False
+    except (BlockingIOError, PermissionError):
+        return True
