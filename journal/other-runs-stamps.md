@@ -33,3 +33,14 @@ check, as before, so damage passes once in 2^32.
 A vector stamp has no fixed size, so it carries the whole key: eight bytes on a whole stamp, and once on a channel.
 
 No design was found that older receivers can read too: they compare all 32 bits with a keyed hash, and ignore no other bit.
+
+## Cost
+
+`DirectBenchmark`, four forks of each version in turn, on a saturated machine. Each figure is a fork's best 30 ms, in ns a call.
+
+| call | before | after |
+| --- | --- | --- |
+| receive | 21.4, 23.9, 20.2, 26.3 | 20.0, 22.2, 22.0, 20.9 |
+| send | 3.5, 3.7, 3.6, 3.6 | 4.7, 4.7, 4.8, 4.8 |
+
+A send works out the tag's size each time. Doing that once for each change of the clock would move the cost to receives.
