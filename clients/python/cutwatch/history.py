@@ -9,6 +9,7 @@ from . import encoding
 
 VERSION = 1
 MARK_CLOSED = 1
+MARK_SEALED = 2
 
 
 class Record(IntEnum):
@@ -126,8 +127,11 @@ class Writer:
             self._unstamped = 0
             self.sink.commit(record, self.state)
 
-    def mark_closed(self) -> None:
-        if record := self._timed(Record.MARK.head(MARK_CLOSED)):
+    def mark_ended(self, dead_by: int | None) -> None:
+        """Closes the history or, given when its process was found dead, seals it."""
+        now = self.state.wall + self._elapsed()
+        argument = MARK_CLOSED if dead_by is None else MARK_SEALED + 4 * max(0, dead_by - now)
+        if record := self._timed(Record.MARK.head(argument)):
             self.state.ended = True
             self.sink.commit(record, self.state)
 

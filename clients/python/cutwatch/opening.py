@@ -61,6 +61,8 @@ def _home() -> Path:
 def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit: int, inherit: bool) -> Recorder | None:
     if _has_finished(directory, run):
         return None
+    if inherit:
+        _seal_dead_namesakes(directory, run, process, direct, limit)
     path, history, lock = _claim_history(directory, process, direct, inherit)
     try:
         if not path.exists():
@@ -70,11 +72,8 @@ def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit:
             lock.close()
             return None
         file = spool_file.SpoolFile(path, lock, limit)
-        writer = Writer(file, file.roll_back(), lambda: time.time_ns() // 1000)
-        if direct:
-            recorder = Recorder(writer, DirectClock(run, history, writer))
-        else:
-            recorder = Recorder(writer, VectorClock(run, history, writer, file.entries()))
+        writer = Writer(file, file.roll_back(), _wall_micros)
+        recorder = _recorder(run, history, direct, file, writer)
         if file.length == 0:
             writer.open(direct, history, process, encoding.storable(os.uname().nodename))
         else:
@@ -84,6 +83,33 @@ def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit:
     except OSError:
         lock.close()
         raise
+
+
+def _recorder(run: str, history: int, direct: bool, file: spool_file.SpoolFile, writer: Writer) -> Recorder:
+    if direct:
+        return Recorder(writer, DirectClock(run, history, writer))
+    return Recorder(writer, VectorClock(run, history, writer, file.entries()))
+
+
+def _wall_micros() -> int:
+    return time.time_ns() // 1000
+
+
+def _seal_dead_namesakes(directory: Path, run: str, process: str, direct: bool, limit: int) -> None:
+    """Until the seal, a shipper would take a successor's lock for a sign that the dead one lives."""
+    for path in directory.glob(f"{_hashed(process)}-*.spool"):
+        earlier = spool_file.continuable(path, process, direct)
+        if earlier and (lock := WriterLock.acquire(path, show_alive=False)):
+            try:
+                file = spool_file.SpoolFile(path, lock, limit)
+            except OSError:
+                lock.close()
+                raise
+            writer = Writer(file, file.roll_back(), file.last_seen)
+            if file.length == 0 or writer.state.ended:
+                file.close()
+            else:
+                _recorder(run, earlier[1], direct, file, writer).close(dead_by=_wall_micros())
 
 
 def _claim_history(directory: Path, process: str, direct: bool, inherit: bool) -> tuple[Path, int, WriterLock]:

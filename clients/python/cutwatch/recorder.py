@@ -87,12 +87,13 @@ class Recorder:
                 if self._knows_all_true:
                     self._event(Record.RESUME)
 
-    def close(self) -> None:
+    def close(self, dead_by: int | None = None) -> None:
+        """Seals the history instead, if told when its process was found dead."""
         self._writer.sink.overdrawing = True
         if self._writer.state.dropping:
             self._leave_gap()
         self._clock.before_event()  # A successor's RESTART is an event, and must come first.
-        self._writer.mark_closed()
+        self._writer.mark_ended(dead_by)
         self._writer.sink.close()
 
     def give_up(self) -> None:

@@ -20,6 +20,7 @@ _OVERFLOW_FILE = 1 << 20
 
 _IDENTITY = struct.Struct("<8sIIQQ")
 _COMMIT, _SPILLED, _STATES, _RELEASED, _SLOT_TABLE = 64, 72, 128, 192, 256
+_LAST_SEEN = 200
 _BOOT, _PROCESS, _SLOTS_AT = 512, 1024, 4096
 _ENTRIES = _SLOTS_AT + _SLOTS * _BLOCK
 _STATE = struct.Struct("<qqqQ")
@@ -107,6 +108,10 @@ class SpoolFile:
         now, position, wall, counts = _STATE.unpack_from(self._map, _STATES + 32 * self._current)
         bits = (bool(counts & 1), bool(counts & 2), bool(counts & 4))
         return State(now, position, wall, counts >> 32, (counts & 0xFFFFFFFF) >> 3, *bits)
+
+    def last_seen(self) -> int:
+        """When a shipper last saw a process of this history alive, or 0."""
+        return self._load(_LAST_SEEN)
 
     def entries(self) -> dict[int, int]:
         saved = {}

@@ -33,11 +33,11 @@ class WriterLock:
         _open_locks.add(self)
 
     @staticmethod
-    def acquire(spool_file: Path) -> "WriterLock | None":
+    def acquire(spool_file: Path, *, show_alive: bool = True) -> "WriterLock | None":
         """Waits for a sealer, but returns None if another probe has the history."""
         lock, taken = WriterLock(spool_file), False
         try:
-            taken = lock._take(Ownership(spool_file))
+            taken = lock._take(Ownership(spool_file), show_alive)
         finally:
             if not taken:
                 lock.close()
@@ -49,14 +49,14 @@ class WriterLock:
         _open_locks.remove(self)
         os.close(self._descriptor)
 
-    def _take(self, ownership: Ownership) -> bool:
+    def _take(self, ownership: Ownership, show_alive: bool) -> bool:
         deadline = time.monotonic() + _PATIENCE_SECONDS
         while time.monotonic() < deadline:
             if self._try(_TURN, fcntl.F_WRLCK):
                 owner = ownership.owner()
                 if owner is Owner.ALIVE:
                     return False
-                if owner is Owner.NONE and self._try(_ALIVE, fcntl.F_WRLCK):
+                if owner is Owner.NONE and (not show_alive or self._try(_ALIVE, fcntl.F_WRLCK)):
                     ownership.erase()
                     return True
                 self._try(_TURN, fcntl.F_UNLCK)

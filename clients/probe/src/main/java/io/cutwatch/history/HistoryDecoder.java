@@ -20,6 +20,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.probe.internal.HistoryFormat;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -309,6 +310,11 @@ public final class HistoryDecoder {
   /** The peer of HEARD, or the argument in any other record's head. */
   public long argument() {
     return argument;
+  }
+
+  /** A closing or sealing MARK: when the process was found dead. */
+  public long deadBy() {
+    return Math.max(wall, wall + (argument >>> HistoryFormat.MARK_KIND_BITS));
   }
 
   /** HEARD: the peer's time. */

@@ -3,6 +3,7 @@ package io.cutwatch.probe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.history.Death;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.nio.ByteBuffer;
@@ -25,6 +26,9 @@ final class DecodedHistory {
   long time;
   long position;
   long wall;
+
+  /** What the latest seal says. */
+  Death death;
 
   private final ByteBuffer in;
   private final List<Long> peers = new ArrayList<>();
@@ -129,9 +133,12 @@ final class DecodedHistory {
     return event("restart");
   }
 
-  private String mark(long kind) {
+  private String mark(long argument) {
     wall += varint();
-    return List.of("alive", "closed", "sealed").get((int) kind);
+    if (argument % 4 == 2) {
+      death = new Death(wall, wall + argument / 4);
+    }
+    return List.of("alive", "closed", "sealed").get((int) (argument % 4));
   }
 
   private String event(String word) {

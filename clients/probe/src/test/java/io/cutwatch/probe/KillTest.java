@@ -56,16 +56,36 @@ class KillTest {
     start(kind, false);
     try (Shipment shipment = new Shipment(root, "victim")) {
       assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
-      assertThat(shipment.reader.seal(0)).isFalse();
+      assertThat(shipment.reader.seal()).isFalse();
       long seenAlive = shipment.shipAll().wall + 1234;
+      shipment.reader.sighted(seenAlive);
 
       kill();
       assertThat(shipment.reader.state()).isEqualTo(State.DEAD);
-      assertThat(shipment.reader.seal(seenAlive)).isTrue();
-      assertThat(shipment.reader.seal(seenAlive)).isTrue();
+      assertThat(shipment.reader.seal()).isTrue();
+      assertThat(shipment.reader.seal()).isTrue();
       assertThat(shipment.reader.state()).isEqualTo(State.ENDED);
       assertThat(shipment.shipAll().last(3)).containsExactly("peer beef", "heard beef@1", "sealed");
       assertThat(shipment.shipAll().wall).isEqualTo(seenAlive);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSuccessorThatBeatsTheShipperSealsWithItsLastSighting(StampKind kind) throws Exception {
+    start(kind, false);
+    try (Shipment shipment = new Shipment(root, "victim")) {
+      long seenAlive = shipment.shipAll().wall + 2;
+      shipment.reader.sighted(seenAlive);
+      shipment.reader.sighted(seenAlive - 1);
+      kill();
+
+      Shipment.probe(root, "victim", kind).open().close();
+
+      DecodedHistory history = shipment.shipAll();
+      assertThat(history.records).containsSequence("sealed", "restart");
+      assertThat(history.death.lastSeenMicros()).isEqualTo(seenAlive);
+      assertThat(history.death.deadByMicros()).isGreaterThan(seenAlive);
     }
   }
 
@@ -81,7 +101,7 @@ class KillTest {
         shipment.ship(random.nextInt(200_000));
         kill();
         if (life % 2 == 0) {
-          assertThat(shipment.reader.seal(0)).isTrue();
+          assertThat(shipment.reader.seal()).isTrue();
         }
         if (life < kills) {
           start(kind, true);
@@ -112,7 +132,7 @@ class KillTest {
     try (Probe first = Shipment.probe(root, "victim", StampKind.DIRECT).open()) {
       try (Shipment shipment = new Shipment(root, "victim")) {
         assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
-        assertThat(shipment.reader.seal(0)).isFalse();
+        assertThat(shipment.reader.seal()).isFalse();
       }
 
       assertThat(start(StampKind.DIRECT, false)).isNotEqualTo(first.stampText());

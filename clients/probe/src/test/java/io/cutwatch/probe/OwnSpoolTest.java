@@ -88,7 +88,7 @@ class OwnSpoolTest {
       }
       for (int look = 0; look < 5; look++) { // More than fill a socket's backlog.
         assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
-        assertThat(shipment.reader.seal(0)).isFalse();
+        assertThat(shipment.reader.seal()).isFalse();
       }
       start(namesake);
       assertThat(Shipment.histories(root)).hasSize(2);

@@ -90,13 +90,15 @@ class PythonProbeTest {
       try (Shipment shipment = new Shipment(root, "a")) {
         assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
         kill();
-        assertThat(shipment.reader.seal(0)).isTrue();
+        assertThat(shipment.reader.seal()).isTrue();
         assertThat(shipment.shipAll().position).isEqualTo(150_000);
         assertThat(shipment.shipAll().heard).containsEntry(peerShipment.entry.id(), 1L);
 
         Shipment.probe(root, "a", kind).open().close();
         start(kind.toString(), "");
         tell("busy.set(True)");
+        long seenAlive = shipment.shipAll().wall + 1;
+        shipment.reader.sighted(seenAlive);
         kill();
         start(kind.toString(), "");
         peer.acceptText(tell("probe.close()"));
@@ -105,7 +107,16 @@ class PythonProbeTest {
         DecodedHistory history = shipment.shipAll();
         assertThat(history.records.subList(150_000, history.records.size()))
             .containsSubsequence(
-                "sealed", "restart", "closed", "restart", "raise busy", "restart", "closed");
+                "sealed",
+                "restart",
+                "closed",
+                "restart",
+                "raise busy",
+                "sealed",
+                "restart",
+                "closed");
+        assertThat(history.death.lastSeenMicros()).isEqualTo(seenAlive);
+        assertThat(history.death.deadByMicros()).isGreaterThan(seenAlive);
         assertThat(shipment.reader.state()).isEqualTo(State.ENDED);
         assertThat(peerShipment.shipAll().heard).containsEntry(shipment.entry.id(), history.time);
       }

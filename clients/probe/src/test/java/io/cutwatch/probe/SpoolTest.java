@@ -225,7 +225,7 @@ class SpoolTest {
       for (SpoolEntry entry : Shipment.histories(root)) {
         try (SpoolReader reader = entry.open()) {
           assertThat(reader.state()).isEqualTo(State.ALIVE);
-          assertThat(reader.seal(0)).isFalse();
+          assertThat(reader.seal()).isFalse();
         }
       }
     }
@@ -243,7 +243,7 @@ class SpoolTest {
     assertThat(Shipment.histories(root)).hasSize(2);
     try (SpoolReader reader = old.open()) {
       assertThat(reader.state()).isEqualTo(State.EARLIER_BOOT);
-      assertThat(reader.seal(0)).isFalse();
+      assertThat(reader.seal()).isFalse();
       assertThat(reader.isEndedAndReleased()).isFalse();
     }
   }

@@ -159,9 +159,14 @@ final class LocalSpools implements Spools {
     }
 
     @Override
-    public boolean seal(long aliveMicros) throws IOException {
+    public void sighted(long wallMicros) {
+      reader.sighted(wallMicros);
+    }
+
+    @Override
+    public boolean seal() throws IOException {
       staleMappings++;
-      return reader.seal(aliveMicros);
+      return reader.seal();
     }
 
     @Override

@@ -75,7 +75,10 @@ final class RecordedSpools extends OneRunSpools {
     }
 
     @Override
-    public boolean seal(long aliveMicros) {
+    public void sighted(long wallMicros) {}
+
+    @Override
+    public boolean seal() {
       return false;
     }
 

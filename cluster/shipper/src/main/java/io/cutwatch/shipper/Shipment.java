@@ -87,7 +87,7 @@ final class Shipment {
     }
     long before = spool.length();
     State found = spool.state();
-    if (found == State.DEAD && spool.seal(aliveMicros)) {
+    if (found == State.DEAD && spool.seal()) {
       before = spool.length();
       found = spool.state();
     }
@@ -101,6 +101,8 @@ final class Shipment {
     if (newLength > length || seenAliveMicros > aliveMicros) {
       length = newLength;
       aliveMicros = Math.max(aliveMicros, seenAliveMicros);
+      // The spool has each sighting before any checker does, so a seal is never behind one.
+      spool.sighted(aliveMicros);
     }
   }
 

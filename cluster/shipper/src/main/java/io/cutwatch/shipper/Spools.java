@@ -48,7 +48,9 @@ public interface Spools {
 
     boolean isEndedAndReleased();
 
-    boolean seal(long aliveMicros) throws IOException;
+    void sighted(long wallMicros);
+
+    boolean seal() throws IOException;
 
     void close();
 

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 
 /** Writes a report as JSON with every detection in it, in flat memory, however many there are. */
 public final class FullReport {
@@ -22,6 +24,16 @@ public final class FullReport {
 
   /** Returns the report that was written, without its detections. */
   public static Report write(Debugger debugger, String run, OutputStream out) throws IOException {
+    return write(debugger, run, (watch, page) -> page, out);
+  }
+
+  /** The same, with each page of a watch's detections as {@code amend} returns it. */
+  public static Report write(
+      Debugger debugger,
+      String run,
+      BiFunction<WatchReport, List<Reported>, List<Reported>> amend,
+      OutputStream out)
+      throws IOException {
     Report report = debugger.report(run, 0);
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       // A report that breaks off must not pass for a whole one.
@@ -29,7 +41,7 @@ public final class FullReport {
       openWithFieldsExcept("watches", report.withGapsUpTo(0), json);
       for (WatchReport watch : report.watches()) {
         openWithFieldsExcept("detections", watch, json);
-        writeDetections(debugger, run, watch, json);
+        writeDetections(debugger, run, watch, page -> amend.apply(watch, page), json);
         json.writeEndArray();
         json.writeEndObject();
       }
@@ -54,7 +66,12 @@ public final class FullReport {
 
   /** Each page is fetched while the one before it is written. */
   private static void writeDetections(
-      Debugger debugger, String run, WatchReport watch, JsonGenerator json) throws IOException {
+      Debugger debugger,
+      String run,
+      WatchReport watch,
+      UnaryOperator<List<Reported>> amend,
+      JsonGenerator json)
+      throws IOException {
     long left = watch.detectionCount();
     List<Reported> page = page(debugger, run, watch, 0, left);
     while (!page.isEmpty()) {
@@ -65,7 +82,7 @@ public final class FullReport {
           CompletableFuture.supplyAsync(
               () -> page(debugger, run, watch, after, wanted),
               wanted == 0 ? Runnable::run : task -> Daemons.start("report", task));
-      for (Reported detection : page) {
+      for (Reported detection : amend.apply(page)) {
         WRITER.writeValue(json, detection);
       }
       try {

@@ -29,6 +29,7 @@ final class ReportWriter {
   private final ReportOptions options;
   private final Debugger debugger;
   private final String run;
+  private final FinalOverlaps overlaps;
   private final @Nullable String onlyWatch;
 
   /**
@@ -39,13 +40,14 @@ final class ReportWriter {
     this.debugger = debugger;
     this.run = run;
     this.onlyWatch = onlyWatch;
+    overlaps = new FinalOverlaps(debugger, run);
   }
 
   /** Prints the report, writes its files, and returns the exit status. */
   int print() throws IOException {
     Report report;
     if (options.json) {
-      report = FullReport.write(debugger, run, System.out);
+      report = FullReport.write(debugger, run, overlaps::settle, System.out);
     } else if (options.explain) {
       report = page(1);
       printExplained(debugger, report);
@@ -91,7 +93,8 @@ final class ReportWriter {
           watch.showing(
               count == 0
                   ? List.of()
-                  : debugger.detections(run, watch.name(), options.after, count)));
+                  : overlaps.settle(
+                      watch, debugger.detections(run, watch.name(), options.after, count))));
     }
     return whole.with(watches);
   }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param open no ending event was known at detection
  * @param exited the process had closed or died with the interval open
  * @param startMicros the wall time of the start, if it has one
- * @param endMicros the wall time of the end; if open, when the process was last seen alive
+ * @param endMicros the wall time of the end; if open or exited, the last at which the process is
+ *     known to have been alive
  * @param note what the application attached to the starting event
  * @param unstamped how many messages had reached the process with no stamp
  */

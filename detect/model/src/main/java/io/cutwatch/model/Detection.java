@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param instance 32 hex digits that every checker derives alike; unique within the watch
  * @param join the join of the clocks, given in their place for a cut of over 1,000 processes
- * @param overlappedOnWallClock null where a time is missing
+ * @param overlappedOnWallClock null where that is not known
  * @param afterGaps lost history in which an earlier match may hide
  */
 public record Detection(

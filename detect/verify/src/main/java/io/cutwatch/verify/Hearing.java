@@ -10,8 +10,6 @@ import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +95,7 @@ final class Hearing {
         0,
         () -> {
           List<StoredInterval> cut = cut();
-          checkWallTimes(cut);
+          new WallTimes(histories, cut).check(condition.withinMicros(), watch.sinceMicros());
           ClockCheck clocks = new ClockCheck(histories, cut);
           int singly = clocks.singly(detection.join());
           confirmed =
@@ -109,6 +107,15 @@ final class Hearing {
           }
         });
     return steps;
+  }
+
+  /** In place of the second stage: see {@link WallTimes#settle}. */
+  Detection settled(LongFunction<Moments> histories) {
+    try {
+      return new WallTimes(histories, cut()).settle(detection);
+    } catch (Objection | CorruptHistoryException unreadable) {
+      return detection;
+    }
   }
 
   Verification result() {
@@ -140,29 +147,6 @@ final class Hearing {
         || (raised.refutes() == objection.refutes() ? rank < objectionRank : raised.refutes())) {
       objection = raised;
       objectionRank = rank;
-    }
-  }
-
-  private void checkWallTimes(List<StoredInterval> cut) {
-    Long withinMicros = condition.withinMicros();
-    Long sinceMicros = watch.sinceMicros();
-    StoredInterval first =
-        Collections.min(cut, Comparator.comparingLong(interval -> interval.end().micros()));
-    for (StoredInterval interval : cut) {
-      String process = interval.entry.process();
-      if (sinceMicros != null && interval.end().aliveMicros() < sinceMicros) {
-        throw Objection.refuted("the interval of " + process + " ends before the watch applies");
-      }
-      Long startMicros = interval.startMicros();
-      if (withinMicros != null
-          && startMicros != null
-          && startMicros - first.end().micros() > withinMicros) {
-        throw Objection.refuted(
-            "the interval of "
-                + process
-                + " starts too long after the end at "
-                + first.entry.process());
-      }
     }
   }
 }

@@ -5,6 +5,8 @@ import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
@@ -15,6 +17,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.verify.Parts.FlagId;
 import io.cutwatch.verify.Parts.Need;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds any number of {@link StoredInterval}s of one history, in one pass. */
 final class IntervalReader {
@@ -41,7 +45,12 @@ final class IntervalReader {
   private final Map<FlagId, List<Followed>> partsByFlag = new HashMap<>();
   private final Set<String> flagNames = new HashSet<>();
   private int running;
+  private boolean scripted;
   private long wallBefore;
+
+  /** What the record before the cursor says, if it closes or seals the history. */
+  private @Nullable Death ended;
+
   private boolean afterDamage;
   private boolean afterGap;
 
@@ -80,7 +89,7 @@ final class IntervalReader {
   private void walk(Cursor cursor) {
     HistoryDecoder record = cursor.record;
     String process = record.text();
-    boolean scripted = (record.argument() & OPEN_SCRIPTED) != 0;
+    scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     for (; cursor.hasRecord() && (running > 0 || !waiting.isEmpty()); cursor.next()) {
       if (cursor.type() == HEARD) {
         continue;
@@ -100,6 +109,8 @@ final class IntervalReader {
                 record.wall()));
       }
       wallBefore = record.wall();
+      boolean ends = cursor.type() == MARK && record.argument() != MARK_ALIVE;
+      ended = ends ? new Death(record.wall(), record.deadBy()) : null;
     }
   }
 
@@ -145,8 +156,18 @@ final class IntervalReader {
     }
   }
 
+  /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
+  private @Nullable Death deathAt(Cursor cursor) {
+    if (cursor.type() != RESTART) {
+      return cursor.hasRecord() ? null : ended;
+    }
+    return ended != null
+        ? ended
+        : new Death(wallBefore, scripted ? wallBefore : cursor.record.wall());
+  }
+
   private void finish(Followed part, Cursor cursor) {
-    part.running.forEach(interval -> interval.finish(cursor, wallBefore));
+    part.running.forEach(interval -> interval.finish(cursor, deathAt(cursor)));
     running -= part.running.size();
     part.running.clear();
   }

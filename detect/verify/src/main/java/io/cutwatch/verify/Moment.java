@@ -3,6 +3,7 @@ package io.cutwatch.verify;
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 
@@ -30,6 +31,9 @@ final class Moment {
 
   long mostPosition;
 
+  /** The wall time of the latest event. */
+  long wall = NO_WALL;
+
   Moment copy() {
     Moment copy = new Moment();
     copy.heard = heard.clone();
@@ -38,6 +42,7 @@ final class Moment {
     copy.untaintedUpTo = untaintedUpTo;
     copy.tainted = tainted;
     copy.leastPosition = leastPosition;
+    copy.wall = wall;
     return copy;
   }
 
@@ -66,6 +71,7 @@ final class Moment {
     if (!tainted && type != SKIP) {
       untaintedUpTo = record.time();
     }
+    wall = record.position() > leastPosition ? record.wall() : wall;
     leastPosition = record.position();
     return true;
   }

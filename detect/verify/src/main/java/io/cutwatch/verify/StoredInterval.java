@@ -1,9 +1,9 @@
 package io.cutwatch.verify;
 
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
@@ -32,9 +32,16 @@ final class StoredInterval {
   /**
    * The ending event or, while there is none, the last record.
    *
-   * @param aliveMicros as {@code micros}, but if a restart ends it, when the dead one was last seen
+   * @param aliveMicros the last wall time at which the interval was seen to hold
+   * @param death that of its process, if the interval lasted until then
    */
-  record End(long time, long until, boolean never, long micros, long aliveMicros) {}
+  record End(
+      long time,
+      long until,
+      boolean open,
+      boolean never,
+      long aliveMicros,
+      @Nullable Death death) {}
 
   final CutEntry entry;
   final long history;
@@ -82,18 +89,18 @@ final class StoredInterval {
   }
 
   /** The cursor is on the ending event, or past the last record. */
-  void finish(Cursor cursor, long wallBefore) {
+  void finish(Cursor cursor, @Nullable Death death) {
     HistoryDecoder record = cursor.record;
     boolean open = !cursor.hasRecord();
     long until = open ? record.position() + 1 : record.position();
     // A shipper's sightings of a live process are not part of its history.
     long sighted =
-        entry.open() && !start().scripted
+        entry.open() && !entry.exited() && !start().scripted
             ? Objects.requireNonNullElse(entry.endMicros(), NO_WALL)
             : NO_WALL;
-    long micros = open ? Math.max(sighted, record.wall()) : record.wall();
-    long aliveMicros = cursor.type() == RESTART ? Math.max(sighted, wallBefore) : micros;
-    end = new End(record.time(), until, cursor.isFinal(), micros, aliveMicros);
+    long recorded = death == null ? record.wall() : death.lastSeenMicros();
+    long aliveMicros = open || death != null ? Math.max(sighted, recorded) : recorded;
+    end = new End(record.time(), until, open, cursor.isFinal(), aliveMicros, death);
     require(
         entry.from() < entry.until() && entry.until() <= until,
         "is known to hold until position " + until);

@@ -1,7 +1,9 @@
 package io.cutwatch.verify;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.WallOverlap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Rechecks detections against the stored histories, with none of the checker's code or indexes.
@@ -66,6 +69,36 @@ public final class Verifier {
     }
   }
 
+  /** Whether more of its histories may show if its intervals overlapped on the wall clock. */
+  public static boolean isUnsettled(Detection detection) {
+    return detection.overlappedOnWallClock() == null
+        && !WallOverlap.unsettled(detection.cut()).isEmpty();
+  }
+
+  /**
+   * The same detections, of which those that are {@link #isUnsettled unsettled} have the ends and
+   * the wall-clock verdict that the stored histories give. One that cannot be read stays as it is.
+   */
+  public List<Detection> settle(WatchSpec watch, List<Detection> detections) {
+    Condition condition = ConditionParser.parse(watch.condition());
+    Map<Integer, Hearing> hearings = new HashMap<>();
+    List<StoredInterval> wanted = new ArrayList<>();
+    for (int i = 0; i < detections.size(); i++) {
+      Detection detection = detections.get(i);
+      if (isUnsettled(detection)) {
+        Hearing hearing = new Hearing(watch, condition, detection, run);
+        List<CutEntry> entries = WallOverlap.unsettled(detection.cut());
+        hearing.intervals().stream().filter(s -> entries.contains(s.entry)).forEach(wanted::add);
+        hearings.put(i, hearing);
+      }
+    }
+    read(wanted.stream());
+    LongFunction<Moments> histories = histories();
+    List<Detection> settled = new ArrayList<>(detections);
+    hearings.forEach((i, hearing) -> settled.set(i, hearing.settled(histories)));
+    return settled;
+  }
+
   /** Opens a hearing for each claim, and reads the intervals that they name. */
   private List<Hearing> open(List<Claim> claims) {
     Map<String, Condition> conditions = new HashMap<>();
@@ -75,11 +108,14 @@ public final class Verifier {
           conditions.computeIfAbsent(claim.watch.condition(), ConditionParser::parse);
       hearings.add(new Hearing(claim.watch, condition, claim.detection, run));
     }
-    hearings.stream()
-        .flatMap(hearing -> hearing.intervals().stream())
+    read(hearings.stream().flatMap(hearing -> hearing.intervals().stream()));
+    return hearings;
+  }
+
+  private void read(Stream<StoredInterval> wanted) {
+    wanted
         .collect(Collectors.groupingBy(interval -> interval.history))
         .forEach((id, intervals) -> new IntervalReader(new Tape(run, id), intervals).read());
-    return hearings;
   }
 
   private LongFunction<Moments> histories() {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What truly happened in a scenario: every interval, and a full vector clock at every step. */
 public final class Execution {
@@ -65,6 +66,11 @@ public final class Execution {
   /** How many events the process has had by the end of the step, which must be its own. */
   int positionAfter(int step, String process) {
     return clockAfterStep.get(step)[column(process)];
+  }
+
+  /** The wall time of the process's latest event in the past of the step, or null. */
+  @Nullable Long latestHeard(int step, String process) {
+    return timelines.get(column(process)).wallAt(clockAfterStep.get(step)[column(process)]);
   }
 
   Set<FlagId> everRaised(String process) {

@@ -1,7 +1,5 @@
 package io.cutwatch.oracle;
 
-import static java.util.Objects.requireNonNull;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +27,16 @@ public record Interval(
     return endStep == Integer.MAX_VALUE;
   }
 
+  Interval lastingUntil(@Nullable Long micros) {
+    return new Interval(
+        process, number, from, until, startStep, endStep, startMicros, endMicros, micros);
+  }
+
   /** Whether the watch's WITHIN keeps this interval from matching one that starts later. */
   public boolean endsTooLongBefore(Interval other, Watch watch) {
     return watch.withinMicros() != null
         && other.startMicros != null
-        && other.startMicros - requireNonNull(endMicros) > watch.withinMicros();
+        && (aliveMicros == null || other.startMicros - aliveMicros > watch.withinMicros());
   }
 
   /** Whether the interval is known to have lasted until the time from which the watch applies. */

@@ -48,6 +48,10 @@ final class Timeline {
     return events.size();
   }
 
+  @Nullable Long wallAt(int position) {
+    return position == 0 ? null : events.get(position - 1).wallMicros();
+  }
+
   Set<FlagId> everRaised() {
     return positionsByFlag.keySet();
   }

@@ -26,6 +26,11 @@ public interface Faults {
     return false;
   }
 
+  /** Whether each live process is killed, and found dead only at the time of its restart or end. */
+  default boolean killed() {
+    return false;
+  }
+
   /** Whether messages go over ordered connections, on which vector stamps carry differences. */
   default boolean overChannels() {
     return false;

@@ -61,7 +61,7 @@ public final class Judge {
       require(
           Objects.equals(entry.startMicros(), truth.startMicros()), "wrong start time", detection);
       require(
-          entry.open() || Objects.equals(entry.endMicros(), truth.endMicros()),
+          entry.open() || Objects.equals(entry.endMicros(), truth.aliveMicros()),
           "wrong end time",
           detection);
     }
@@ -98,7 +98,7 @@ public final class Judge {
         : null;
   }
 
-  private static Claim claim(CutEntry entry) {
+  static Claim claim(CutEntry entry) {
     return new Claim(
         entry.process(),
         entry.interval(),

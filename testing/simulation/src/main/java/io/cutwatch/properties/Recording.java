@@ -70,6 +70,7 @@ public final class Recording {
   private static final String RUN = "scenario";
 
   private final boolean live;
+  private final boolean killed;
   private final Connections connections;
   private final byte[] afterCutOff;
   private final Map<String, Recorder> recorders = new LinkedHashMap<>();
@@ -84,6 +85,7 @@ public final class Recording {
 
   public Recording(Scenario scenario, StampKind kind, Faults faults) {
     live = faults.live();
+    killed = faults.killed();
     connections = new Connections(faults.overChannels() ? scenario.steps() : List.of());
     afterCutOff = faults.afterCutOff();
     Set<String> flagNames = flagNames(scenario);
@@ -147,13 +149,13 @@ public final class Recording {
     ScriptedProbe scripted = recorder.scripted;
     Probe probe = scripted.probe();
     inflict(faults, recorder);
+    if (killed && step.op() instanceof Step.End) {
+      scripted.seal(requireNonNull(step.wallMicros()));
+      recorder.ended = true;
+      return;
+    }
     if (step.op() instanceof Step.Restart) {
-      // The dead process's last sign of life goes into the history, with a seal or without.
-      if (live) {
-        scripted.seal();
-      } else {
-        scripted.markAlive();
-      }
+      recordDeath(index, step, scripted);
     }
     if (step.wallMicros() != null) {
       scripted.setWall(step.wallMicros());
@@ -189,6 +191,17 @@ public final class Recording {
     }
     if (live && scripted.length() <= recorder.cutOffAt) {
       recorder.sightings.put(scripted.length(), recorder.latestMicros);
+    }
+  }
+
+  /** The dead process's last sign of life goes into the history, with a seal or without. */
+  private void recordDeath(int index, Step restart, ScriptedProbe scripted) {
+    if (!live || (killed && index % 2 == 0)) {
+      scripted.markAlive();
+    } else if (killed) {
+      scripted.seal(requireNonNull(restart.wallMicros()));
+    } else {
+      scripted.seal();
     }
   }
 

@@ -122,7 +122,10 @@ final class FakeSpool implements Spools.History {
   }
 
   @Override
-  public boolean seal(long aliveMicros) {
+  public void sighted(long wallMicros) {}
+
+  @Override
+  public boolean seal() {
     Promises.require(state == State.DEAD, "the shipper sealed a history that was not dead");
     long diedAtMicros = endedAtMicros;
     end();

@@ -34,8 +34,11 @@ package io.cutwatch.probe.internal;
  * SKIP       0            time, position (both absolute)                  no
  * RESUME     0            wall                                            yes
  * RESTART    0            wall                                            yes
- * MARK       MARK_ kind   wall                                            no
+ * MARK       see below    wall                                            no
  * UNSTAMPED  count                                                        no
+ *
+ * mark: the argument is a MARK_ kind. A seal adds 4 times the microseconds from its wall, when the
+ *       process was last seen alive, until it was found dead.
  *
  * key:  even k is the decimal text of k / 2; odd k is followed by k / 2 bytes of UTF-8.
  *       Canonical decimals of up to 18 digits always take the even form.
@@ -88,6 +91,7 @@ public final class HistoryFormat {
   public static final int MARK_ALIVE = 0;
   public static final int MARK_CLOSED = 1;
   public static final int MARK_SEALED = 2;
+  public static final int MARK_KIND_BITS = 2;
 
   /** The wall time of a trace's process until its first {@code t}. */
   public static final long NO_WALL = -(1L << 61);

@@ -28,6 +28,9 @@ final class HistoryWriter extends WriterState {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
+  /** Over two thousand years, and it fits in a record's head. */
+  private static final long MAX_UNSEEN_MICROS = 1L << 56;
+
   private static final long NO_KEY = -1;
   private static final int SHORT_RECORD_BYTES = 2 * Long.BYTES;
 
@@ -140,9 +143,11 @@ final class HistoryWriter extends WriterState {
     }
   }
 
-  void mark(int kind) {
+  /** Only a seal has a {@code deadByMicros} that is later than the present wall time. */
+  void mark(int kind, long deadByMicros) {
     long now = now();
-    record.clear().head(MARK, kind).varint(now - wall);
+    long unseen = Math.min(Math.max(0, deadByMicros - now), MAX_UNSEEN_MICROS);
+    record.clear().head(MARK, unseen << HistoryFormat.MARK_KIND_BITS | kind).varint(now - wall);
     if (append()) {
       wall = now;
       ended = kind != MARK_ALIVE;

@@ -107,8 +107,13 @@ public abstract class RecordingProbe implements Probe {
     }
   }
 
-  /** Ends the history with a mark of this kind. A full disk can leave it for a later sealer. */
-  public final void end(int markKind) {
+  /** Ends the history of a process that was last seen at the present wall time. */
+  public final void seal(long deadByMicros) {
+    end(HistoryFormat.MARK_SEALED, deadByMicros);
+  }
+
+  /** A full disk can leave the mark for a later sealer. */
+  private void end(int markKind, long deadByMicros) {
     locked(
         () -> {
           if (!closed) {
@@ -116,7 +121,7 @@ public abstract class RecordingProbe implements Probe {
             sink.overdraw(true);
             leaveGap();
             beforeEvent(); // A successor's RESTART is an event, and nothing may come before it.
-            writer.mark(markKind);
+            writer.mark(markKind, deadByMicros);
             sink.close();
           }
         });
@@ -124,7 +129,7 @@ public abstract class RecordingProbe implements Probe {
 
   @Override
   public final void close() {
-    end(MARK_CLOSED);
+    end(MARK_CLOSED, HistoryFormat.NO_WALL);
   }
 
   @Override
@@ -198,7 +203,7 @@ public abstract class RecordingProbe implements Probe {
     locked(
         () -> {
           if (!closed) {
-            writer.mark(MARK_ALIVE);
+            writer.mark(MARK_ALIVE, HistoryFormat.NO_WALL);
           }
         });
   }

@@ -65,9 +65,14 @@ public final class ScriptedProbe {
     probe.restart();
   }
 
-  /** Ends the history as a shipper does after its process has died. */
+  /** Ends the history as a shipper does that saw its process die at the present wall time. */
   public void seal() {
-    probe.end(HistoryFormat.MARK_SEALED);
+    seal(wallMicros);
+  }
+
+  /** The same for a process that was last seen at the present wall time, and found dead later. */
+  public void seal(long deadByMicros) {
+    probe.seal(deadByMicros);
   }
 
   /** Acts as if spool space ran out now: records are dropped from here. */

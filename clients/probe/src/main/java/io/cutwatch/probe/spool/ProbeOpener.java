@@ -47,6 +47,7 @@ final class ProbeOpener {
       return tooLate();
     }
     for (Predecessor predecessor : predecessorsNewestFirst()) {
+      sealIfDead(predecessor.entry());
       Probe probe = writeTo(predecessor.entry(), predecessor.file());
       if (probe != null) {
         return probe;
@@ -58,6 +59,15 @@ final class ProbeOpener {
       throw new IOException(entry.lockFile() + " is locked by another process");
     }
     return probe;
+  }
+
+  /** Until the seal, a shipper would take this probe's lock for a sign that the dead one lives. */
+  private static void sealIfDead(SpoolEntry entry) throws IOException {
+    try (SpoolReader history = entry.open()) {
+      if (history.state() == SpoolReader.State.DEAD) {
+        history.seal();
+      }
+    }
   }
 
   private long newId() throws IOException {

@@ -25,7 +25,7 @@ import java.nio.file.StandardOpenOption;
  *    0  magic "cutspool"        8  version (4), kind (4)      16  id       24  opened, in ms
  *   64  commit: length * 2 + which state is current           72  spilled
  *  128  state 0: time, position, wall, counts                160  state 1
- *  192  released (the one field that the shipper writes)
+ *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  256  slot of block b, at byte b mod 32
  *  512  boot, 1024 process: each a length (4) and UTF-8
  * 4096  32 slots of 8 KiB
@@ -50,6 +50,7 @@ class SpoolFile {
   private static final int STATES_AT = 128;
   private static final int STATE_BYTES = 32;
   private static final int RELEASED_AT = 192;
+  private static final int LAST_SEEN_AT = 200;
   private static final int SLOT_TABLE_AT = 256;
   private static final int BOOT_AT = 512;
   private static final int PROCESS_AT = 1024;
@@ -171,6 +172,15 @@ class SpoolFile {
 
   void setReleased(long offset) {
     release(RELEASED_AT, offset);
+  }
+
+  /** When a shipper last saw a process of this history alive, or 0. */
+  long lastSeenMicros() {
+    return acquire(LAST_SEEN_AT);
+  }
+
+  void setLastSeenMicros(long wallMicros) {
+    release(LAST_SEEN_AT, wallMicros);
   }
 
   /** Prepares the copy of the state that is not current for {@link #commitTime}. */

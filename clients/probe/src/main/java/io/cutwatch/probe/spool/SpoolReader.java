@@ -3,7 +3,7 @@ package io.cutwatch.probe.spool;
 import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -129,6 +129,13 @@ public final class SpoolReader implements AutoCloseable {
     return ended ? State.ENDED : State.DEAD;
   }
 
+  /** Notes that the process was alive at this wall time, for whoever seals the history. */
+  public void sighted(long wallMicros) {
+    if (wallMicros > file.lastSeenMicros()) {
+      file.setLastSeenMicros(wallMicros);
+    }
+  }
+
   /** Whether the history was closed or sealed and all of it released, so that no reboot hurts. */
   public boolean isEndedAndReleased() {
     return file.state().ended && released() == length();
@@ -137,18 +144,16 @@ public final class SpoolReader implements AutoCloseable {
   /**
    * Ends the history of a dead process, which makes it whole. Returns whether it is now ended; it
    * is not if a successor has taken it, or if the disk is full and nothing has been released.
-   *
-   * @param aliveMicros when the process was last seen alive, or 0 if it never was
    */
-  public boolean seal(long aliveMicros) throws IOException {
+  public boolean seal() throws IOException {
     try (WriterLock turn = new WriterLock(entry)) {
       if (!fromThisBoot || !turn.tryTakeTurn() || length() == 0) {
         return false;
       }
       if (!file.state().ended) {
         new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
-            .recover(() -> aliveMicros)
-            .end(HistoryFormat.MARK_SEALED);
+            .recover(file::lastSeenMicros)
+            .seal(new WallClock().getAsLong());
       }
       return file.state().ended;
     }

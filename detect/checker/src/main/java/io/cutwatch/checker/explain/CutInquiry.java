@@ -126,7 +126,8 @@ public final class CutInquiry extends Inquiry {
         if (part.isEndedBy(cursor, run.flagNames())) {
           boolean exited = timeline.breaks().isRestart(time);
           return add(
-              changed(timeline.positionAt(time), false, exited, timeline.wallAt(time)), time);
+              changed(timeline.positionAt(time), false, exited, timeline.lastAliveBefore(time)),
+              time);
         }
         if (--eventsLeft <= 0) {
           long until = timeline.positionAt(time) + 1;
@@ -137,7 +138,10 @@ public final class CutInquiry extends Inquiry {
     }
 
     private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
-      return with(entry, until, entry.clock(), open, exited, Events.micros(endWall));
+      // The detection may know more: a process was alive at whatever it heard of.
+      Long known = entry.endMicros();
+      long latest = known != null && (open || exited) ? Math.max(known, endWall) : endWall;
+      return with(entry, until, entry.clock(), open, exited, Events.micros(latest));
     }
 
     private boolean add(CutEntry latest, long end) {
@@ -267,7 +271,7 @@ public final class CutInquiry extends Inquiry {
         detection.bindings(),
         cut,
         joined ? join : null,
-        Proof.overlapOnWallClock(cut),
+        Proof.overlapOnWallClock(run, cut),
         detection.afterGaps());
   }
 }

@@ -23,6 +23,10 @@ public final class Breaks {
   /** The damaged stamps: time and wall time. */
   private long damages;
 
+  /** The restarts of a process that was found dead after it was last seen: time, and when found. */
+  private long deaths;
+
+  private long lastDeath;
   private long taintedAfter = NEVER;
   private long firstHole = NEVER;
 
@@ -32,6 +36,7 @@ public final class Breaks {
     splits = pairs.create();
     holes = pairs.create();
     damages = pairs.create();
+    deaths = pairs.create();
   }
 
   void split(long time, int type) {
@@ -47,6 +52,19 @@ public final class Breaks {
     if (firstHole != NEVER && pairs.get(holes, holeCount() - 1, 1) == NEVER) {
       scratch.set(pairs.entry(holes, holeCount() - 1) + 1, time);
     }
+  }
+
+  void died(long restartTime, long deadByWall) {
+    scratch.set(pairs.append(deaths, restartTime) + 1, deadByWall);
+    lastDeath = restartTime;
+  }
+
+  /** What {@link #died} was told for this time, or {@code NO_WALL}. */
+  long deadBy(long time) {
+    long count = time > lastDeath ? 0 : pairs.countAtMost(deaths, 0, time);
+    return count > 0 && pairs.get(deaths, count - 1, 0) == time
+        ? pairs.get(deaths, count - 1, 1)
+        : HistoryFormat.NO_WALL;
   }
 
   void damaged(long time, long wall) {
@@ -137,6 +155,7 @@ public final class Breaks {
 
   void save(Saver out) {
     out.put(splits).put(holes).put(damages).put(taintedAfter).put(firstHole);
+    out.put(deaths).put(lastDeath);
   }
 
   void load(Loader in) {
@@ -145,5 +164,7 @@ public final class Breaks {
     damages = in.nextLong();
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
+    deaths = in.nextLong();
+    lastDeath = in.nextLong();
   }
 }

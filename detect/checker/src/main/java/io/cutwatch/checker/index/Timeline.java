@@ -21,8 +21,10 @@ import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ public final class Timeline {
   private long position;
   private long wall;
   private long unstamped;
+
+  /** While it has ended: when its process was found dead. */
+  private long deadBy;
 
   /** For each flag, how often it was raised, then how often lowered. */
   private long[] changes = {};
@@ -82,7 +87,7 @@ public final class Timeline {
         if (type == HistoryDecoder.HEARD) {
           frontier.heard(blocks.addHeard(record), record.sentAt(), number, record.heardAt());
         } else {
-          take(type, blocks.add(type, record, wallBefore));
+          take(type, blocks.add(type, record, wallBefore), wallBefore);
           wallBefore = record.wall();
         }
         if (type != SKIP) {
@@ -106,7 +111,7 @@ public final class Timeline {
     frontier.readThrough(number, known);
   }
 
-  private void take(int type, int flag) {
+  private void take(int type, int flag, long wallBefore) {
     switch (type) {
       case OPEN -> {
         process = record.text();
@@ -128,16 +133,32 @@ public final class Timeline {
       case DAMAGE -> breaks.damaged(record.time(), record.wall());
       case TAINT -> breaks.taint(record.time());
       case GAP, RESUME, RESTART -> {
+        if (type == RESTART) {
+          noteDeath(wallBefore);
+        }
         breaks.split(record.time(), type);
         run.noteHole(breaks.firstHole());
         ended = false;
       }
       case SKIP -> breaks.skippedTo(record.time());
-      case MARK -> ended |= record.argument() != MARK_ALIVE;
+      case MARK -> {
+        if (record.argument() != MARK_ALIVE) {
+          ended = true;
+          deadBy = record.deadBy();
+        }
+      }
       case UNSTAMPED -> unstamped += record.argument();
       default -> {
         // A note goes with its event.
       }
+    }
+  }
+
+  /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
+  private void noteDeath(long lastSeenWall) {
+    long foundWall = ended ? Math.min(deadBy, record.wall()) : record.wall();
+    if (!scripted && foundWall > lastSeenWall) {
+      breaks.died(record.time(), foundWall);
     }
   }
 
@@ -203,6 +224,11 @@ public final class Timeline {
   /** The history has ended for good, so its open intervals have no ending event. */
   public boolean isFinal() {
     return ended && supply.isReadToListedEnd() && !run.frontier().isBehind(number);
+  }
+
+  /** All that has been read of it is its base's prelude. */
+  public boolean isAllTrimmed() {
+    return supply.readBytes() <= run.base().length(history, 0);
   }
 
   /** Nothing beyond {@link #known} will ever be read. */
@@ -282,6 +308,23 @@ public final class Timeline {
     return count == 0 ? block.start.wall() : block.lastAlive(count - 1);
   }
 
+  /** The last moment at which what the event at this time ends may have held. */
+  public long endsBy(long eventTime) {
+    return Math.max(lastAliveBefore(eventTime), breaks.deadBy(eventTime));
+  }
+
+  /**
+   * The death before the restart at this time or, for a time after {@link #known}, at the end of
+   * the history. Null if there is none, or if its moment is known exactly.
+   */
+  public @Nullable Death deathBefore(long time) {
+    if (time > known) {
+      return ended && deadBy > wall ? new Death(wall, deadBy) : null;
+    }
+    long foundWall = breaks.deadBy(time);
+    return foundWall == HistoryFormat.NO_WALL ? null : new Death(lastAliveBefore(time), foundWall);
+  }
+
   public @Nullable String noteAt(long eventTime) {
     Block block = blocks.at(eventTime);
     return block.note(block.eventsThrough(eventTime) - 1);
@@ -289,7 +332,7 @@ public final class Timeline {
 
   void save(Saver out) {
     out.put(opened).put(process).put(scripted).put(ended).put(known).put(unstamped);
-    out.put(direct).put(position).put(wall);
+    out.put(direct).put(position).put(wall).put(deadBy);
     out.put(changes, changes.length);
     supply.save(out);
     breaks.save(out);
@@ -306,6 +349,7 @@ public final class Timeline {
     direct = in.nextBoolean();
     position = in.nextLong();
     wall = in.nextLong();
+    deadBy = in.nextLong();
     changes = in.nextLongs();
     supply.load(in);
     breaks.load(in);

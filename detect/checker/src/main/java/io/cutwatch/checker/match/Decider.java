@@ -98,7 +98,7 @@ final class Decider {
           if (prospects.isPending(prospect)) {
             Instance instance = new Instance(pattern, prospects.binding(prospect));
             List<TrackedIntervals> parts = resume(instance, prospect);
-            spare.keepHeads(parts, Intervals::findHead, watch.limits(), elimination.awaited());
+            spare.keepHeads(parts, Intervals::findHead, watch, elimination.awaited());
           }
           return !effort.exhausted();
         });

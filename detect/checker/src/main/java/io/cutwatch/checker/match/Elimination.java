@@ -6,6 +6,7 @@ import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -176,16 +177,47 @@ final class Elimination {
         || starts.follow(part.timeline(), part.end());
   }
 
-  /** Whether nothing missing could order the heads. Drops one for which that can never be shown. */
+  /**
+   * Whether nothing unknown could undo the match. Drops a head of which that can never be shown.
+   */
   private boolean prove(List<? extends Intervals> parts) {
     boolean proved = true;
+    List<Intervals> doubtful = new ArrayList<>();
     for (Intervals part : parts) {
-      if (part.isOpen()
-          && (isInPrelude(part)
-              || (limits.any() && limits.excludesAlive(part.aliveWall(), latestStartWall)))) {
+      Answer lasted = watch.deaths().lasted(part, parts, latestStartWall);
+      if (lasted == Answer.NO && !part.isOpen()) {
+        drop(part);
+        return false;
+      }
+      if (lasted == Answer.NO || lasted == Answer.LATE || (part.isOpen() && isInPrelude(part))) {
         awaited = part.timeline();
         proved = false;
+      } else if (lasted == Answer.LOST) {
+        doubtful.add(part);
       }
+    }
+    if (!areConcurrent(parts, proved)) {
+      return false;
+    }
+    for (Intervals part : doubtful) {
+      watch.deaths().leftUndecided(part);
+      awaited = null;
+      if (!part.isOpen()) {
+        drop(part);
+      }
+    }
+    return doubtful.isEmpty();
+  }
+
+  private void drop(Intervals part) {
+    part.drop();
+    changed = true;
+  }
+
+  /** False at once for heads that did not last, though one that lost history hides is dropped. */
+  private boolean areConcurrent(List<? extends Intervals> parts, boolean lasted) {
+    boolean proved = lasted;
+    for (Intervals part : parts) {
       if (parts.size() > 1 && mayEnd(part)) {
         proved &= accept(part, starts.mayFollow(part.timeline(), part.end()), starts.awaited());
       }
@@ -217,8 +249,7 @@ final class Elimination {
   private boolean accept(Intervals part, Answer endPrecedesAStart, @Nullable Timeline late) {
     if (endPrecedesAStart == Answer.LOST && !part.isOpen()) {
       watch.skippedCandidate();
-      part.drop();
-      changed = true;
+      drop(part);
     } else if (endPrecedesAStart != Answer.NO) {
       awaited = endPrecedesAStart == Answer.LATE ? late : part.timeline();
     }

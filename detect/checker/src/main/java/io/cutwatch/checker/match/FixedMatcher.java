@@ -118,7 +118,7 @@ final class FixedMatcher implements Matcher {
       checkedVersion = -1;
       proof = null;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
-      spare.keepHeads(parts, StreamedIntervals::hasHead, watch.limits(), other);
+      spare.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
     }
     return true;
   }

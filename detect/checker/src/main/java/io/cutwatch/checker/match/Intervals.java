@@ -1,6 +1,8 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.Death;
+import org.jspecify.annotations.Nullable;
 
 /** The intervals of one local part, oldest first. The first not yet dropped is the head. */
 interface Intervals {
@@ -36,10 +38,15 @@ interface Intervals {
     return through() == timeline().known();
   }
 
-  /** The last wall time at which an open head is known to have held. */
+  /** The last wall time at which the head was seen to hold. */
   default long aliveWall() {
-    return isSearchedWhole()
+    return isOpen() && isSearchedWhole()
         ? timeline().lastAliveWall()
-        : timeline().lastAliveBefore(through() + 1);
+        : timeline().lastAliveBefore(end());
+  }
+
+  /** The death until which the head lasted, if there is one and its moment is not known exactly. */
+  default @Nullable Death death() {
+    return isOpen() && !isSearchedWhole() ? null : timeline().deathBefore(end());
   }
 }

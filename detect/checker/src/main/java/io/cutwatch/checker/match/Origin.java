@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What it means for one watch that its checker starts at a {@link Base}. */
@@ -141,7 +142,7 @@ final class Origin {
         found.bindings(),
         cut,
         join,
-        Proof.overlapOnWallClock(cut),
+        Proof.overlapOnWallClock(run, cut),
         gaps);
   }
 
@@ -169,14 +170,14 @@ final class Origin {
   }
 
   /** What the next base is to remember; null while that cannot be said. */
-  @Nullable Standing standing(Spare spare, boolean skipped) {
+  @Nullable Standing standing(Spare spare, boolean skipped, List<Gap> unseenDeaths) {
     if (strangers.isUndecided()) {
       return null;
     }
     return new Standing(
         standing.watch(),
         standing.condition(),
-        strangers.missed(),
+        Stream.concat(gaps().stream(), unseenDeaths.stream()).findFirst().orElse(null),
         standing.blindMicros(),
         skipped,
         strangers.vouched(spare));

@@ -5,8 +5,10 @@ import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.Death;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WallOverlap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -121,9 +123,14 @@ public final class Proof {
         head.isOpen(),
         hadExited(head),
         started ? Gaps.wall(timeline.wallAt(head.start())) : null,
-        Gaps.wall(head.isOpen() ? head.aliveWall() : timeline.wallAt(head.end())),
+        Gaps.wall(endWall(head)),
         started ? timeline.noteAt(head.start()) : null,
         timeline.unstamped());
+  }
+
+  private long endWall(Intervals head) {
+    Death death = head.death();
+    return death == null ? head.aliveWall() : Survival.of(head, death, heads, cones).aliveMicros();
   }
 
   private static boolean hadExited(Intervals head) {
@@ -176,26 +183,14 @@ public final class Proof {
     return member.until - 1;
   }
 
-  /** Null if a time is missing, or if an interval that is still open may yet reach the others. */
-  public static @Nullable Boolean overlapOnWallClock(List<CutEntry> cut) {
-    long latestStart = Long.MIN_VALUE;
-    for (CutEntry entry : cut) {
-      Long start = entry.startMicros();
-      if (entry.endMicros() == null || (start == null && entry.from() > 0)) {
-        return null;
-      }
-      latestStart = start == null ? latestStart : Math.max(latestStart, start);
-    }
-    Boolean overlap = true;
-    for (CutEntry entry : cut) {
-      Long end = entry.endMicros();
-      if (end != null && end < latestStart) {
-        if (!entry.open() || entry.exited()) {
-          return false;
-        }
-        overlap = null;
-      }
-    }
-    return overlap;
+  /** Null if a time is missing, or if an interval may have lasted unseen until the others began. */
+  public static @Nullable Boolean overlapOnWallClock(RunIndex run, List<CutEntry> cut) {
+    return WallOverlap.of(cut, entry -> mayHaveLivedUntil(run, entry));
+  }
+
+  private static long mayHaveLivedUntil(RunIndex run, CutEntry exited) {
+    Timeline process = run.timeline(HistoryIds.parse(exited.history()));
+    Death death = process.deathBefore(process.timeAfter(exited.until() - 1));
+    return death != null && death.isUncertain() ? death.deadByMicros() : Long.MIN_VALUE;
   }
 }

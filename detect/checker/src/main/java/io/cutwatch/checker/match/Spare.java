@@ -47,20 +47,25 @@ final class Spare {
    * @param other what the instance waits for, if that is known
    */
   <T extends Intervals> void keepHeads(
-      List<T> parts, Predicate<T> hasHead, WallLimits limits, @Nullable Timeline other) {
+      List<T> parts, Predicate<T> hasHead, WatchContext context, @Nullable Timeline other) {
     long startWall =
         parts.stream()
             .filter(hasHead)
-            .mapToLong(part -> limits.wallAt(part.timeline(), part.start()))
+            .mapToLong(part -> context.limits().wallAt(part.timeline(), part.start()))
             .max()
             .orElse(HistoryFormat.NO_WALL);
     for (T part : parts) {
       boolean lacking =
           !hasHead.test(part)
-              || (part.isOpen() && limits.excludesAlive(part.aliveWall(), startWall));
+              || (part.isOpen() && context.deaths().isExhausted(part, parts, startWall));
       if (lacking && part.isSearchedWhole() && isGone(part.timeline())) {
         return;
       }
+    }
+    if (parts.stream().allMatch(hasHead)
+        && parts.stream()
+            .anyMatch(part -> context.deaths().needsReceives(part, parts, startWall))) {
+      keepAll("it has yet to judge what a process heard before it died");
     }
     for (T part : parts) {
       boolean closed = hasHead.test(part) && !part.isOpen();

@@ -18,14 +18,21 @@ record WallLimits(@Nullable Long withinMicros, @Nullable Long sinceMicros, Origi
     return withinMicros == null || time == 0 ? HistoryFormat.NO_WALL : timeline.wallAt(time);
   }
 
-  /** Whether an interval that ends with this event is out, given a start at that wall time. */
+  /**
+   * Whether an interval that ends with this event is out, given a start at that wall time. If not,
+   * one that a restart ended has yet to be judged by {@link Deaths}.
+   */
   boolean excludesEnd(Timeline timeline, long end, long startWall) {
     return end <= origin.floor(timeline)
-        || (withinMicros != null && isTooEarly(timeline.wallAt(end), startWall))
-        || (sinceMicros != null && timeline.lastAliveBefore(end) < sinceMicros);
+        || (any() && excludesAlive(timeline.endsBy(end), startWall));
   }
 
-  /** Whether an open interval is yet to be seen lasting long enough. */
+  /** As {@link #excludesEnd}, were its process to have died when it was last seen. */
+  boolean excludesSeenEnd(Timeline timeline, long end, long startWall) {
+    return end <= origin.floor(timeline) || excludesAlive(timeline.lastAliveBefore(end), startWall);
+  }
+
+  /** Whether an interval that lasts until this wall time is too short. */
   boolean excludesAlive(long aliveWall, long startWall) {
     return isTooEarly(aliveWall, startWall) || (sinceMicros != null && aliveWall < sinceMicros);
   }

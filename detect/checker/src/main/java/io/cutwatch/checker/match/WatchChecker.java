@@ -137,7 +137,7 @@ public final class WatchChecker {
     } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(spare))) {
       return null;
     }
-    return origin.standing(spare, context.hasSkipped());
+    return origin.standing(spare, context.hasSkipped(), context.deaths().gaps());
   }
 
   /** A few intervals around the latest near miss. */
@@ -154,7 +154,7 @@ public final class WatchChecker {
 
   /** Whether the watch's {@code since} rules out an interval that has ended. */
   public boolean endedBeforeArming(Holding ended) {
-    return context.limits().excludesEnd(ended.timeline(), ended.end(), HistoryFormat.NO_WALL);
+    return context.limits().excludesSeenEnd(ended.timeline(), ended.end(), HistoryFormat.NO_WALL);
   }
 
   /** Whether WITHIN keeps apart an interval that has ended since the arming, and another. */
@@ -162,13 +162,14 @@ public final class WatchChecker {
     WallLimits limits = context.limits();
     long startWall = limits.wallAt(started.timeline(), started.start());
     return limits.withinMicros() != null
-        && limits.excludesEnd(ended.timeline(), ended.end(), startWall);
+        && limits.excludesSeenEnd(ended.timeline(), ended.end(), startWall);
   }
 
   private List<Gap> gaps(List<Gap> runGaps) {
     List<Gap> gaps = new ArrayList<>(runGaps);
     gaps.addAll(recast().gaps());
     gaps.addAll(origin.gaps());
+    context.deaths().gaps().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     return gaps;
   }
 

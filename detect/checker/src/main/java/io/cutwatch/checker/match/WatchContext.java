@@ -27,6 +27,7 @@ final class WatchContext {
   private final Findings findings;
   private final Handoffs handoffs;
   private final HashIndex detected;
+  private final Deaths deaths;
   private boolean skipped;
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
@@ -43,6 +44,7 @@ final class WatchContext {
     this.findings = findings;
     this.handoffs = handoffs;
     detected = new HashIndex(run.scratch());
+    deaths = new Deaths(run, handoffs.cones(), limits);
     skipped = origin().hadSkipped();
   }
 
@@ -56,6 +58,10 @@ final class WatchContext {
 
   WallLimits limits() {
     return limits;
+  }
+
+  Deaths deaths() {
+    return deaths;
   }
 
   Origin origin() {
@@ -121,7 +127,7 @@ final class WatchContext {
             bindings,
             cut,
             join,
-            Proof.overlapOnWallClock(cut),
+            Proof.overlapOnWallClock(run, cut),
             gapsBefore(proof.heads()));
     findings.detected(origin().amend(found, instance));
   }
@@ -129,6 +135,7 @@ final class WatchContext {
   private List<Gap> gapsBefore(List<? extends Intervals> heads) {
     Set<Gap> gaps = new LinkedHashSet<>();
     heads.forEach(head -> gaps.addAll(Gaps.before(head.timeline(), head.start())));
+    heads.stream().flatMap(deaths::gapsBefore).forEach(gaps::add);
     if (skipped) {
       if (lostVersion != run.version()) {
         lostVersion = run.version();
@@ -142,10 +149,12 @@ final class WatchContext {
 
   void save(Saver out) {
     detected.save(out.put(skipped));
+    deaths.save(out);
   }
 
   void load(Loader in) {
     skipped = in.nextBoolean();
     detected.load(in);
+    deaths.load(in);
   }
 }

@@ -1,0 +1,73 @@
+package io.cutwatch.cli;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.verify.StoredRun;
+import io.cutwatch.verify.Verifier;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says, for a finished run's report, whether intervals overlapped on the wall clock. A live
+ * detection does not wait for that to be known, and the ledger keeps it as it was made.
+ */
+final class FinalOverlaps {
+  /** Each page is a pass over its histories, so a flood of detections needs a limit. */
+  private static final long MAX_BYTES_READ = 1L << 30;
+
+  private final Debugger debugger;
+  private final String run;
+  private @Nullable StoredRun stored;
+  private long bytesRead;
+
+  FinalOverlaps(Debugger debugger, String run) {
+    this.debugger = debugger;
+    this.run = run;
+  }
+
+  /** Detections whose histories cannot be read stay as they are, with no verdict. */
+  List<Reported> settle(WatchReport watch, List<Reported> page) {
+    List<Detection> found = page.stream().map(Reported::detection).toList();
+    if (bytesRead > MAX_BYTES_READ || found.stream().noneMatch(Verifier::isUnsettled)) {
+      return page;
+    }
+    try {
+      StoredRun histories = stored();
+      if (!histories.finished()) {
+        return page;
+      }
+      var spec = new WatchSpec(watch.name(), watch.condition(), null);
+      List<Detection> settled = new Verifier(histories).settle(spec, found);
+      return IntStream.range(0, page.size())
+          .mapToObj(i -> new Reported(page.get(i).sequence(), settled.get(i)))
+          .toList();
+    } catch (BadInputException | DebuggerException e) {
+      Terminal.tell("some overlaps on the wall clock are left unsettled: " + e.getMessage());
+      return page;
+    }
+  }
+
+  private StoredRun stored() {
+    if (stored == null) {
+      StoredRun all = StoredRun.of(debugger, run);
+      stored =
+          new StoredRun(all.roster(), all.finished(), all.lengths(), this::read, all.preludes());
+    }
+    return stored;
+  }
+
+  private byte[] read(long history, long offset, int length) {
+    bytesRead += length;
+    if (bytesRead > MAX_BYTES_READ) {
+      throw new DebuggerException("a report reads at most 1 GiB of history; use explain");
+    }
+    return debugger.readHistory(run, history, offset, length);
+  }
+}

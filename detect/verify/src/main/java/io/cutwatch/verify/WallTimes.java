@@ -1,0 +1,124 @@
+package io.cutwatch.verify;
+
+import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
+
+import io.cutwatch.history.Death;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WallOverlap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** How long the intervals of one cut lasted on the wall clock. */
+final class WallTimes {
+  private final LongFunction<Moments> histories;
+  private final List<StoredInterval> cut;
+
+  WallTimes(LongFunction<Moments> histories, List<StoredInterval> cut) {
+    this.histories = histories;
+    this.cut = cut;
+  }
+
+  /** Objects unless every interval lasted long enough for the watch. */
+  void check(@Nullable Long withinMicros, @Nullable Long sinceMicros) {
+    StoredInterval last = Collections.max(cut, Comparator.comparingLong(WallTimes::startOf));
+    for (StoredInterval interval : cut) {
+      String process = interval.entry.process();
+      if (sinceMicros != null) {
+        require(
+            interval, sinceMicros, "the interval of " + process + " ends before the watch applies");
+      }
+      if (withinMicros != null) {
+        require(
+            interval,
+            startOf(last) - Math.min(withinMicros, -NO_WALL),
+            "the interval of %s starts too long after the end at %s"
+                .formatted(last.entry.process(), process));
+      }
+    }
+  }
+
+  private static long startOf(StoredInterval interval) {
+    Long start = interval.startMicros();
+    return start == null ? NO_WALL : start;
+  }
+
+  private void require(StoredInterval interval, long wallMicros, String otherwise) {
+    if (interval.end().aliveMicros() >= wallMicros || aliveMicros(interval) >= wallMicros) {
+      return;
+    }
+    Death death = interval.end().death();
+    throw death != null && death.deadByMicros() >= wallMicros
+        ? Objection.unproven(otherwise + ", unless that process lived on unseen")
+        : Objection.refuted(otherwise);
+  }
+
+  /** A process was alive at each event that it heard of, though not after it was found dead. */
+  private long aliveMicros(StoredInterval interval) {
+    StoredInterval.End end = interval.end();
+    Death death = end.death();
+    if (death == null || death.deadByMicros() <= end.aliveMicros()) {
+      return end.aliveMicros();
+    }
+    // With vector stamps, what a seal records was heard after the last event.
+    var past = new Past(histories, Map.of(interval.history, end.time() + (end.open() ? 1 : 0)));
+    past.readFor(cut.stream().map(member -> member.history).toList());
+    long alive = end.aliveMicros();
+    for (StoredInterval other : cut) {
+      long heard = other.history == interval.history ? 0 : past.reached(other.history);
+      if (heard > 0) {
+        long wall = histories.apply(other.history).at(heard).wall;
+        alive = Math.max(alive, Math.min(wall, death.deadByMicros()));
+      }
+    }
+    return alive;
+  }
+
+  /** Gives its {@link WallOverlap#unsettled} entries their ends. Only those must have been read. */
+  Detection settle(Detection detection) {
+    List<CutEntry> unsettled = WallOverlap.unsettled(detection.cut());
+    List<CutEntry> entries = new ArrayList<>();
+    Map<String, Long> mayHaveLivedUntil = new HashMap<>();
+    for (StoredInterval interval : cut) {
+      boolean read = unsettled.contains(interval.entry);
+      entries.add(read ? withEnd(interval) : interval.entry);
+      Death death = read ? interval.end().death() : null;
+      if (death != null && death.isUncertain()) {
+        mayHaveLivedUntil.put(interval.entry.history(), death.deadByMicros());
+      }
+    }
+    return new Detection(
+        detection.watch(),
+        detection.instance(),
+        detection.bindings(),
+        entries,
+        detection.join(),
+        WallOverlap.of(entries, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE)),
+        detection.afterGaps());
+  }
+
+  private CutEntry withEnd(StoredInterval interval) {
+    CutEntry entry = interval.entry;
+    StoredInterval.End end = interval.end();
+    return new CutEntry(
+        entry.process(),
+        entry.history(),
+        entry.interval(),
+        entry.from(),
+        end.until(),
+        entry.clock(),
+        entry.clockIsBound(),
+        end.open(),
+        end.death() != null,
+        entry.startMicros(),
+        aliveMicros(interval),
+        entry.note(),
+        entry.unstamped());
+  }
+}

@@ -1,0 +1,78 @@
+package io.cutwatch.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads a scenario as a live run in which no process closes its history. Each is killed some time
+ * before its restart or its end, and that step's time is when it was found dead. The time of any
+ * other step is a sighting, so a step with none is one that the shipper did not see.
+ */
+final class Kills {
+  private static final long NEGLIGIBLE_MICROS = 1_000_000;
+  private static final long NEVER_SEEN = Long.MIN_VALUE / 2;
+
+  private record Kill(int step, long lastSeenMicros, long foundMicros) {}
+
+  private final Execution execution;
+  private final Map<Integer, Kill> byRestart = new HashMap<>();
+  private final Map<String, Kill> byEnd = new HashMap<>();
+
+  Kills(Scenario scenario, Execution execution) {
+    this.execution = execution;
+    Map<String, Long> lastSeen = new HashMap<>();
+    List<Step> steps = scenario.steps();
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      long seen = lastSeen.getOrDefault(step.process(), NEVER_SEEN);
+      long now = step.wallMicros() == null ? seen : Math.max(seen, step.wallMicros());
+      if (step.op() instanceof Step.Restart) {
+        byRestart.put(i, new Kill(i, seen, now));
+      } else if (step.op() instanceof Step.End) {
+        byEnd.put(step.process(), new Kill(i, seen, now));
+      }
+      lastSeen.put(step.process(), now);
+    }
+  }
+
+  /** It lasts until its process was last seen, or heard of an event on one of these processes. */
+  Interval asKnown(Interval interval, Set<String> processes) {
+    if (!isKilled(interval)) {
+      return interval;
+    }
+    Kill kill = killOf(interval);
+    long alive = kill.lastSeenMicros;
+    for (String process : processes) {
+      Long heard = execution.latestHeard(kill.step, process);
+      if (heard != null && !process.equals(interval.process())) {
+        alive = Math.max(alive, Math.min(heard, kill.foundMicros));
+      }
+    }
+    return interval.lastingUntil(alive);
+  }
+
+  Interval atMost(Interval interval, Set<String> processes) {
+    if (isKilled(interval)) {
+      Kill kill = killOf(interval);
+      if (kill.foundMicros - kill.lastSeenMicros > NEGLIGIBLE_MICROS) {
+        return interval.lastingUntil(kill.foundMicros);
+      }
+    }
+    return asKnown(interval, processes);
+  }
+
+  private boolean isKilled(Interval interval) {
+    return interval.isOpen()
+        ? byEnd.containsKey(interval.process())
+        : byRestart.containsKey(interval.endStep());
+  }
+
+  private Kill killOf(Interval interval) {
+    return requireNonNull(
+        interval.isOpen() ? byEnd.get(interval.process()) : byRestart.get(interval.endStep()));
+  }
+}

@@ -1,0 +1,231 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.Claim;
+import io.cutwatch.oracle.Interval;
+import io.cutwatch.oracle.Match;
+import io.cutwatch.oracle.Oracle;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.verify.Verifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Live processes are killed, often while no shipper looks. A match is reported if it is certain, is
+ * a gap if it depends on a long unseen stretch, and is otherwise ruled out.
+ */
+class DeathsTest {
+  private static final Faults KILLS =
+      new Faults() {
+        @Override
+        public Set<Fault> before(Step step) {
+          return Set.of();
+        }
+
+        @Override
+        public boolean live() {
+          return true;
+        }
+
+        @Override
+        public boolean killed() {
+          return true;
+        }
+      };
+
+  private final LongAdder gaps = new LongAdder();
+  private final LongAdder settled = new LongAdder();
+
+  @ParameterizedTest
+  @EnumSource
+  void detectionsAndGapsAreThoseOfTheOracle(StampKind kind) {
+    check((scenario, seed) -> new Trial(scenario, kind).run(seed));
+    assertThat(gaps.sum()).isGreaterThan(20);
+    assertThat(settled.sum()).isGreaterThan(20);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void trimmingForgetsNoDeath(StampKind kind) {
+    check((scenario, seed) -> new Trial(scenario, kind).runTrimmed(seed));
+    assertThat(gaps.sum()).isGreaterThan(20);
+  }
+
+  private static void check(Seeds.Property property) {
+    Seeds.check(600, seed -> generate(seed, Shape.TINY), property);
+    Seeds.check(400, seed -> generate(seed, Shape.SMALL), property);
+    Seeds.check(6, seed -> generate(seed, Shape.MEDIUM), property);
+  }
+
+  /** Steps are up to half a second apart, clocks differ, and most sends and receives go unseen. */
+  private static Scenario generate(long seed, Shape shape) {
+    Scenario plain = Timed.generate(seed, shape);
+    Random random = Seeds.random(seed);
+    long tick = List.of(50_000L, 250_000L, 500_000L).get(random.nextInt(3));
+    Map<String, Long> skews = new HashMap<>();
+    Set<String> opened = new HashSet<>();
+    List<Step> steps = new ArrayList<>();
+    for (Step step : plain.steps()) {
+      long skew = skews.computeIfAbsent(step.process(), p -> tick * random.nextInt(3));
+      boolean message = step.op() instanceof Step.Send || step.op() instanceof Step.Receive;
+      // A live process has a time from its opening.
+      if (opened.add(step.process())) {
+        steps.add(new Step(step.process(), new Step.Send("opens " + step.process()), tick + skew));
+      }
+      if (message && random.nextInt(shape.steps()) < 6) {
+        steps.add(new Step(step.process(), new Step.Restart(), tick * steps.size() + skew));
+      }
+      boolean seen = !message || random.nextInt(5) == 0;
+      steps.add(new Step(step.process(), step.op(), seen ? tick * steps.size() + skew : null));
+    }
+    List<Watch> watches = new ArrayList<>();
+    for (Watch watch : plain.watches()) {
+      int limits = random.nextInt(6);
+      Long within = limits < 4 ? tick * random.nextInt(2) : null;
+      Long since = limits == 3 || limits == 4 ? tick * random.nextInt(steps.size()) : null;
+      watches.add(new Watch(watch.name(), watch.terms(), within, since));
+    }
+    return new Scenario(steps, watches);
+  }
+
+  private final class Trial {
+    private final Scenario scenario;
+    private final Recording recording;
+    private final Map<String, Answer> certain;
+    private final Map<String, Answer> possible;
+    private final Map<List<Object>, Detection> found = new HashMap<>();
+
+    Trial(Scenario scenario, StampKind kind) {
+      this.scenario = scenario;
+      recording = new Recording(scenario, kind, KILLS);
+      certain = Oracle.certainAnswers(scenario);
+      possible = Oracle.possibleAnswers(scenario);
+    }
+
+    void run(long seed) {
+      Consumer<Detection> judging = this::detected;
+      Host host =
+          new Host(
+              Seeds.random(seed),
+              recording,
+              new Host.Share(0, 1),
+              judging.andThen(Runs.verifying(scenario, recording)));
+      List<RunFacts> facts = Runs.facts(recording);
+      host.play(Judge.watches(scenario), facts.subList(0, 1));
+      facts.subList(1, facts.size()).forEach(host::tell);
+      host.settle();
+      for (Watch watch : scenario.watches()) {
+        assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
+        assertThat(hasUnseenDeath(List.of(host.conclusion(watch.name()))))
+            .as("whether %s has a gap", watch.name())
+            .isEqualTo(dependsOnADeath(watch));
+      }
+      found.values().stream().filter(Verifier::isUnsettled).limit(5).forEach(this::settle);
+    }
+
+    /** A trim drops receives, so it may turn a match that only they proved into a gap. */
+    void runTrimmed(long seed) {
+      var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detected);
+      List<RunFacts> facts = Runs.facts(recording);
+      host.tell(facts.get(0));
+      Judge.watches(scenario).forEach(host::addWatch);
+      host.play(0, scenario.steps().size(), 12);
+      host.finish(facts.get(2));
+      for (Watch watch : scenario.watches()) {
+        if (!hasUnseenDeath(host.conclusions(watch.name()))) {
+          assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
+          assertThat(dependsOnADeath(watch)).as("whether %s needs a gap", watch.name()).isFalse();
+        }
+      }
+    }
+
+    private void detected(Detection detection) {
+      List<Claim> cut = detection.cut().stream().map(Judge::claim).toList();
+      Match match = certain.get(detection.watch()).confirm(detection.bindings(), cut);
+      found.put(List.of(detection.watch(), match.instance()), detection);
+      if (!positions(match).equals(positions(possibleMatch(detection)))) {
+        assertThat(detection.afterGaps()).as("gaps before %s", detection).isNotEmpty();
+      }
+      if (detection.overlappedOnWallClock() != null) {
+        requireTrueOverlap(detection);
+      }
+    }
+
+    private void settle(Detection early) {
+      Detection last =
+          Runs.verifier(recording).settle(Runs.spec(scenario, early), List.of(early)).get(0);
+      if (last.cut().stream().map(CutEntry::process).noneMatch(scenario.unfinished()::contains)) {
+        requireTrueOverlap(last);
+        settled.increment();
+      }
+    }
+
+    private void requireTrueOverlap(Detection detection) {
+      Answer answer = certain.get(detection.watch());
+      Match match = answer.matchOf(detection.bindings());
+      Boolean expected = overlaps(match.cut().values().stream().toList());
+      if (!expected && overlaps(Oracle.atLongest(scenario, answer.execution(), match))) {
+        expected = null;
+      }
+      assertThat(detection.overlappedOnWallClock())
+          .as("overlap of %s", detection)
+          .isEqualTo(expected);
+    }
+
+    private static boolean overlaps(List<Interval> cut) {
+      Watch atOnce = new Watch("", List.of(), 0L, null);
+      return cut.stream()
+          .noneMatch(a -> cut.stream().anyMatch(b -> a.endsTooLongBefore(b, atOnce)));
+    }
+
+    private Match possibleMatch(Detection detection) {
+      return possible.get(detection.watch()).matchOf(detection.bindings());
+    }
+
+    private List<Match> missed(Watch watch) {
+      return certain.get(watch.name()).matches().stream()
+          .filter(match -> !found.containsKey(List.of(watch.name(), match.instance())))
+          .toList();
+    }
+
+    private boolean dependsOnADeath(Watch watch) {
+      return !earliest(certain.get(watch.name())).equals(earliest(possible.get(watch.name())));
+    }
+
+    private static Map<Object, List<Integer>> earliest(Answer answer) {
+      Map<Object, List<Integer>> byInstance = new HashMap<>();
+      answer.matches().forEach(match -> byInstance.put(match.instance(), positions(match)));
+      return byInstance;
+    }
+
+    private static List<Integer> positions(Match match) {
+      return match.cut().values().stream().map(Interval::number).toList();
+    }
+
+    private boolean hasUnseenDeath(List<Conclusion> shares) {
+      boolean any = shares.stream().flatMap(share -> share.gaps().stream()).anyMatch(Gap::lost);
+      gaps.add(any ? 1 : 0);
+      return any;
+    }
+  }
+}
