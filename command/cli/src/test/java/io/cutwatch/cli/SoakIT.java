@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The standard load against real nodes. These assert answers and that things were counted. */
 @Timeout(600)
@@ -71,6 +72,24 @@ class SoakIT {
   }
 
   @Test
+  void inMemoryTheStandardLoadSpansJvmsAndMeasuresItsRiseInPhases() throws Exception {
+    JsonNode figures = rightAnswers("--transport memory --per-jvm 4 --seconds 3 --alternate 2");
+    assertThat(figures.get("transport").asText()).isEqualTo("memory");
+    assertThat(figures.get("os_processes").asInt()).isEqualTo(2);
+    assertThat(figures.get("stamp_bytes").asDouble()).isEqualTo(16);
+    assertThat(figures.get("phase_pairs").asInt()).isPositive();
+    assertThat(figures.get("application_rise_cores").isNumber()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"queued", "brokered", "quorums", "churning", "buggy", "cells"})
+  void shapeGivesRightAnswers(String shape) throws Exception {
+    JsonNode figures = rightAnswers("--seconds 2 --lag 1 --pairs 0 --shape " + shape);
+    assertThat(figures.get("transport").asText()).isEqualTo("memory");
+    assertThat(figures.get("shape_parameters")).isNotEmpty();
+  }
+
+  @Test
   void killedSoakLeavesNoProcessAndNoData() throws Exception {
     try (Running soak = soak("--seconds 600 --pairs 0 --series " + directory.resolve("s.csv"))) {
       soak.awaitOutput("plants found");
@@ -86,6 +105,8 @@ class SoakIT {
     "--scale,0,--scale must be",
     "--scale,NaN,--scale must be",
     "--seconds,0,--seconds must be",
+    "--product,.,neither an unpacked release",
+    "--alternate,0,--alternate must be",
     "--agents,127.0.0.1:1,needs --cluster"
   })
   void badOptionIsRefused(String option, String value, String cause) {

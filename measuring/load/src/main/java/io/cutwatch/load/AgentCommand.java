@@ -47,10 +47,13 @@ public final class AgentCommand implements Callable<Integer> {
       description = "Run nothing; only measure the nodes on this machine.")
   private boolean measureOnly;
 
+  @Mixin private ProductOption product = new ProductOption();
+
   @Mixin private ScratchOption scratch = new ScratchOption();
 
   @Override
   public Integer call() throws IOException {
+    product.apply();
     Address address = Address.parse(listen);
     ClusterAccess access = new ClusterAccess(Address.parseList(cluster), credential);
     try (Workspace workspace = scratch.open();

@@ -7,6 +7,7 @@ import io.cutwatch.load.rig.Workspace;
 import io.cutwatch.load.soak.Figures;
 import io.cutwatch.load.soak.Soak;
 import io.cutwatch.load.soak.TimeSeries;
+import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.probe.StampKind;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ import picocli.CommandLine.Option;
 public final class SoakCommand implements Callable<Integer> {
   /** A paused process must be awake again in time for the split brain. */
   private static final int PAUSE_MARGIN_SECONDS = 4;
+
+  private static final int PAIRS = 3;
+  private static final int ALTERNATE_SECONDS = 20;
+  private static final int MAX_PER_JVM = 100_000;
 
   /** What can be made to fail. */
   enum Faults {
@@ -82,13 +88,21 @@ public final class SoakCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "Pairs of runs without and with the library, for its CPU cost (default: 3). 0 is the main run alone.")
-  private int pairs = 3;
+  private @Nullable Integer givenPairs;
+
+  @Option(
+      names = "--alternate",
+      paramLabel = "SECONDS",
+      description =
+          "In place of pairs, switch the library off and on for this long, which is far more exact (default in memory: 20).")
+  private @Nullable Integer givenAlternateSeconds;
 
   @Option(
       names = "--per-jvm",
       paramLabel = "N",
-      description = "Processes of the service in each OS process (default: 1).")
-  private int perJvm = 1;
+      description =
+          "Processes of the service in each OS process (default: 1; in memory, all of a host's).")
+  private @Nullable Integer givenPerJvm;
 
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   private boolean json;
@@ -99,6 +113,8 @@ public final class SoakCommand implements Callable<Integer> {
       description =
           "Also write a CSV row for every 5 s of the main run, and FILE.plants with each delay.")
   private @Nullable Path seriesFile;
+
+  @Mixin private ProductOption product = new ProductOption();
 
   @Mixin private ScratchOption scratch = new ScratchOption();
 
@@ -124,8 +140,6 @@ public final class SoakCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    WorkloadOptions.requireWithin("--pairs", pairs, 0, 100);
-    WorkloadOptions.requireWithin("--per-jvm", perJvm, 1, 1000);
     if (cluster == null && agents != null) {
       throw new BadInputException("--agents needs --cluster");
     }
@@ -134,9 +148,11 @@ public final class SoakCommand implements Callable<Integer> {
           "--faults breaks only nodes that soak starts, so not with --cluster");
     }
     Workload load = workload.toWorkload();
-    Soak.Plan plan =
-        new Soak.Plan(
-            load, stamps, perJvm, spread, retention(), pairs, faults == Faults.NODES, pause(load));
+    if (agents != null && product.isGiven()) {
+      throw new BadInputException("with --agents, give --product to each soak-agent");
+    }
+    product.apply();
+    Soak.Plan plan = plan(load);
     Figures figures;
     try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile, load.rate());
         Workspace workspace = scratch.open();
@@ -147,12 +163,43 @@ public final class SoakCommand implements Callable<Integer> {
     return figures.allRight() ? ExitStatus.OK : ExitStatus.FAILED;
   }
 
-  private Soak.@Nullable Pause pause(Workload load) {
+  private Soak.Plan plan(Workload load) {
+    if (givenPairs != null && givenAlternateSeconds != null) {
+      throw new BadInputException("--alternate replaces --pairs, so give only one of them");
+    }
+    boolean inMemory = load.transport() == Transport.MEMORY;
+    int pairs = 0;
+    int alternateSeconds = 0;
+    if (givenAlternateSeconds != null || (inMemory && givenPairs == null)) {
+      alternateSeconds = Objects.requireNonNullElse(givenAlternateSeconds, ALTERNATE_SECONDS);
+      WorkloadOptions.requireWithin("--alternate", alternateSeconds, 1, 3600);
+    } else {
+      pairs = Objects.requireNonNullElse(givenPairs, PAIRS);
+      WorkloadOptions.requireWithin("--pairs", pairs, 0, 100);
+    }
+    int perJvm = Objects.requireNonNullElse(givenPerJvm, inMemory ? MAX_PER_JVM : 1);
+    WorkloadOptions.requireWithin("--per-jvm", perJvm, 1, inMemory ? MAX_PER_JVM : 1000);
+    return new Soak.Plan(
+        load,
+        stamps,
+        perJvm,
+        spread,
+        retention(),
+        pairs,
+        alternateSeconds,
+        faults == Faults.NODES,
+        pause(load, perJvm));
+  }
+
+  private Soak.@Nullable Pause pause(Workload load, int perJvm) {
     int seconds = (int) (load.windowMillis() / 1000);
     WorkloadOptions.requireWithin(
         "--pause", pauseSeconds, 0, Math.max(0, seconds - 2 * PAUSE_MARGIN_SECONDS));
     if (pauseSeconds == 0) {
       return null;
+    }
+    if (load.transport() == Transport.MEMORY) {
+      throw new BadInputException("--pause stops a whole OS process, so only on sockets");
     }
     if (perJvm > 1) {
       throw new BadInputException("--pause stops a whole OS process, so not with --per-jvm");

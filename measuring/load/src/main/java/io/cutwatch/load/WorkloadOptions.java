@@ -1,12 +1,14 @@
 package io.cutwatch.load;
 
+import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.tidewater.Payload;
 import io.cutwatch.load.tidewater.Shape;
-import io.cutwatch.load.tidewater.Topology;
-import io.cutwatch.load.tidewater.Watches;
+import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.BadInputException;
 import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,12 +24,21 @@ final class WorkloadOptions {
   /** A quarter of a region's accounts, so that an unplanted one soon turns up. */
   private static final int MAX_PLANTS = 50_000;
 
+  /** A thousand detections a second at the standard rate. */
+  private static final int GRANTS_PER_BUG = 50;
+
+  /** Cells default to 10,000 processes and 5M messages a second. */
+  private static final double CELLS_SCALE = 10_000 / 600.0;
+
+  private static final double CELLS_RATE = 300_000;
+  private static final Set<Shape> LAGGED = Set.of(Shape.LAGGING, Shape.QUEUED, Shape.BROKERED);
+
   @Option(
       names = "--scale",
       paramLabel = "X",
       description =
           "Multiplies processes and rates. 1, the default, is 600 processes and 1.5M messages/s.")
-  private double scale = 1;
+  private @Nullable Double givenScale;
 
   @Option(names = "--seconds", paramLabel = "N", description = "The measured time (default: 30).")
   private int seconds = 30;
@@ -47,14 +58,23 @@ final class WorkloadOptions {
   @Option(
       names = "--shape",
       paramLabel = "SHAPE",
-      description = "standard (the default), mesh, groups or lagging.")
+      description =
+          "standard (the default), mesh, groups or lagging; in memory only: queued, brokered, quorums, churning, buggy or cells.")
   private Shape shape = Shape.STANDARD;
 
   @Option(
       names = "--lag",
       paramLabel = "SECONDS",
-      description = "How late consumers are in the lagging shape (default: 60).")
-  private int lagSeconds = 60;
+      description =
+          "How late consumers are in the lagging shape, or how long keys rest in queued (default: 60); the longest lag in brokered (default: 5).")
+  private @Nullable Integer givenLagSeconds;
+
+  @Option(
+      names = "--transport",
+      paramLabel = "KIND",
+      description =
+          "How the service's own messages travel: sockets (the default, if the shape has it), or memory, which is far cheaper.")
+  private @Nullable Transport givenTransport;
 
   @Option(
       names = "--payload",
@@ -77,8 +97,11 @@ final class WorkloadOptions {
   private @Nullable Integer warmUpSeconds;
 
   Workload toWorkload() {
+    boolean cells = shape == Shape.CELLS;
+    double scale = Objects.requireNonNullElse(givenScale, cells ? CELLS_SCALE : 1);
     requireWithin("--scale", scale, 0.001, 100);
-    double offered = rate == null ? Workload.STANDARD_RATE * scale : rate;
+    double offered = rate != null ? rate : (cells ? CELLS_RATE : Workload.STANDARD_RATE) * scale;
+    int lagSeconds = Objects.requireNonNullElse(givenLagSeconds, shape == Shape.BROKERED ? 5 : 60);
     int warmUp = warmUpSeconds != null ? warmUpSeconds : scale < 0.2 ? 3 : 8;
     requireWithin("--rate", offered, 100, 1e9);
     requireWithin("--seconds", seconds, 1, WEEK_SECONDS);
@@ -88,10 +111,15 @@ final class WorkloadOptions {
         watchCount != null
             ? watchCount
             : Math.max(STANDARD_WATCHES, (int) Math.round(WATCHES_PER_SCALE * scale));
-    int otherWatches = Watches.others(new Topology(scale, shape)).size();
+    int otherWatches = Layouts.broadWatches(scale, shape);
     requireWithin("--watch-count", watches, otherWatches + 1, 2000);
-    long lagMillis = shape == Shape.LAGGING ? lagSeconds * 1000L : 0;
+    long lagMillis = LAGGED.contains(shape) ? lagSeconds * 1000L : 0;
+    // A brokered request is under way for two lags.
+    long settlingMillis = shape == Shape.BROKERED ? 2 * lagMillis : lagMillis;
     double wanted = Math.min(MAX_PLANTS, Math.max(PLANTS, PLANTS_PER_SECOND * seconds));
+    if (shape == Shape.BUGGY) {
+      wanted = Workload.settlementsPerSecond(offered) * seconds / GRANTS_PER_BUG;
+    }
     // Only a very small run has too few settlements, which must still be mostly near misses.
     double possible = Workload.settlementsPerSecond(offered) * seconds / 4;
     return new Workload(
@@ -101,10 +129,22 @@ final class WorkloadOptions {
         shape,
         payload,
         lagMillis,
-        lagMillis + warmUp * 1000L,
+        settlingMillis + warmUp * 1000L,
         seconds * 1000L,
         (int) Math.min(wanted, possible),
-        watches - otherWatches);
+        watches - otherWatches,
+        transport(),
+        false);
+  }
+
+  private Transport transport() {
+    if (shape.isTidewater()) {
+      return Objects.requireNonNullElse(givenTransport, Transport.SOCKETS);
+    }
+    if (givenTransport == Transport.SOCKETS) {
+      throw new BadInputException("this --shape runs only with --transport memory");
+    }
+    return Transport.MEMORY;
   }
 
   static void requireWithin(String option, double value, double least, double most) {

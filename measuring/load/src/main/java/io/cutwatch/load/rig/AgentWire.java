@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection between a soak and an agent: calls of {@link Host}, as a length and then JSON. */
 final class AgentWire implements AutoCloseable {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   private static final int MAX_BYTES = 32 << 20;
 
   /** All that an agent can be asked to do. */

@@ -1,7 +1,6 @@
 package io.cutwatch.load.rig;
 
-import io.cutwatch.load.tidewater.Worker;
-import io.cutwatch.probe.Probe;
+import io.cutwatch.load.worker.Worker;
 import java.io.File;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -14,35 +13,53 @@ final class Jvm {
 
   private Jvm() {}
 
-  /** Only the service and the probe are on a worker's class path. */
+  /** For a few processes on sockets. */
   static ProcessBuilder worker(int heapMebibytes, List<String> arguments) {
-    String classPath = locationOf(Worker.class) + File.pathSeparator + locationOf(Probe.class);
-    return command(Worker.class, classPath, heapMebibytes, arguments);
+    return command(Worker.class, workerClassPath(), lean(heapMebibytes), arguments);
+  }
+
+  /** For a host's whole share in memory: one JVM, which can afford the optimising compiler. */
+  static ProcessBuilder memoryWorker(List<String> arguments) {
+    List<String> flags =
+        List.of(
+            "-XX:MaxRAMPercentage=50", "-Xmn256m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4");
+    return command(Worker.class, workerClassPath(), flags, arguments);
   }
 
   static ProcessBuilder sweeper(Path directory) {
     String classPath = System.getProperty("java.class.path");
-    return command(Sweeper.class, classPath, SWEEPER_HEAP_MEBIBYTES, List.of(directory.toString()));
+    return command(
+        Sweeper.class, classPath, lean(SWEEPER_HEAP_MEBIBYTES), List.of(directory.toString()));
+  }
+
+  /** Only the service and the probe. */
+  private static String workerClassPath() {
+    return locationOf(Worker.class) + File.pathSeparator + Product.probeClassPath();
+  }
+
+  private static List<String> lean(int heapMebibytes) {
+    return List.of(
+        "-Xms16m",
+        "-Xmx" + heapMebibytes + "m",
+        "-XX:MaxNewSize=4m",
+        "-XX:+UseSerialGC",
+        // The optimising compiler would keep the machine busy for minutes, 600 times over.
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1",
+        // Code that runs once a tick must be compiled before the warm-up is over.
+        "-XX:Tier0InvokeNotifyFreqLog=4",
+        "-XX:Tier3InvocationThreshold=30",
+        "-XX:Tier3MinInvocationThreshold=20",
+        "-XX:Tier3CompileThreshold=500");
   }
 
   private static ProcessBuilder command(
-      Class<?> main, String classPath, int heapMebibytes, List<String> arguments) {
+      Class<?> main, String classPath, List<String> flags, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(flags);
     command.addAll(
         List.of(
-            "-Xms16m",
-            "-Xmx" + heapMebibytes + "m",
-            "-XX:MaxNewSize=4m",
-            "-XX:+UseSerialGC",
-            // The optimising compiler would keep the machine busy for minutes, 600 times over.
-            "-XX:TieredStopAtLevel=1",
-            "-XX:CICompilerCount=1",
-            // Code that runs once a tick must be compiled before the warm-up is over.
-            "-XX:Tier0InvokeNotifyFreqLog=4",
-            "-XX:Tier3InvocationThreshold=30",
-            "-XX:Tier3MinInvocationThreshold=20",
-            "-XX:Tier3CompileThreshold=500",
             "-XX:-UsePerfData",
             "-XX:+UseTransparentHugePages",
             "-XX:+ExitOnOutOfMemoryError",
@@ -57,7 +74,7 @@ final class Jvm {
     return new ProcessBuilder(command);
   }
 
-  private static String locationOf(Class<?> type) {
+  static String locationOf(Class<?> type) {
     try {
       return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI()).toString();
     } catch (URISyntaxException e) {

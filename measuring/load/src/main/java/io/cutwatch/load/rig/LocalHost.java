@@ -2,7 +2,7 @@ package io.cutwatch.load.rig;
 
 import io.cutwatch.launch.Launcher;
 import io.cutwatch.load.tidewater.Mark;
-import io.cutwatch.load.tidewater.Topology;
+import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -78,12 +78,11 @@ final class LocalHost implements Host {
     List<WorkerProcess> started = new ArrayList<>();
     workers = started;
     ProcessBuilder command = workerCommand(share);
-    Topology topology = new Topology(share.workload().scale(), share.workload().shape());
     List<Integer> processes = share.processes();
     for (int from = 0; from < processes.size(); from += share.perJvm()) {
       List<Integer> own =
           processes.subList(from, Math.min(processes.size(), from + share.perJvm()));
-      WorkerProcess worker = new WorkerProcess(workspace, command, topology, own);
+      WorkerProcess worker = new WorkerProcess(workspace, command, share.workload(), own);
       started.add(worker);
       worker.listen(address, share.run() != null);
     }
@@ -105,7 +104,11 @@ final class LocalHost implements Host {
 
   private ProcessBuilder workerCommand(Share share) {
     int heap = HEAP_MEBIBYTES_PER_PROCESS * Math.min(share.perJvm(), 32);
-    ProcessBuilder command = Jvm.worker(heap, share.workload().toArguments());
+    List<String> arguments = share.workload().toArguments();
+    ProcessBuilder command =
+        share.workload().transport() == Transport.MEMORY
+            ? Jvm.memoryWorker(arguments)
+            : Jvm.worker(heap, arguments);
     Map<String, String> environment = command.environment();
     environment.keySet().removeIf(name -> name.startsWith("CUTWATCH_"));
     if (share.run() != null) {

@@ -1,6 +1,6 @@
 package io.cutwatch.load.rig;
 
-import io.cutwatch.load.tidewater.Topology;
+import io.cutwatch.load.tidewater.Layout;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,15 +14,15 @@ final class Seating {
   private Seating() {}
 
   /** Each host's processes. There are fewer lists than hosts only if processes run out. */
-  static List<List<Integer>> of(Topology topology, int available) {
-    int processes = topology.processes();
+  static List<List<Integer>> of(Layout layout, int available) {
+    int processes = layout.processes();
     int hosts = Math.min(processes, available);
-    int hostsPerRegion = (hosts + topology.regions() - 1) / topology.regions();
+    int hostsPerRegion = (hosts + layout.regions() - 1) / layout.regions();
     List<Integer> order =
         IntStream.range(0, processes)
             .boxed()
             .sorted(
-                Comparator.comparingInt(topology::region)
+                Comparator.comparingInt(layout::region)
                     .thenComparingInt(process -> process % hostsPerRegion))
             .toList();
     return IntStream.range(0, hosts)

@@ -1,7 +1,9 @@
 package io.cutwatch.load.rig;
 
+import io.cutwatch.load.shapes.Layouts;
+import io.cutwatch.load.tidewater.Layout;
 import io.cutwatch.load.tidewater.Mark;
-import io.cutwatch.load.tidewater.Topology;
+import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
@@ -32,8 +34,8 @@ public final class Service {
    */
   public long start(Workload workload, @Nullable String run, StampKind stamps, int perJvm)
       throws IOException {
-    Topology topology = new Topology(workload.scale(), workload.shape());
-    List<List<Integer>> shares = Seating.of(topology, available.size());
+    Layout layout = Layouts.of(workload);
+    List<List<Integer>> shares = Seating.of(layout, available.size());
     hosts = available.subList(0, shares.size());
     List<Integer> places = IntStream.range(0, hosts.size()).boxed().toList();
     List<Host.Launched> launched =
@@ -43,7 +45,7 @@ public final class Service {
                 hosts
                     .get(at)
                     .launch(new Host.Share(workload, run, stamps, perJvm, shares.get(at))));
-    String[] addresses = new String[topology.processes()];
+    String[] addresses = new String[layout.processes()];
     for (int at : places) {
       for (int seat = 0; seat < shares.get(at).size(); seat++) {
         addresses[shares.get(at).get(seat)] = launched.get(at).listening().get(seat);
@@ -58,10 +60,9 @@ public final class Service {
               .connect(dialled.stream().collect(Collectors.toMap(p -> p, p -> addresses[p])));
           return at;
         });
+    int receivers = shares.get(0).size() / (workload.transport() == Transport.MEMORY ? perJvm : 1);
     long beginMicros =
-        Mark.nowMicros()
-            + NOTICE_MICROS
-            + NOTICE_MICROS_PER_RECEIVER * (hosts.size() + shares.get(0).size());
+        Mark.nowMicros() + NOTICE_MICROS + NOTICE_MICROS_PER_RECEIVER * (hosts.size() + receivers);
     Hosts.tellEach(hosts, host -> host.begin(beginMicros));
     return beginMicros;
   }

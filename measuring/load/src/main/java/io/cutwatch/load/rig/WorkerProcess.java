@@ -2,9 +2,12 @@ package io.cutwatch.load.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Topology;
-import io.cutwatch.load.tidewater.Worker;
+import io.cutwatch.load.tidewater.Transport;
+import io.cutwatch.load.tidewater.Workload;
+import io.cutwatch.load.worker.Worker;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.util.List;
@@ -22,17 +25,17 @@ final class WorkerProcess {
   private static final String LOG = "service.log";
 
   private final Workspace workspace;
-  private final Topology topology;
+  private final Workload workload;
   private final List<Integer> members;
   private final Process process;
   private @Nullable Progress beforePause;
   private List<Mark> undeliveredMarks = List.of();
 
   WorkerProcess(
-      Workspace workspace, ProcessBuilder command, Topology topology, List<Integer> members)
+      Workspace workspace, ProcessBuilder command, Workload workload, List<Integer> members)
       throws IOException {
     this.workspace = workspace;
-    this.topology = topology;
+    this.workload = workload;
     this.members = members;
     process = workspace.start(command, LOG, 0);
   }
@@ -43,6 +46,12 @@ final class WorkerProcess {
 
   /** The peers whose addresses {@link #connect} needs. */
   Set<Integer> dialled() {
+    if (workload.transport() == Transport.MEMORY) {
+      return IntStream.range(0, Layouts.of(workload).processes())
+          .boxed()
+          .collect(Collectors.toSet());
+    }
+    Topology topology = new Topology(workload.scale(), workload.shape());
     return members.stream()
         .flatMap(own -> IntStream.of(topology.peers(own)).filter(peer -> peer < own).boxed())
         .collect(Collectors.toSet());
@@ -99,10 +108,10 @@ final class WorkerProcess {
     Progress now =
         beforePause == null
             ? Progress.parse(answer())
-            : new Progress(1, Mark.nowMicros(), beforePause.counts(), List.of());
+            : new Progress(1, Mark.nowMicros(), beforePause.counts(), List.of(), List.of());
     List<Mark> marks = Stream.concat(undeliveredMarks.stream(), now.marks().stream()).toList();
     undeliveredMarks = List.of();
-    return new Progress(1, now.micros(), now.counts(), marks);
+    return new Progress(1, now.micros(), now.counts(), marks, now.phases());
   }
 
   CompletableFuture<?> onExit() {

@@ -2,11 +2,12 @@ package io.cutwatch.load.soak;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.cutwatch.api.Json;
+import io.cutwatch.load.rig.Product;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Usage;
+import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.tidewater.Counter;
-import io.cutwatch.load.tidewater.Topology;
-import io.cutwatch.load.tidewater.Watches;
+import io.cutwatch.load.tidewater.Layout;
 import io.cutwatch.load.tidewater.Workload;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -67,17 +68,21 @@ public final class Figures {
 
   private void addSetting(Soak.Plan plan, Rig rig, Trial.Outcome main) {
     Workload workload = plan.workload();
+    Layout layout = Layouts.of(workload);
     fields.put("run", main.run());
     fields.put("scale", workload.scale());
     fields.put("seconds", workload.windowMillis() / 1000);
     fields.put("seed", workload.seed());
     fields.put("stamps", plan.stamps().toString());
     fields.put("shape", workload.shape().name().toLowerCase(Locale.ROOT));
-    fields.put("processes", new Topology(workload.scale(), workload.shape()).processes());
+    fields.put("shape_parameters", layout.parameters());
+    fields.put("transport", workload.transport().name().toLowerCase(Locale.ROOT));
+    fields.put("product", Product.chosen().map(Object::toString).orElse(null));
+    fields.put("processes", layout.processes());
     fields.put("os_processes", main.window().to().service().jvms());
     fields.put("hosts", rig.shippers().size());
     fields.put("nodes", rig.nodes().size());
-    fields.put("watches", Watches.of(workload).size());
+    fields.put("watches", layout.watches().size());
     fields.put("accounts_locked", main.accountsLocked());
   }
 
@@ -138,10 +143,15 @@ public final class Figures {
     put("node_cores_mean", window.meanNodeCores());
     put("node_cores_max", window.busiestNodeCores());
     put("application_cores", window.serviceCores());
-    put("application_rise_cores", rise == null ? null : rise.charged());
+    put("application_rise_cores", rise == null ? null : rise.estimate());
+    put("application_rise_cores_error", rise == null ? null : rise.standardError());
     put("application_rise_cores_min", rise == null ? null : rise.least());
     put("application_rise_cores_max", rise == null ? null : rise.most());
-    fields.put("pairs", rise == null ? 0 : rise.cores().size());
+    fields.put("pairs", rise == null || rise.byPhases() ? 0 : rise.cores().size());
+    fields.put("phase_pairs", rise != null && rise.byPhases() ? rise.cores().size() : 0);
+    if (rise != null && rise.estimate() < 0) {
+      notes.add("the application's rise came out negative, so messages_per_core_s counts it as 0");
+    }
   }
 
   private void put(String name, @Nullable Double value) {

@@ -1,7 +1,6 @@
 package io.cutwatch.load.soak;
 
-import io.cutwatch.load.tidewater.Mark;
-import io.cutwatch.load.tidewater.Watches;
+import io.cutwatch.load.tidewater.Plants;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.HashMap;
@@ -12,16 +11,19 @@ import java.util.TreeMap;
 /**
  * An instance of a watch and its intervals: all that the generator and the debugger must agree on.
  *
- * @param bindings with {@code a} before {@code b}, since the watches that hold are symmetric
+ * @param bindings with {@code a}, {@code b} and {@code c} in order, since the watches that hold use
+ *     those names only for processes that may swap places
  * @param intervals by process
  */
 record Match(String watch, Map<String, String> bindings, Map<String, Long> intervals) {
+  private static final List<String> SYMMETRIC = List.of("a", "b", "c");
+
   Match {
     bindings = new HashMap<>(bindings);
-    String a = bindings.get("a");
-    String b = bindings.get("b");
-    if (a != null && b != null && a.compareTo(b) > 0) {
-      bindings.putAll(Map.of("a", b, "b", a));
+    List<String> variables = SYMMETRIC.stream().filter(bindings::containsKey).toList();
+    List<String> processes = variables.stream().map(bindings::get).sorted().toList();
+    for (int at = 0; at < variables.size(); at++) {
+      bindings.put(variables.get(at), processes.get(at));
     }
   }
 
@@ -31,20 +33,10 @@ record Match(String watch, Map<String, String> bindings, Map<String, Long> inter
     return new Match(detection.watch(), detection.bindings(), intervals);
   }
 
-  static Match of(String watch, List<Mark> marks) {
+  static Match of(Plants.Plant plant) {
     Map<String, Long> intervals = new TreeMap<>();
-    marks.forEach(mark -> intervals.put(mark.process(), mark.interval()));
-    String a = marks.get(0).process();
-    String b = marks.get(1).process();
-    Map<String, String> bindings =
-        switch (watch) {
-          case Watches.DOUBLE_LOCK ->
-              Map.of("account", Long.toString(marks.get(0).subject()), "a", a, "b", b);
-          case Watches.TWO_LEADERS ->
-              Map.of("shard", Integer.toString(Watches.SPLIT_SHARD), "a", a, "b", b);
-          default -> Map.of();
-        };
-    return new Match(watch, bindings, intervals);
+    plant.marks().forEach(mark -> intervals.put(mark.process(), mark.interval()));
+    return new Match(plant.watch(), plant.bindings(), intervals);
   }
 
   /**

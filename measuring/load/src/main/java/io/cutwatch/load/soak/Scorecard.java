@@ -5,7 +5,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.load.tidewater.Mark;
-import io.cutwatch.load.tidewater.Watches;
+import io.cutwatch.load.tidewater.Plants;
 import io.cutwatch.model.Detection;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +20,9 @@ import java.util.function.Supplier;
 final class Scorecard {
   private static final int MAX_PROBLEMS = 10;
 
-  private final Map<Long, List<Mark>> marksBySubject = new HashMap<>();
+  private final Plants plants;
+  private final List<String> latecomers = new ArrayList<>();
+  private final Map<Long, List<Mark>> halfMade = new HashMap<>();
   private final Map<Match, Long> setMicros = new HashMap<>();
   private final Map<Match, Long> reportedMicros = new HashMap<>();
   private final Map<Long, Match> bySequence = new HashMap<>();
@@ -29,24 +31,33 @@ final class Scorecard {
   private final List<String> problems = new ArrayList<>();
   private long falseAlarms;
 
+  Scorecard(Plants plants) {
+    this.plants = plants;
+  }
+
   synchronized void record(List<Mark> marks) {
     for (Mark mark : marks) {
-      List<Mark> all = marksBySubject.computeIfAbsent(mark.subject(), key -> new ArrayList<>());
+      if (mark.subject() == Mark.STARTED) {
+        latecomers.add(mark.process());
+        continue;
+      }
+      List<Mark> all = halfMade.computeIfAbsent(mark.subject(), key -> new ArrayList<>());
       all.add(mark);
-      if (mark.subject() != Mark.SPLIT_BRAIN && all.size() == 2) {
-        expect(Watches.DOUBLE_LOCK, all);
-      } else if (mark.subject() == Mark.SPLIT_BRAIN && all.size() == 3) {
-        expect(Watches.SPLIT_BRAIN, all);
-        expect(
-            Watches.TWO_LEADERS,
-            all.stream().filter(m -> m.process().startsWith("replica")).toList());
+      if (all.size() == plants.marksPerPlant(mark)) {
+        halfMade.remove(mark.subject());
+        plants.matches(all).forEach(this::expect);
       }
     }
   }
 
-  private void expect(String watch, List<Mark> marks) {
+  private void expect(Plants.Plant plant) {
     setMicros.put(
-        Match.of(watch, marks), marks.stream().mapToLong(Mark::micros).max().orElseThrow());
+        Match.of(plant), plant.marks().stream().mapToLong(Mark::micros).max().orElseThrow());
+  }
+
+  /** The processes that started while the service ran. */
+  synchronized List<String> latecomers() {
+    return List.copyOf(latecomers);
   }
 
   /** A detection has reached the subscriber. */
@@ -63,9 +74,7 @@ final class Scorecard {
 
   /** Whether no plant is half made, and each has been reported. */
   synchronized boolean caughtUp() {
-    return reportedMicros.keySet().containsAll(setMicros.keySet())
-        && marksBySubject.entrySet().stream()
-            .allMatch(e -> e.getValue().size() == (e.getKey() == Mark.SPLIT_BRAIN ? 3 : 2));
+    return reportedMicros.keySet().containsAll(setMicros.keySet()) && halfMade.isEmpty();
   }
 
   synchronized int unreported() {

@@ -25,6 +25,7 @@ public final class Soak {
    * What to run.
    *
    * @param pairs 0 for the main run alone
+   * @param alternatingSeconds above 0, a run in short phases measures the rise, in place of pairs
    */
   public record Plan(
       Workload workload,
@@ -33,6 +34,7 @@ public final class Soak {
       int spread,
       @Nullable Duration retention,
       int pairs,
+      int alternatingSeconds,
       boolean faults,
       @Nullable Pause pause) {}
 
@@ -71,6 +73,13 @@ public final class Soak {
       }
     }
 
+    List<Long> phases = List.of();
+    if (plan.alternatingSeconds() > 0) {
+      log.accept("a run in short phases without and with the library");
+      phases =
+          trial(plan.workload().alternatingFor(plan.alternatingSeconds() * 1000L)).runInPhases();
+    }
+
     log.accept("the main run");
     NodeFaults faults =
         plan.faults()
@@ -84,13 +93,11 @@ public final class Soak {
     if (without != null) {
       rises.add(Rise.of(without, main.opening()));
     }
-    return new Figures(
-        plan,
-        rig,
-        main,
-        main.answers().withMistakesOf(earlier),
-        rises.isEmpty() ? null : new Rise(rises),
-        faults);
+    Rise rise = rises.isEmpty() ? null : Rise.ofRuns(rises);
+    if (!phases.isEmpty()) {
+      rise = Rise.ofPhases(phases, main.window().perSecond(Counter.DELIVERED));
+    }
+    return new Figures(plan, rig, main, main.answers().withMistakesOf(earlier), rise, faults);
   }
 
   private Trial trial(Workload workload) {

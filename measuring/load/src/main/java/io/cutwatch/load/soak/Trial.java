@@ -13,10 +13,10 @@ import io.cutwatch.load.rig.Progress;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Service;
 import io.cutwatch.load.rig.Usage;
+import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Layout;
 import io.cutwatch.load.tidewater.Mark;
-import io.cutwatch.load.tidewater.Topology;
-import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.StampKind;
@@ -102,7 +102,8 @@ public final class Trial {
   private final int spread;
   private final @Nullable Duration retention;
   private final Service service;
-  private final Scorecard scorecard = new Scorecard();
+  private final Layout layout;
+  private final Scorecard scorecard;
   private @Nullable Window opening;
 
   public Trial(
@@ -119,6 +120,8 @@ public final class Trial {
     this.stamps = stamps;
     this.perJvm = perJvm;
     service = rig.service();
+    layout = Layouts.of(workload);
+    scorecard = new Scorecard(layout.plants());
   }
 
   /** Runs the same service, and reads the same meters, with no probe. */
@@ -128,13 +131,40 @@ public final class Trial {
     return window;
   }
 
-  public Outcome run(Observer observer) throws IOException, InterruptedException {
-    String run = "soak-" + UUID.randomUUID().toString().substring(0, 13);
+  /**
+   * Runs an alternating workload, and returns {@link Progress#phases}. The shippers drain its
+   * spools as ever, but it has no watches, since half of its causes go unrecorded.
+   */
+  List<Long> runInPhases() throws IOException, InterruptedException {
+    String run = newRunName();
     Debugger debugger = rig.debugger();
-    Map<String, String> watches = Watches.of(workload);
+    debugger.startRun(run, new RunStart(null, rig.shippers(), List.of(), true));
+    sleepUntil(service.start(workload, run, stamps, perJvm) + workload.windowEndMicros());
+    Progress last = service.stop();
+    scorecard.record(last.marks());
+    debugger.finishRun(run, RunFinish.of(wholeRoster()));
+    debugger.awaitVerdicts(run, VERDICT_TIMEOUT);
+    debugger.deleteRun(run);
+    return last.phases();
+  }
+
+  private static String newRunName() {
+    return "soak-" + UUID.randomUUID().toString().substring(0, 13);
+  }
+
+  private List<String> wholeRoster() {
+    List<String> roster = new ArrayList<>(layout.roster());
+    roster.addAll(scorecard.latecomers());
+    return roster;
+  }
+
+  public Outcome run(Observer observer) throws IOException, InterruptedException {
+    String run = newRunName();
+    Debugger debugger = rig.debugger();
+    Map<String, String> watches = layout.watches();
     List<WatchSpec> specs = new ArrayList<>();
     watches.forEach((name, condition) -> specs.add(new WatchSpec(name, condition, null)));
-    List<String> roster = new Topology(workload.scale(), workload.shape()).roster();
+    List<String> roster = layout.grows() ? null : layout.roster();
     long diskBefore = diskBytes(debugger.status());
     debugger.startRun(
         run,
@@ -147,7 +177,7 @@ public final class Trial {
       scorecard.record(last.marks());
 
       long finishMicros = Mark.nowMicros();
-      debugger.finishRun(run, RunFinish.of(null));
+      debugger.finishRun(run, RunFinish.of(layout.grows() ? wholeRoster() : null));
       debugger.awaitVerdicts(run, VERDICT_TIMEOUT);
       double finishSeconds = (Mark.nowMicros() - finishMicros) / 1e6;
       Report report = debugger.report(run, 1);

@@ -9,7 +9,7 @@ final class Accounts {
   private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
 
   private final int count;
-  private final double logOfRange;
+  private final Zipf zipf;
   private final long offset;
   private final long oddFactor;
   private final int firstShard;
@@ -17,7 +17,7 @@ final class Accounts {
 
   Accounts(Workload workload, Topology topology, int region) {
     count = STANDARD_COUNT / (workload.shape() == Shape.GROUPS ? topology.regions() : 1);
-    logOfRange = Math.log(count + 1);
+    zipf = new Zipf(count);
     SplittableRandom random = new SplittableRandom(workload.seed());
     offset = random.nextLong() + (long) region * count;
     oddFactor = random.nextLong() | 1;
@@ -29,17 +29,8 @@ final class Accounts {
     return count;
   }
 
-  /**
-   * Draws from Zipf's law with exponent 1, exactly and with no table. The first draw gives k in
-   * proportion to ln(1 + 1/k), and the rejection turns that into 1/k.
-   */
   int draw(SplittableRandom random) {
-    while (true) {
-      int k = Math.min(count, (int) Math.exp(random.nextDouble() * logOfRange));
-      if (random.nextDouble() * k * Math.log(1 + 1.0 / k) <= Math.log(2)) {
-        return k - 1;
-      }
-    }
+    return zipf.draw(random);
   }
 
   /** The key of the account's lock. Each step is one-to-one, so no two accounts share a number. */

@@ -11,20 +11,39 @@ import org.jspecify.annotations.Nullable;
  * All of the service's use of the probe. With no probe, no code of the library runs, which is what
  * its cost is measured against.
  */
-final class Instruments implements AutoCloseable {
+public final class Instruments implements AutoCloseable {
   private final @Nullable Probe probe;
   private final Tally tally;
+  private boolean inUse = true;
 
-  Instruments(@Nullable Probe probe, Tally tally) {
+  public Instruments(@Nullable Probe probe, Tally tally) {
     this.probe = probe;
     this.tally = tally;
+  }
+
+  /** While it is not in use, flags and connections leave the probe alone; see {@link Phases}. */
+  public void setInUse(boolean wanted) {
+    inUse = wanted;
+  }
+
+  /** Appends a stamp that needs no connection. */
+  public void stamp(ByteBuffer into) {
+    if (probe != null) {
+      probe.stamp(into);
+    }
+  }
+
+  public void accept(ByteBuffer stamp) {
+    if (probe != null && stamp.hasRemaining()) {
+      probe.accept(stamp);
+    }
   }
 
   Signal signal(String name) {
     return new Signal(probe == null ? null : probe.flag(name));
   }
 
-  KeyedSignal keyedSignal(String name) {
+  public KeyedSignal keyedSignal(String name) {
     return new KeyedSignal(probe == null ? null : probe.keyedFlag(name));
   }
 
@@ -32,7 +51,7 @@ final class Instruments implements AutoCloseable {
     return new Stamps(probe == null ? null : probe.channel());
   }
 
-  int maxStampBytes() {
+  public int maxStampBytes() {
     return probe == null ? 0 : probe.maxStampBytes();
   }
 
@@ -60,7 +79,7 @@ final class Instruments implements AutoCloseable {
       if (wanted != value) {
         value = wanted;
         tally.add(Counter.FLAG_CHANGES, 1);
-        if (flag != null) {
+        if (flag != null && inUse) {
           flag.set(wanted);
         }
       }
@@ -68,7 +87,7 @@ final class Instruments implements AutoCloseable {
   }
 
   /** A flag with a key. */
-  final class KeyedSignal {
+  public final class KeyedSignal {
     private final @Nullable KeyedFlag flag;
 
     private KeyedSignal(@Nullable KeyedFlag flag) {
@@ -76,16 +95,23 @@ final class Instruments implements AutoCloseable {
     }
 
     /** The caller knows that the flag had the other value. */
-    void change(long key, boolean value) {
+    public void change(long key, boolean value) {
       tally.add(Counter.FLAG_CHANGES, 1);
-      if (flag != null) {
+      if (flag != null && inUse) {
+        flag.set(key, value);
+      }
+    }
+
+    public void change(String key, boolean value) {
+      tally.add(Counter.FLAG_CHANGES, 1);
+      if (flag != null && inUse) {
         flag.set(key, value);
       }
     }
   }
 
   /** The stamps of one ordered connection. */
-  static final class Stamps {
+  final class Stamps {
     private final @Nullable Channel channel;
 
     private Stamps(@Nullable Channel channel) {
@@ -93,13 +119,13 @@ final class Instruments implements AutoCloseable {
     }
 
     void stamp(ByteBuffer into) {
-      if (channel != null) {
+      if (channel != null && inUse) {
         channel.stamp(into);
       }
     }
 
     void accept(ByteBuffer stamp) {
-      if (channel != null) {
+      if (channel != null && stamp.hasRemaining()) {
         channel.accept(stamp);
       }
     }

@@ -1,7 +1,7 @@
 package io.cutwatch.load.tidewater;
 
 /** What a message says. Each carries one number, its subject. */
-enum Kind {
+public enum Kind {
   /** Gateway to router, about an account. */
   PAYMENT(true),
   /** A payment whose account must also be locked and settled. */
@@ -52,7 +52,7 @@ enum Kind {
   VETO_TAKEN(false);
 
   /** No flag waits for it, so it may linger, and an overloaded sender may drop it unstamped. */
-  final boolean bulk;
+  public final boolean bulk;
 
   Kind(boolean bulk) {
     this.bulk = bulk;

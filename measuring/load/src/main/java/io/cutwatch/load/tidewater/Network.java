@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 
 /** One process's connections. It writes to a peer at most once a tick. */
-final class Network implements AutoCloseable {
+final class Network implements Post, AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final int HELLO_TIMEOUT_MS = 60_000;
   private static final int SCRATCH_BYTES = 1 << 20;
@@ -68,7 +68,8 @@ final class Network implements AutoCloseable {
     consumedLate = new boolean[topology.processes()];
   }
 
-  int[] peers() {
+  @Override
+  public int[] peers() {
     return peers;
   }
 
@@ -114,7 +115,8 @@ final class Network implements AutoCloseable {
     consumesLate |= consumedLate[peer];
   }
 
-  void send(int to, Kind kind, int subject) {
+  @Override
+  public void send(int to, Kind kind, int subject) {
     Link link = byPeer[to];
     if (kind.bulk && isBackedUp(link)) {
       tally.add(Counter.SHED, 1);
@@ -134,12 +136,13 @@ final class Network implements AutoCloseable {
         || deferred.size() > MAX_DEFERRED;
   }
 
-  /** Puts off all sending, so that nobody can learn what this process does from now on. */
-  void hush() {
+  @Override
+  public void hush() {
     hushed = true;
   }
 
-  void speak() {
+  @Override
+  public void speak() {
     hushed = false;
     while (!deferred.isEmpty()) {
       Deferred message = deferred.remove();

@@ -13,7 +13,7 @@ public enum Payload {
 
   static final int MAX_BYTES = 64 << 10;
 
-  int nextSize(SplittableRandom random) {
+  public int nextSize(SplittableRandom random) {
     return switch (this) {
       case STANDARD -> random.nextInt(100, 301);
       case SMALL -> 64;

@@ -1,5 +1,6 @@
 package io.cutwatch.load.tidewater;
 
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 
 /**
@@ -10,11 +11,28 @@ import java.util.function.IntPredicate;
  * consistent cut somebody has it. Who that is keeps changing, so no part of the roster is enough to
  * rule out a match, and a checker has to follow every flag.
  */
-final class Pulse implements Behaviour {
+public final class Pulse implements Behaviour {
   private static final long PERIOD_MICROS = 100_000;
   private static final long VETO_MICROS = 25_000;
 
-  private final Seat seat;
+  /** One flag is up nearly always, so that it nearly matches nearly always. One is up by halves. */
+  public enum Setting {
+    IDLE(0, Watches.IDLE, 10_000),
+    FLUSHING(1, Watches.FLUSHING, 50_000);
+
+    private final int id;
+    private final String flag;
+    private final long downMicros;
+
+    Setting(int id, String flag, long downMicros) {
+      this.id = id;
+      this.flag = flag;
+      this.downMicros = downMicros;
+    }
+  }
+
+  private final Sender sender;
+  private final SplittableRandom random;
   private final int id;
   private final long downMicros;
   private final Instruments.Signal flag;
@@ -26,18 +44,36 @@ final class Pulse implements Behaviour {
   private long passVetoMicros;
   private long lastTickMicros;
 
+  /** The veto goes to the {@code neighbours}. It starts at the one process that is its first. */
+  public Pulse(
+      Sender sender,
+      Instruments instruments,
+      SplittableRandom random,
+      Setting setting,
+      int[] neighbours,
+      boolean first) {
+    this.sender = sender;
+    this.random = random;
+    this.neighbours = neighbours;
+    id = setting.id;
+    downMicros = setting.downMicros;
+    flag = instruments.signal(setting.flag);
+    nextChangeMicros = random.nextLong(PERIOD_MICROS);
+    vetoes = first ? 1 : 0;
+    mustPassVeto = first;
+  }
+
   /** The veto starts at {@code firstHolder}, and stays among the processes in {@code range}. */
-  Pulse(Seat seat, int id, String name, long downMicros, int firstHolder, IntPredicate range) {
-    this.seat = seat;
-    this.id = id;
-    this.downMicros = downMicros;
-    flag = seat.instruments().signal(name);
-    neighbours = seat.peers(peer -> range.test(peer) && !seat.topology().lags(seat.self(), peer));
-    nextChangeMicros = seat.random().nextLong(PERIOD_MICROS);
-    if (seat.self() == firstHolder) {
-      vetoes = 1;
-      mustPassVeto = true;
-    }
+  static Pulse of(Seat seat, Setting setting, int firstHolder, IntPredicate range) {
+    int[] neighbours =
+        seat.peers(peer -> range.test(peer) && !seat.topology().lags(seat.self(), peer));
+    return new Pulse(
+        seat.network(),
+        seat.instruments(),
+        seat.random(),
+        setting,
+        neighbours,
+        seat.self() == firstHolder);
   }
 
   @Override
@@ -45,7 +81,7 @@ final class Pulse implements Behaviour {
     if (kind == Kind.TAKE_VETO && subject == id) {
       vetoes++;
       show();
-      seat.send(from, Kind.VETO_TAKEN, id);
+      sender.send(from, Kind.VETO_TAKEN, id);
       mustPassVeto = true;
       passVetoMicros = lastTickMicros + VETO_MICROS;
     } else if (kind == Kind.VETO_TAKEN && subject == id) {
@@ -64,7 +100,7 @@ final class Pulse implements Behaviour {
     }
     if (mustPassVeto && nowMicros >= passVetoMicros) {
       mustPassVeto = false;
-      seat.send(seat.anyOf(neighbours), Kind.TAKE_VETO, id);
+      sender.send(neighbours[random.nextInt(neighbours.length)], Kind.TAKE_VETO, id);
     }
   }
 

@@ -1,25 +1,25 @@
 package io.cutwatch.load.tidewater;
 
-import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Where one process sits in the service, and its means to act.
  *
- * @param marks the generator's record, which any thread may drain
+ * @param marks adds to the generator's record
  */
 record Seat(
     int self,
     Workload workload,
     Topology topology,
     Accounts accounts,
-    Network network,
+    Post network,
     Instruments instruments,
     Tally tally,
     SplittableRandom random,
-    Queue<Mark> marks) {
+    Consumer<Mark> marks) {
 
   void send(int to, Kind kind, int subject) {
     network.send(to, kind, subject);
@@ -39,6 +39,6 @@ record Seat(
 
   /** Call it just before the {@code set} that starts the interval, since delays count from here. */
   void mark(long subject, long interval) {
-    marks.add(new Mark(subject, topology.name(self), interval, Mark.nowMicros()));
+    marks.accept(new Mark(subject, topology.name(self), interval, Mark.nowMicros()));
   }
 }

@@ -1,6 +1,5 @@
 package io.cutwatch.load.tidewater;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -62,11 +61,7 @@ public final class Topology {
   }
 
   public List<String> roster() {
-    List<String> names = new ArrayList<>();
-    for (int process = 0; process < processes(); process++) {
-      names.add(name(process));
-    }
-    return names;
+    return IntStream.range(0, processes()).mapToObj(this::name).toList();
   }
 
   public String name(int process) {

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Layout;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Payload;
 import io.cutwatch.load.tidewater.Shape;
-import io.cutwatch.load.tidewater.Topology;
+import io.cutwatch.load.tidewater.Tidewater;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
@@ -105,7 +106,8 @@ class RigTest {
 
   @Test
   void everyProcessHasOneSeatAndAHostHasFewRegions() {
-    Topology topology = new Topology(16.67, Shape.STANDARD);
+    Layout topology =
+        new Tidewater(new Workload(16.67, 1e6, 1, Shape.STANDARD, Payload.SMALL, 0, 0, 1, 0, 1));
     List<List<Integer>> shares = Seating.of(topology, 940);
     assertThat(shares.stream().flatMap(List::stream).distinct().count()).isEqualTo(10_030);
     for (List<Integer> share : shares) {

@@ -7,6 +7,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.load.tidewater.Mark;
+import io.cutwatch.load.tidewater.TidewaterPlants;
 import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class ScorecardTest {
   private static final String QUIET = "lease-clash";
 
-  private final Scorecard card = new Scorecard();
+  private final Scorecard card = new Scorecard(new TidewaterPlants());
 
   @BeforeEach
   void plant() {
@@ -132,7 +133,19 @@ class ScorecardTest {
 
   @Test
   void noiseNeverMakesTheLibraryASaving() {
-    assertThat(new Rise(List.of(-0.2, -0.1, 0.3)).charged()).isZero();
-    assertThat(new Rise(List.of(0.4, 0.1)).charged()).isEqualTo(0.4);
+    assertThat(Rise.ofRuns(List.of(-0.2, -0.1, 0.3)).charged()).isZero();
+    assertThat(Rise.ofRuns(List.of(-0.2, -0.1, 0.3)).estimate()).isEqualTo(-0.1);
+    assertThat(Rise.ofRuns(List.of(0.4, 0.1)).charged()).isEqualTo(0.4);
+  }
+
+  @Test
+  void phasesAreComparedInPairsAndForEachMessage() {
+    // 100 and then 300 ns more for each message, on a machine that slows down; then a stall.
+    Rise rise =
+        Rise.ofPhases(
+            List.of(1_000L, 10L, 4_000L, 20L, 5_000L, 10L, 8_000L, 10L, 7L, 0L, 9L, 1L), 1e9);
+    assertThat(rise.cores()).containsExactly(100.0, 300.0);
+    assertThat(rise.estimate()).isEqualTo(200);
+    assertThat(rise.standardError()).isEqualTo(100);
   }
 }

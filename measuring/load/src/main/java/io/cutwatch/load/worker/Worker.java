@@ -1,14 +1,18 @@
-package io.cutwatch.load.tidewater;
+package io.cutwatch.load.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.load.tidewater.Counter;
+import io.cutwatch.load.tidewater.Mark;
+import io.cutwatch.load.tidewater.Tally;
+import io.cutwatch.load.tidewater.Transport;
+import io.cutwatch.load.tidewater.Workload;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +20,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM of one or more of the service's processes. Its arguments are the {@link Workload}. It
@@ -26,18 +32,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * connect PROCESS HOST PORT...        ok, once connected; it lists the peers to be dialled
  * begin WALL_MICROS                   ok
  * sample                              wall time, each {@link Counter}, each new {@link Mark}
- * stop                                as for sample, once the probes are closed
+ * stop                                as for sample, and the {@link PhaseMeter}'s readings
  * </pre>
  */
 public final class Worker {
-  private interface Task {
-    void run(Member member) throws IOException;
-  }
-
   private final Workload workload;
-  private final List<Member> members = new ArrayList<>();
-  private final List<Thread> threads = new ArrayList<>();
   private final Queue<Mark> marks = new ConcurrentLinkedQueue<>();
+  private final Queue<Long> phaseReadings = new ConcurrentLinkedQueue<>();
+  private @Nullable Processes processes;
+  private Threads metering = Threads.none();
 
   private Worker(Workload workload) {
     this.workload = workload;
@@ -64,23 +67,25 @@ public final class Worker {
         return listen(words);
       }
       case "connect" -> {
-        Map<Integer, InetSocketAddress> addresses = addressesIn(words);
-        onEach(member -> member.connect(peer -> Objects.requireNonNull(addresses.get(peer))));
-        awaitThreads();
+        processes().connect(addressesIn(words));
         return "ok";
       }
       case "begin" -> {
         long beginNanos = System.nanoTime() + (Long.parseLong(words[1]) - Mark.nowMicros()) * 1000;
-        onEach(member -> member.run(beginNanos));
+        processes().begin(beginNanos);
+        if (workload.alternating()) {
+          PhaseMeter meter = new PhaseMeter(workload, this::delivered, phaseReadings);
+          metering = Threads.start(List.of(meter), one -> one.run(beginNanos));
+        }
         return "ok";
       }
       case "sample" -> {
         return sample();
       }
       case "stop" -> {
-        members.forEach(Member::stop);
-        awaitThreads();
-        return sample();
+        metering.join();
+        processes().stop();
+        return sample() + phaseReadings.stream().map(n -> " " + n).collect(Collectors.joining());
       }
       default -> throw new IllegalArgumentException("unknown order: " + words[0]);
     }
@@ -89,14 +94,18 @@ public final class Worker {
   private String listen(String[] words) throws IOException {
     InetAddress address = InetAddress.getByName(words[1]);
     boolean probed = Boolean.parseBoolean(words[2]);
-    Topology topology = new Topology(workload.scale(), workload.shape());
-    StringJoiner ports = new StringJoiner(" ");
-    for (int word = 3; word < words.length; word++) {
-      Member member = new Member(Integer.parseInt(words[word]), workload, topology, probed, marks);
-      members.add(member);
-      ports.add(Integer.toString(member.listen(address)));
-    }
-    return ports.toString();
+    List<Integer> own = Arrays.stream(words).skip(3).map(Integer::valueOf).toList();
+    processes =
+        workload.transport() == Transport.MEMORY
+            ? new MemoryProcesses(workload, own, probed, marks)
+            : new SocketProcesses(workload, own, probed, marks);
+    return processes.listen(address).stream()
+        .map(Object::toString)
+        .collect(Collectors.joining(" "));
+  }
+
+  private Processes processes() {
+    return Objects.requireNonNull(processes, "the first order must be to listen");
   }
 
   private static Map<Integer, InetSocketAddress> addressesIn(String[] words) {
@@ -112,10 +121,7 @@ public final class Worker {
   @SuppressWarnings("EnumOrdinal") // Both ends are the same build.
   private String sample() {
     StringJoiner answer = new StringJoiner(" ").add(Long.toString(Mark.nowMicros()));
-    long[] sums = new long[Counter.values().length];
-    for (Member member : members) {
-      member.tally().addPublishedTo(sums);
-    }
+    long[] sums = counts();
     sums[Counter.CPU_MICROS.ordinal()] =
         ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1000;
     for (long sum : sums) {
@@ -127,27 +133,16 @@ public final class Worker {
     return answer.toString();
   }
 
-  private void onEach(Task task) {
-    for (Member member : members) {
-      Thread thread =
-          new Thread(
-              () -> {
-                try {
-                  task.run(member);
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
-      thread.setDaemon(true);
-      thread.start();
-      threads.add(thread);
-    }
+  @SuppressWarnings("EnumOrdinal") // Counts are in the order of the counters.
+  private long delivered() {
+    return counts()[Counter.DELIVERED.ordinal()];
   }
 
-  private void awaitThreads() throws InterruptedException {
-    for (Thread thread : threads) {
-      thread.join();
+  private long[] counts() {
+    long[] sums = new long[Counter.values().length];
+    for (Tally tally : processes().tallies()) {
+      tally.addPublishedTo(sums);
     }
-    threads.clear();
+    return sums;
   }
 }

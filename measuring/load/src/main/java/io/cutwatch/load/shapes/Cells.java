@@ -1,0 +1,106 @@
+package io.cutwatch.load.shapes;
+
+import io.cutwatch.load.tidewater.Shape;
+import io.cutwatch.load.tidewater.Workload;
+import java.util.SplittableRandom;
+
+/**
+ * Who is where. Each cell has managers of locks, then relays, then holders of locks, then clients.
+ * In {@link Shape#QUORUMS} every process is a holder, and belongs to some groups.
+ */
+final class Cells {
+  static final int GROUP_SIZE = 5;
+
+  private static final int STANDARD_SIZE = 600;
+  private static final int SMALL_SIZE = 100;
+  private static final int LEAST_SIZE = 20;
+  private static final int PROCESSES_PER_MANAGER = 10;
+
+  final int count;
+  final int size;
+  final Parameters parameters;
+  final int managersPerCell;
+  final int holdersPerCell;
+
+  private final Workload workload;
+  private final int firstHolder;
+
+  Cells(Workload workload) {
+    this.workload = workload;
+    long wanted = Math.max(LEAST_SIZE, Math.round(STANDARD_SIZE * workload.scale()));
+    int most = workload.shape() == Shape.CELLS ? SMALL_SIZE : STANDARD_SIZE;
+    count = (int) ((wanted + most - 1) / most);
+    size = (int) (wanted / count);
+    parameters = new Parameters(workload, size);
+    managersPerCell = size / PROCESSES_PER_MANAGER;
+    holdersPerCell = size * parameters.holderPercent / 100;
+    firstHolder = holdersPerCell == size ? 0 : managersPerCell + parameters.relaysPerCell;
+  }
+
+  int processes() {
+    return count * size;
+  }
+
+  int cell(int process) {
+    return process / size;
+  }
+
+  int place(int process) {
+    return process % size;
+  }
+
+  boolean isManager(int process) {
+    return place(process) < managersPerCell;
+  }
+
+  int managerOrdinal(int manager) {
+    return cell(manager) * managersPerCell + place(manager);
+  }
+
+  boolean isRelay(int process) {
+    return !isManager(process) && place(process) < firstHolder;
+  }
+
+  boolean isHolder(int process) {
+    return place(process) >= firstHolder && !isClient(process);
+  }
+
+  boolean isClient(int process) {
+    return place(process) >= firstClient();
+  }
+
+  boolean isHub(int process) {
+    return workload.shape() == Shape.BROKERED && isRelay(process);
+  }
+
+  boolean isJob(int process) {
+    return workload.shape() == Shape.CHURNING && isHolder(process);
+  }
+
+  int firstClient() {
+    return firstHolder + holdersPerCell;
+  }
+
+  int holder(int cell, int ordinal) {
+    return cell * size + firstHolder + ordinal;
+  }
+
+  int anyRelay(int cell, SplittableRandom random) {
+    return cell * size + managersPerCell + random.nextInt(parameters.relaysPerCell);
+  }
+
+  /** The process at a group's own place in the cell leads it, and is its first member. */
+  boolean leadsGroup(int process) {
+    return place(process) < parameters.groupsPerCell;
+  }
+
+  /** The name of the first process in this place, or of a job's successor. */
+  String name(int process, int generation) {
+    if (isJob(process)) {
+      return "job-" + process + "." + generation;
+    }
+    String relay = isHub(process) ? "hub-" : "relay-";
+    String other = isClient(process) ? "client-" : isManager(process) ? "manager-" : "worker-";
+    return (isRelay(process) ? relay : other) + process;
+  }
+}
