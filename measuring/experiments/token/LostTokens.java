@@ -71,7 +71,7 @@ public final class LostTokens {
       world.tick();
     }
     world.finish(directory);
-    return new Recording(processes, world.messages, 0, Map.of(), world.lengths, List.of());
+    return Recording.simulated(processes, world.messages, Map.of(), world.lengths, List.of());
   }
 
   private TokenChecker start(int index) {

@@ -47,7 +47,7 @@ public final class Pulses {
     Pulses run = new Pulses(Integer.parseInt(args[1]), Long.parseLong(args[4]));
     run.play(Integer.parseInt(args[2]), ticks((long) (Double.parseDouble(args[3]) * 1e6)));
     run.world.finish(directory);
-    new Recording(run.processes, run.world.messages, 0, Map.of(), run.world.lengths, List.of())
+    Recording.simulated(run.processes, run.world.messages, Map.of(), run.world.lengths, List.of())
         .write(directory);
   }
 

@@ -1,108 +1,168 @@
 package io.cutwatch.benchmarks.checker;
 
-import io.cutwatch.probe.Flag;
-import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunInfo;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.probe.spool.SpoolRun;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
-/** Records a simulated run for {@link ReplayRun}. Arguments: directory, shape, seconds, seed. */
+/**
+ * Records a live run for {@link ReplayRun}: how long each spool of this host was at each tick and,
+ * once the run has finished, its histories, watches and detections as the cluster has them.
+ * Arguments: the directory to fill, a node's address, the spool's root, and the tick in ms.
+ */
 public final class RecordRun {
-  private static final int PILE_INTERVALS_PER_TICK = 250;
+  private static final long LISTING_PAUSE_NANOS = 10_000_000;
+
+  private record Tapped(long id, SpoolReader spool) {}
+
+  private final Queue<Tapped> found = new ConcurrentLinkedQueue<>();
+  private final List<Tapped> tapped = new ArrayList<>();
+  private final List<int[]> lengths = new ArrayList<>();
 
   private RecordRun() {}
 
   public static void main(String[] args) throws IOException {
     Path directory = Files.createDirectories(Path.of(args[0]));
-    Shape shape = Shape.valueOf(args[1].toUpperCase(Locale.ROOT));
-    double seconds = Double.parseDouble(args[2]);
-    World world = new World(shape.processes, Long.parseLong(args[3]));
-    if (shape == Shape.PILE) {
-      pile(world, seconds, directory);
-      return;
+    long tickMicros = 1_000 * Long.parseLong(args[3]);
+    var recorder = new RecordRun();
+    CompletableFuture<String> run =
+        CompletableFuture.supplyAsync(() -> recorder.findSpools(new Spool(Path.of(args[2]))));
+    long tickNanos = 1_000 * tickMicros;
+    while (!run.isDone()) {
+      LockSupport.parkNanos(tickNanos - Math.floorMod(System.nanoTime(), tickNanos));
+      recorder.tick();
     }
-    if (shape == Shape.HOARD) {
-      hoard(world, seconds, directory);
-      return;
+    try (Debugger cluster = new ClusterClient(List.of(Address.parse(args[1])))) {
+      recorder.save(cluster, run.join(), tickMicros, directory);
     }
-    Service service = new Service(world, shape);
-    service.run(seconds);
-    world.finish(directory);
+  }
+
+  /** Returns the name of the first run that appears, once that has finished. */
+  private String findSpools(Spool root) {
+    try {
+      while (root.runs().isEmpty()) {
+        LockSupport.parkNanos(LISTING_PAUSE_NANOS);
+      }
+      SpoolRun run = root.runs().get(0);
+      Set<Long> seen = new HashSet<>();
+      while (Files.isDirectory(run.directory()) && !run.isFinished()) {
+        for (SpoolEntry entry : run.histories()) {
+          if (seen.add(entry.id())) {
+            found.add(new Tapped(entry.id(), entry.openFrugally()));
+          }
+        }
+        LockSupport.parkNanos(LISTING_PAUSE_NANOS);
+      }
+      return run.name();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void tick() {
+    for (Tapped next = found.poll(); next != null; next = found.poll()) {
+      tapped.add(next);
+    }
+    if (!tapped.isEmpty()) {
+      lengths.add(tapped.stream().mapToInt(each -> (int) each.spool().length()).toArray());
+    }
+  }
+
+  private void save(Debugger cluster, String run, long tickMicros, Path directory)
+      throws IOException {
+    if (!cluster.awaitVerdicts(run, Duration.ofMinutes(30))) {
+      throw new IOException("the cluster gave no verdicts, so a replay could not be checked");
+    }
+    Map<Long, Integer> places = new HashMap<>();
+    tapped.forEach(each -> places.put(each.id(), places.size()));
+    List<StoredHistory> stored = cluster.histories(run);
+    stored.forEach(each -> places.putIfAbsent(HistoryIds.parse(each.history()), places.size()));
+    var histories = new Recording.History[places.size()];
+    int[] last = new int[places.size()];
+    for (StoredHistory history : stored) {
+      long id = HistoryIds.parse(history.history());
+      int place = Objects.requireNonNull(places.get(id));
+      histories[place] = new Recording.History(id, history.process());
+      last[place] = Math.toIntExact(history.length());
+    }
+    lengths.add(last);
+    long receives =
+        IntStream.range(0, last.length)
+            .parallel()
+            .mapToLong(i -> copy(cluster, run, histories[i].id(), last[i], directory, i))
+            .sum();
+    Map<String, String> watches = new TreeMap<>();
+    cluster.watches(run).forEach(watch -> watches.put(watch.name(), watch.condition()));
+    RunInfo info = cluster.runs().stream().filter(r -> r.name().equals(run)).findAny().orElseThrow();
     new Recording(
-            shape.processes,
-            world.messages,
-            service.changes,
-            Service.WATCHES,
-            world.lengths,
-            service.expected)
+            Arrays.asList(histories),
+            new ArrayList<>(Objects.requireNonNull(info.roster())),
+            tickMicros,
+            receives,
+            watches,
+            lengths,
+            answers(cluster, run),
+            false)
         .write(directory);
   }
 
-  /** A million intervals a second wait. The sleeper wakes to a message from the middle of them. */
-  private static void pile(World world, double seconds, Path directory) throws IOException {
-    Flag busy = world.probe(0).flag("busy");
-    Flag awake = world.probe(1).flag("awake");
-    Piled piled =
-        pileUp(
-            world,
-            seconds,
-            interval -> {
-              busy.set(true);
-              busy.set(false);
-            });
-    awake.set(true);
-    world.finish(directory);
-    Map<String, String> watches =
-        new TreeMap<>(Map.of("named", "busy@p0 AND awake@p1", "any", "busy@$a AND awake@$b"));
-    String cut = " null [" + (piled.heardOf + 1) + ", 1]";
-    List<String> expected = List.of("named" + cut, "any" + cut);
-    new Recording(2, 1, 2 * piled.intervals, watches, world.lengths, expected).write(directory);
-  }
-
-  /** A million keys a second. The sleeper takes one that it knows to be free, and the next. */
-  private static void hoard(World world, double seconds, Path directory) throws IOException {
-    KeyedFlag busy = world.probe(0).keyedFlag("lock");
-    KeyedFlag sleepy = world.probe(1).keyedFlag("lock");
-    Piled piled =
-        pileUp(
-            world,
-            seconds,
-            key -> {
-              busy.set(key, true);
-              busy.set(key, false);
-            });
-    sleepy.set(piled.heardOf - 1, true);
-    sleepy.set(piled.heardOf, true);
-    world.finish(directory);
-    Map<String, String> watches = Map.of("double-lock", "lock[$k]@$a AND lock[$k]@$b");
-    List<String> expected = List.of("double-lock " + piled.heardOf + " [1, 1]");
-    new Recording(2, 1, 2 * piled.intervals, watches, world.lengths, expected).write(directory);
-  }
-
-  private record Piled(long intervals, long heardOf) {}
-
-  /** Process 0 makes intervals, numbered from 0. Process 1 then gets a message sent halfway. */
-  private static Piled pileUp(World world, double seconds, LongConsumer interval) {
-    long ticks = (long) (seconds * 1e6 / World.TICK_MICROS);
-    long intervals = 0;
-    long heardOf = 0;
-    Runnable letter = () -> {};
-    for (long tick = 0; tick < ticks; tick++) {
-      for (int i = 0; i < PILE_INTERVALS_PER_TICK; i++) {
-        interval.accept(intervals++);
+  /** Returns how many receives the history has. */
+  private static long copy(
+      Debugger cluster, String run, long history, int length, Path directory, int place) {
+    try (OutputStream file = Files.newOutputStream(Recording.history(directory, place))) {
+      for (int at = 0; at < length; at += Debugger.MAX_READ_BYTES) {
+        int count = Math.min(Debugger.MAX_READ_BYTES, length - at);
+        file.write(cluster.readHistory(run, history, at, count));
       }
-      if (tick == ticks / 2) {
-        letter = world.letter(0, 1);
-        heardOf = intervals;
+      var record = new HistoryDecoder();
+      record.feed(Files.readAllBytes(Recording.history(directory, place)), 0, length);
+      long receives = 0;
+      for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
+        receives += type == HistoryDecoder.HEARD ? 1 : 0;
       }
-      world.tick();
+      return receives;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    letter.run();
-    return new Piled(intervals, heardOf);
+  }
+
+  private static List<String> answers(Debugger cluster, String run) {
+    List<String> answers = new ArrayList<>();
+    for (long after = 0; ; ) {
+      List<Reported> page = cluster.detections(run, null, after, Debugger.MAX_PAGE);
+      if (page.isEmpty()) {
+        return answers;
+      }
+      page.forEach(reported -> answers.add(Recording.answer(reported.detection(), false)));
+      after = page.get(page.size() - 1).sequence();
+    }
   }
 }

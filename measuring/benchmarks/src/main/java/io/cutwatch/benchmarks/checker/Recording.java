@@ -1,5 +1,9 @@
 package io.cutwatch.benchmarks.checker;
 
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -8,22 +12,39 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * A simulated run on disk. Process {@code i} has history id {@code i + 1}.
+ * A run on disk, with one file for each history beside it.
  *
- * @param lengths each history's length at each shipment
- * @param expected the instances that must be detected, as "watch bindings intervals"
+ * @param messages of a live run, only those that left a record
+ * @param lengths at each shipment, the length of each history that had appeared by then
+ * @param expected the {@link #answer answers} that a replay must give
+ * @param simulated its answers come from a simulation, which knows no instance ids
  */
 record Recording(
-    int processes,
+    List<History> histories,
+    List<String> roster,
+    long shipmentMicros,
     long messages,
-    long changes,
     Map<String, String> watches,
     List<int[]> lengths,
-    List<String> expected)
+    List<String> expected,
+    boolean simulated)
     implements Serializable {
   static final long SHIPMENT_MICROS = 10_000;
+
+  /** One history of the run. */
+  record History(long id, String process) implements Serializable {}
+
+  /** Of a simulation, in which process {@code i} has history id {@code i + 1}. */
+  static Recording simulated(
+      int processes, long messages, Map<String, String> watches, List<int[]> lengths, List<String> expected) {
+    List<History> histories =
+        IntStream.range(0, processes).mapToObj(i -> new History(i + 1L, name(i))).toList();
+    List<String> roster = histories.stream().map(History::process).toList();
+    return new Recording(histories, roster, SHIPMENT_MICROS, messages, watches, lengths, expected, true);
+  }
 
   static String name(int process) {
     return "p" + process;
@@ -33,14 +54,26 @@ record Recording(
     return directory.resolve(name(process));
   }
 
+  static String answer(Detection detection, boolean simulated) {
+    List<Long> intervals = detection.cut().stream().map(CutEntry::interval).toList();
+    String instance = simulated ? detection.bindings().get("k") : detection.instance();
+    return detection.watch() + " " + instance + " " + intervals;
+  }
+
+  int processes() {
+    return histories.size();
+  }
+
   void write(Path directory) throws IOException {
-    try (var out = new ObjectOutputStream(Files.newOutputStream(directory.resolve("recording")))) {
+    var file = new BufferedOutputStream(Files.newOutputStream(directory.resolve("recording")));
+    try (var out = new ObjectOutputStream(file)) {
       out.writeObject(this);
     }
   }
 
   static Recording read(Path directory) throws IOException, ClassNotFoundException {
-    try (var in = new ObjectInputStream(Files.newInputStream(directory.resolve("recording")))) {
+    var file = new BufferedInputStream(Files.newInputStream(directory.resolve("recording")));
+    try (var in = new ObjectInputStream(file)) {
       return (Recording) in.readObject();
     }
   }

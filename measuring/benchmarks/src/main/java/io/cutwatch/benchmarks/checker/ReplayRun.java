@@ -3,7 +3,6 @@ package io.cutwatch.benchmarks.checker;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
@@ -16,10 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Times one checker on a {@link RecordRun recorded run}, and checks its answers. Arguments: the
+ * Times one checker on a {@link SimulateRun recorded run}, and checks its answers. Arguments: the
  * directory, and {@code live} (shipment by shipment) or {@code backlog} (all at once).
  */
 public final class ReplayRun implements Findings {
@@ -27,6 +26,7 @@ public final class ReplayRun implements Findings {
 
   private final Recording recording;
   private final List<ByteBuffer> histories = new ArrayList<>();
+  private final Long2LongHashMap places = new Long2LongHashMap(-1);
   private final List<String> found = new ArrayList<>();
   private int concluded;
   private long slowestShipmentNanos;
@@ -35,6 +35,7 @@ public final class ReplayRun implements Findings {
     recording = Recording.read(directory);
     for (int process = 0; process < recording.processes(); process++) {
       try (FileChannel file = FileChannel.open(Recording.history(directory, process))) {
+        places.put(recording.histories().get(process).id(), process);
         histories.add(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size()));
       }
     }
@@ -57,27 +58,30 @@ public final class ReplayRun implements Findings {
   }
 
   private void read(long history, long offset, byte[] into, int length) {
-    histories.get((int) history - 1).get((int) offset, into, 0, length);
+    histories.get((int) places.get(history)).get((int) offset, into, 0, length);
+  }
+
+  private long lengthOf(long history) {
+    return histories.get((int) places.get(history)).limit();
   }
 
   private void play(Checker checker, boolean live) {
-    List<String> roster =
-        IntStream.range(0, recording.processes()).mapToObj(Recording::name).toList();
+    List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
     recording.watches().forEach((name, text) -> checker.addWatch(new WatchSpec(name, text, null)));
     List<int[]> shipments = recording.lengths();
     for (int i = live ? 0 : shipments.size() - 1; i < shipments.size(); i++) {
-      for (int process = 0; process < roster.size(); process++) {
-        checker.historyGrew(process + 1, shipments.get(i)[process], 0);
+      for (int place = 0; place < shipments.get(i).length; place++) {
+        checker.historyGrew(recording.histories().get(place).id(), shipments.get(i)[place], 0);
       }
-      work(checker, i * Recording.SHIPMENT_MICROS * 1000);
+      work(checker, i * recording.shipmentMicros() * 1000);
     }
     List<RunFacts.Listed> listed =
-        IntStream.range(0, roster.size())
-            .mapToObj(i -> new RunFacts.Listed(i + 1, roster.get(i), histories.get(i).limit(), 0))
+        recording.histories().stream()
+            .map(h -> new RunFacts.Listed(h.id(), h.process(), lengthOf(h.id()), 0))
             .toList();
     checker.factsChanged(new RunFacts(2, roster, true, List.of(), listed, List.of()));
-    work(checker, shipments.size() * Recording.SHIPMENT_MICROS * 1000);
+    work(checker, shipments.size() * recording.shipmentMicros() * 1000);
     boolean right =
         found.stream().sorted().toList().equals(recording.expected().stream().sorted().toList());
     if (!right || concluded != recording.watches().size()) {
@@ -97,12 +101,11 @@ public final class ReplayRun implements Findings {
   private void print(long cpuNanos, long scratchBytes) {
     System.gc();
     long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    double seconds = recording.lengths().size() * Recording.SHIPMENT_MICROS / 1e6;
+    double seconds = recording.lengths().size() * recording.shipmentMicros() / 1e6;
     System.out.printf(
-        "%d messages, %d changes, %d right detections: %.2f s of CPU, %.1f times live,"
+        "%d messages, %d right detections: %.2f s of CPU, %.1f times live,"
             + " slowest shipment %d ms, heap %d MiB, scratch %d MiB%n",
         recording.messages(),
-        recording.changes(),
         found.size(),
         cpuNanos / 1e9,
         seconds / (cpuNanos / 1e9),
@@ -123,8 +126,7 @@ public final class ReplayRun implements Findings {
 
   @Override
   public void detected(Detection detection) {
-    List<Long> intervals = detection.cut().stream().map(CutEntry::interval).toList();
-    found.add(detection.watch() + " " + detection.bindings().get("k") + " " + intervals);
+    found.add(Recording.answer(detection, recording.simulated()));
   }
 
   @Override

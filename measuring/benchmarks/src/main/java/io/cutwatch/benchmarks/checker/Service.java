@@ -28,7 +28,6 @@ final class Service {
   private static final int TICKS_PER_PLANT = 100;
 
   final List<String> expected = new ArrayList<>();
-  long changes;
 
   private final World world;
   private final Shape shape;
@@ -121,7 +120,6 @@ final class Service {
 
   private void hold(int process, long key, Runnable done) {
     locks.get(process).set(key, true);
-    changes += 2;
     world.later(
         () -> {
           locks.get(process).set(key, false);
@@ -154,7 +152,6 @@ final class Service {
   private void changeIdle() {
     int process = anyone();
     wantsIdle.flip(process);
-    changes++;
     showIdle(process);
   }
 
