@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Sourced by the benchmark scripts, from the root of the checkout. It builds them.
-mvn -B -q -pl measuring/benchmarks -am compile \
+mvn -B -q -pl measuring/benchmarks -am test-compile \
   org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath \
   -DincludeScope=runtime -Dmdep.outputFile=target/benchmarks.classpath >&2
 classpath="measuring/benchmarks/target/classes:$(cat measuring/benchmarks/target/benchmarks.classpath)"
