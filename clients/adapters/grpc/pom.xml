@@ -12,6 +12,7 @@
 
   <properties>
     <grpc.version>1.85.1</grpc.version>
+    <grpc.oldest>1.45.1</grpc.oldest>
   </properties>
 
   <dependencies>
@@ -45,4 +46,53 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <library.version>${grpc.version}</library.version>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <id>oldest</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>oldest</reportNameSuffix>
+              <includes>
+                <include>GrpcVerdictsTest</include>
+                <include>BlockingIteratorTest</include>
+              </includes>
+              <systemPropertyVariables>
+                <library.version>${grpc.oldest}</library.version>
+              </systemPropertyVariables>
+              <classpathDependencyExcludes>
+                <exclude>io.grpc:*</exclude>
+                <exclude>io.perfmark:*</exclude>
+                <exclude>com.google.*:*</exclude>
+                <exclude>org.codehaus.mojo:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>io.grpc</groupId>
+                  <artifactId>grpc-netty-shaded</artifactId>
+                  <version>${grpc.oldest}</version>
+                </dependency>
+                <dependency>
+                  <groupId>io.grpc</groupId>
+                  <artifactId>grpc-stub</artifactId>
+                  <version>${grpc.oldest}</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -43,6 +43,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private volatile CallTag tag;
   private volatile byte @Nullable [] streamStartStamp;
   private volatile @Nullable Responses responses;
+  private volatile @Nullable ResponseQueue blockingQueue;
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private volatile boolean started;
@@ -87,6 +88,9 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public void start(Listener<R> listener, Metadata applicationHeaders) {
     headers = applicationHeaders;
+    if (tag.opensEnvelopes()) {
+      blockingQueue = BlockingStubs.replaceQueue(listener);
+    }
     responses = new Responses(listener);
     context.addListener(onContextCancelled, Runnable::run);
     if (tag.streams()) {
@@ -219,6 +223,10 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public boolean isReady() {
+    ResponseQueue queue = blockingQueue;
+    if (closed && queue != null) {
+      queue.acceptAll(); // A blocking stub asks this in a write, which then reports the end.
+    }
     return tag.streams() ? !outbox.isHeld() && wire.isReady() : !started || wire.isReady();
   }
 
@@ -242,7 +250,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     public void onHeaders(Metadata received) {
       byte[] stamp = Headers.takeStamp(received);
       if (stamp != null) {
-        probe.accept(stamp);
+        accept(stamp);
         headersCoverMessage = !tag.opensEnvelopes();
       }
       deliver(() -> application.onHeaders(received));
@@ -255,13 +263,13 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         return;
       }
       if (received instanceof Envelope envelope) {
-        probe.accept(envelope.stamp());
+        accept(envelope.stamp());
         deliver(() -> application.onMessage((R) envelope.message()));
         return;
       }
       if (!headersCoverMessage) {
         countedUnstamped = true;
-        Headers.countUnstamped(probe);
+        accept(null);
       }
       deliver(() -> application.onMessage((R) received));
     }
@@ -279,7 +287,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
       }
       boolean endedHere = cancelled || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
       if (stamp != null || !(endedHere || countedUnstamped)) {
-        probe.accept(stamp);
+        accept(stamp);
+      }
+      ResponseQueue queue = blockingQueue;
+      if (queue != null && !status.isOk()) {
+        queue.streamFailed();
       }
       deliver(() -> application.onClose(status, trailers));
     }
@@ -292,6 +304,15 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         sendNotice(Notice.Kind.SEND_ENVELOPES, new byte[0], this::answered);
       } else if (!outbox.isHeld()) {
         deliver(application::onReady);
+      }
+    }
+
+    private void accept(byte @Nullable [] stamp) {
+      ResponseQueue queue = blockingQueue;
+      if (queue == null) {
+        probe.accept(stamp);
+      } else {
+        queue.defer(() -> probe.accept(stamp));
       }
     }
 

@@ -4,7 +4,6 @@ import io.grpc.EquivalentAddressGroup;
 import io.grpc.NameResolver;
 import io.grpc.NameResolverProvider;
 import io.grpc.Server;
-import io.grpc.StatusOr;
 import java.net.URI;
 import java.util.List;
 
@@ -28,11 +27,9 @@ final class FixedAddresses extends NameResolverProvider {
       }
 
       @Override
+      @SuppressWarnings("deprecation") // The oldest gRPC has no other way.
       public void start(Listener2 listener) {
-        listener.onResult(
-            ResolutionResult.newBuilder()
-                .setAddressesOrError(StatusOr.fromValue(addresses))
-                .build());
+        listener.onResult(ResolutionResult.newBuilder().setAddresses(addresses).build());
       }
 
       @Override

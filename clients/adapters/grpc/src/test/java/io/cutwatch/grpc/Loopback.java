@@ -96,6 +96,14 @@ final class Loopback implements AutoCloseable {
     channel = (client == null ? builder : builder.intercept(GrpcStamps.client(client))).build();
   }
 
+  ManagedChannel channel() {
+    return channel;
+  }
+
+  MethodDescriptor<String, String> method() {
+    return method;
+  }
+
   ClientCall<String, String> newCall() {
     return newCall(CallOptions.DEFAULT);
   }
