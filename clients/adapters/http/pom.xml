@@ -10,6 +10,12 @@
   <artifactId>cutwatch-http</artifactId>
   <description>Stamps HTTP requests and responses, for the JDK's client and server and for servlets.</description>
 
+  <properties>
+    <servlet.version>6.1.0</servlet.version>
+    <!-- Its jar holds Servlet 5.0, the first in the package jakarta. -->
+    <tomcat.oldest>10.0.27</tomcat.oldest>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cutwatch</groupId>
@@ -19,7 +25,7 @@
     <dependency>
       <groupId>jakarta.servlet</groupId>
       <artifactId>jakarta.servlet-api</artifactId>
-      <version>6.1.0</version>
+      <version>${servlet.version}</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
@@ -29,10 +35,59 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.apache.tomcat.embed</groupId>
+      <artifactId>tomcat-embed-core</artifactId>
+      <version>11.0.13</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-adapter-harness</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <library.version>${servlet.version}</library.version>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <id>oldest</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>oldest</reportNameSuffix>
+              <includes>
+                <include>TomcatTest</include>
+              </includes>
+              <excludedGroups>servlet-6.1</excludedGroups>
+              <systemPropertyVariables>
+                <library.version>${tomcat.oldest}</library.version>
+              </systemPropertyVariables>
+              <classpathDependencyExcludes>
+                <exclude>jakarta.servlet:*</exclude>
+                <exclude>org.apache.tomcat.embed:*</exclude>
+                <exclude>org.apache.tomcat:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.apache.tomcat.embed</groupId>
+                  <artifactId>tomcat-embed-core</artifactId>
+                  <version>${tomcat.oldest}</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -25,7 +25,8 @@ public final class Benchmark {
             time(
                 requests,
                 Site.client(client),
-                Site.jetty(server, (request, response) -> response.getWriter().print("hello"))));
+                Container.JETTY.start(
+                    server, (request, response) -> response.getWriter().print("hello"))));
   }
 
   private static long time(int requests, HttpClient client, Site site) throws Exception {

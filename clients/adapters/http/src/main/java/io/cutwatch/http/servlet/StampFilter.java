@@ -15,7 +15,7 @@ import java.io.IOException;
  * Accepts the stamp of each servlet request, and stamps its response. Register it first, with
  * support for asynchronous requests, and for every dispatcher type.
  *
- * <p>The stamp covers what the servlet did until its response was committed.
+ * <p>The stamp covers what the servlet did until its response's headers left.
  */
 public final class StampFilter implements Filter {
   private final Probe probe;
@@ -36,15 +36,13 @@ public final class StampFilter implements Filter {
     if (request.getDispatcherType() == DispatcherType.REQUEST) {
       probe.acceptText(httpRequest.getHeader(Probe.STAMP_HEADER));
     }
-    StampedResponse stamped = new StampedResponse(probe, httpResponse);
-    StampedRequest wrapped = new StampedRequest(httpRequest, stamped);
+    StampHeader header = new StampHeader(probe, httpResponse);
+    Completion completion = new Completion(header);
+    StampedResponse stamped = new StampedResponse(httpResponse, header, completion);
     try {
-      chain.doFilter(wrapped, stamped);
+      chain.doFilter(new StampedRequest(httpRequest, stamped, completion), stamped);
     } finally {
-      // Once a request has gone asynchronous, its response belongs to another thread.
-      if (!wrapped.wentAsynchronous()) {
-        stamped.restamp();
-      }
+      completion.returningToContainer();
     }
   }
 }

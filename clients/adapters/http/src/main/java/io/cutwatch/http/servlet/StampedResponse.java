@@ -1,6 +1,5 @@
 package io.cutwatch.http.servlet;
 
-import io.cutwatch.probe.Probe;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
@@ -14,17 +13,48 @@ import java.io.PrintWriter;
  * the commit itself.
  */
 final class StampedResponse extends HttpServletResponseWrapper {
-  private final Probe probe;
+  private final StampHeader header;
+  private final Completion completion;
 
-  StampedResponse(Probe probe, HttpServletResponse response) {
+  StampedResponse(HttpServletResponse response, StampHeader header, Completion completion) {
     super(response);
-    this.probe = probe;
+    this.header = header;
+    this.completion = completion;
   }
 
-  void restamp() {
-    if (!isCommitted()) {
-      super.setHeader(Probe.STAMP_HEADER, probe.stampText());
+  private void restamp() {
+    header.renewUnlessCommitted();
+  }
+
+  /** A length that has already been written commits the response. */
+  private void restampIfLength(String name) {
+    if ("Content-Length".equalsIgnoreCase(name)) {
+      restamp();
     }
+  }
+
+  @Override
+  public void setHeader(String name, String value) {
+    restampIfLength(name);
+    super.setHeader(name, value);
+  }
+
+  @Override
+  public void addHeader(String name, String value) {
+    restampIfLength(name);
+    super.addHeader(name, value);
+  }
+
+  @Override
+  public void setIntHeader(String name, int value) {
+    restampIfLength(name);
+    super.setIntHeader(name, value);
+  }
+
+  @Override
+  public void addIntHeader(String name, int value) {
+    restampIfLength(name);
+    super.addIntHeader(name, value);
   }
 
   @Override
@@ -112,7 +142,7 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
     @Override
     public void setWriteListener(WriteListener listener) {
-      stream.setWriteListener(listener);
+      stream.setWriteListener(completion.around(WriteListener.class, listener));
     }
 
     @Override

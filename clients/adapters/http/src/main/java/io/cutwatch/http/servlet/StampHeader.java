@@ -1,0 +1,73 @@
+package io.cutwatch.http.servlet;
+
+import io.cutwatch.probe.Probe;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.ServletResponseWrapper;
+import jakarta.servlet.http.HttpServletResponse;
+import java.lang.reflect.Field;
+import java.util.Optional;
+
+/**
+ * The stamp in a response's headers. Containers call a response committed well before its headers
+ * leave, as after {@code sendError}, and the stamp must stay fresh until they do.
+ */
+final class StampHeader {
+  /**
+   * Tomcat's facade ignores headers from the moment that it calls the response committed. The
+   * response behind it takes them until they leave.
+   */
+  private static final ClassValue<Optional<Field>> BEHIND_FACADE =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Field> computeValue(Class<?> type) {
+          if (!type.getName().equals("org.apache.catalina.connector.ResponseFacade")) {
+            return Optional.empty();
+          }
+          try {
+            Field response = type.getDeclaredField("response");
+            response.setAccessible(true);
+            return Optional.of(response);
+          } catch (NoSuchFieldException e) {
+            throw new IllegalStateException("cutwatch: this Tomcat is not supported", e);
+          }
+        }
+      };
+
+  private final Probe probe;
+  private final HttpServletResponse unwrapped;
+
+  StampHeader(Probe probe, HttpServletResponse response) {
+    this.probe = probe;
+    // A wrapper may drop headers, as that of an include does.
+    ServletResponse inner = response;
+    while (inner instanceof ServletResponseWrapper wrapper) {
+      inner = wrapper.getResponse();
+    }
+    this.unwrapped = (HttpServletResponse) inner;
+  }
+
+  /** For a call that may send the headers. It costs little once they have left. */
+  void renewUnlessCommitted() {
+    HttpServletResponse target = target();
+    if (!target.isCommitted()) {
+      target.setHeader(Probe.STAMP_HEADER, probe.stampText());
+    }
+  }
+
+  /** For when the container takes over. Jetty still takes a header after {@code sendError}. */
+  void renew() {
+    target().setHeader(Probe.STAMP_HEADER, probe.stampText());
+  }
+
+  /** Not kept, because Tomcat gives the response behind a facade to a later request. */
+  private HttpServletResponse target() {
+    Optional<Field> field = BEHIND_FACADE.get(unwrapped.getClass());
+    try {
+      return field.isPresent() && field.get().get(unwrapped) instanceof HttpServletResponse behind
+          ? behind
+          : unwrapped;
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

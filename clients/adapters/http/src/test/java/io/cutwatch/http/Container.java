@@ -1,0 +1,93 @@
+package io.cutwatch.http;
+
+import io.cutwatch.http.servlet.StampFilter;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.apache.catalina.core.StandardContext;
+import org.apache.catalina.startup.Tomcat;
+import org.eclipse.jetty.ee11.servlet.ServletContextHandler;
+import org.eclipse.jetty.server.Server;
+import org.jspecify.annotations.Nullable;
+
+/** A real servlet container on loopback. With no probe it has no adapter. */
+enum Container {
+  JETTY {
+    @Override
+    Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
+      ServletContextHandler context = new ServletContextHandler();
+      context.addServletContainerInitializer((types, at) -> register(at, probe, servlet));
+      Server server = new Server(Site.ANY_PORT);
+      server.setHandler(context);
+      server.start();
+      return new Site(server.getURI(), server::stop);
+    }
+  },
+
+  TOMCAT {
+    private final Logger log = Logger.getLogger("org.apache");
+
+    @Override
+    Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
+      log.setLevel(Level.OFF);
+      Path directory = Files.createTempDirectory("cutwatch-tomcat-");
+      // Tomcat would keep the first directory as its home, and make it again at each start.
+      System.setProperty("catalina.home", directory.toString());
+      Tomcat tomcat = new Tomcat();
+      tomcat.setBaseDir(directory.toString());
+      tomcat.setPort(0);
+      tomcat.getConnector().setProperty("address", "127.0.0.1");
+      StandardContext context = (StandardContext) tomcat.addContext("", null);
+      context.setUnloadDelay(0);
+      context.addServletContainerInitializer((types, at) -> register(at, probe, servlet), null);
+      tomcat.start();
+      return new Site(
+          URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort()),
+          () -> {
+            tomcat.stop();
+            tomcat.destroy();
+            Directories.deleteTree(directory);
+          });
+    }
+  };
+
+  interface Servlet {
+    void serve(HttpServletRequest request, HttpServletResponse response)
+        throws IOException, ServletException;
+  }
+
+  abstract Site start(@Nullable Probe probe, Servlet servlet) throws Exception;
+
+  /** As the manual says. */
+  static void register(ServletContext context, @Nullable Probe probe, Servlet servlet) {
+    if (probe != null) {
+      var filter = context.addFilter("cutwatch", new StampFilter(probe));
+      filter.setAsyncSupported(true);
+      filter.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), false, "/*");
+    }
+    var registration =
+        context.addServlet(
+            "test",
+            new HttpServlet() {
+              @Override
+              protected void service(HttpServletRequest request, HttpServletResponse response)
+                  throws IOException, ServletException {
+                servlet.serve(request, response);
+              }
+            });
+    registration.setAsyncSupported(true);
+    registration.addMapping("/*");
+  }
+}

@@ -1,0 +1,26 @@
+package io.cutwatch.http;
+
+import org.junit.jupiter.api.Test;
+
+class JettyTest extends ServletVerdicts {
+  JettyTest() {
+    super(Container.JETTY);
+  }
+
+  /** Tomcat closes the connection instead. */
+  @Test
+  void anExceptionAfterStartAsyncIsStamped() throws Exception {
+    assertOrdered(
+        500,
+        (request, response, release) -> {
+          request.startAsync();
+          release.run();
+          throw new IllegalStateException("a failure that the test planted");
+        });
+  }
+
+  @Test
+  void aRedirectLeavesAtOnce() throws Exception {
+    assertLeavesAtOnce((request, response) -> response.sendRedirect("/elsewhere"));
+  }
+}

@@ -1,0 +1,286 @@
+package io.cutwatch.http;
+
+import static io.cutwatch.harness.Handover.assertOrderedByStamps;
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ReadListener;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.http.HttpResponse;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What holds in every container. The token is released just before the headers leave. */
+@Timeout(60)
+abstract class ServletVerdicts {
+  private final Container container;
+
+  ServletVerdicts(Container container) {
+    this.container = container;
+  }
+
+  interface Answer {
+    void give(HttpServletRequest request, HttpServletResponse response, Runnable release)
+        throws IOException, ServletException;
+  }
+
+  @Test
+  void aRequestIsAcceptedBeforeTheServletRuns() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          try (Site site =
+              container.start(handover.taker(), (request, response) -> handover.take())) {
+            handover.release();
+            site.get(Site.client(handover.giver()));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "return, hello",
+    "flush, hello",
+    "close, hello",
+    "declare the length, hello",
+    "reset, ''"
+  })
+  void aWriterIsStampedHoweverItIsCommitted(String how, String body) throws Exception {
+    assertOrdered(
+        (request, response, release) -> {
+          PrintWriter writer = response.getWriter();
+          writer.print("hello");
+          release.run();
+          switch (how) {
+            case "flush" -> response.flushBuffer();
+            case "close" -> writer.close();
+            case "declare the length" -> response.setHeader("content-length", "5");
+            case "reset" -> response.reset();
+            default -> {}
+          }
+        },
+        response -> assertThat(response.body()).isEqualTo(body));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "100000, false", "100000, true"})
+  void aWriteThatCommitsIsStamped(int length, boolean included) throws Exception {
+    assertOrdered(
+        (request, response, release) -> {
+          response.setContentLength(length);
+          if (included && request.getDispatcherType() == DispatcherType.REQUEST) {
+            request.getRequestDispatcher("/part").include(request, response);
+            return;
+          }
+          response.getOutputStream().write('x');
+          release.run();
+          response.getOutputStream().write(new byte[length - 1]);
+        },
+        response -> assertThat(response.body()).hasSize(length));
+  }
+
+  @Test
+  void aRedirectIsStamped() throws Exception {
+    assertOrdered(
+        302,
+        (request, response, release) -> {
+          release.run();
+          response.sendRedirect("/elsewhere");
+        });
+  }
+
+  @Test
+  @Tag("servlet-6.1")
+  void aRedirectWithAStatusIsStamped() throws Exception {
+    assertOrdered(
+        308,
+        (request, response, release) -> {
+          release.run();
+          response.sendRedirect("/elsewhere", 308);
+        });
+  }
+
+  @Test
+  void anErrorLeavesOnlyWhenTheServletReturns() throws Exception {
+    assertOrdered(
+        409,
+        (request, response, release) -> {
+          response.sendError(409);
+          release.run();
+        });
+  }
+
+  @Test
+  void anExceptionIsStamped() throws Exception {
+    assertOrdered(
+        500,
+        (request, response, release) -> {
+          release.run();
+          throw new IllegalStateException("a failure that the test planted");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "complete later, 200",
+    "complete and go on, 200",
+    "send an error and complete, 409",
+    "dispatch, 200",
+    "complete when read, 200",
+    "complete when writable, 200"
+  })
+  void anAsynchronousResponseIsStamped(String how, int status) throws Exception {
+    assertOrdered(
+        status,
+        (request, response, release) -> {
+          if (request.getDispatcherType() == DispatcherType.ASYNC) {
+            release.run();
+            return;
+          }
+          AsyncContext later = request.startAsync();
+          switch (how) {
+            case "complete later" -> later.start(() -> inTurn(release, later::complete));
+            case "complete and go on" -> inTurn(later::complete, release);
+            case "send an error and complete" -> {
+              response.sendError(409);
+              inTurn(release, later::complete);
+            }
+            case "dispatch" -> later.dispatch();
+            case "complete when read" ->
+                request
+                    .getInputStream()
+                    .setReadListener(
+                        new WhenReady(request, () -> inTurn(later::complete, release)));
+            case "complete when writable" ->
+                response
+                    .getOutputStream()
+                    .setWriteListener(
+                        new WhenReady(request, () -> inTurn(later::complete, release)));
+            default -> throw new AssertionError(how);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"before complete, 200", "after complete, 200", "in the servlet, 500"})
+  void aTimeoutIsStamped(String released, int status) throws Exception {
+    assertOrdered(
+        status,
+        (request, response, release) -> {
+          AsyncContext later = request.startAsync();
+          later.setTimeout(1);
+          switch (released) {
+            case "before complete" ->
+                later.addListener(new OnTimeout(context -> inTurn(release, context::complete)));
+            case "after complete" ->
+                later.addListener(new OnTimeout(context -> inTurn(context::complete, release)));
+            default -> release.run();
+          }
+        });
+  }
+
+  @Test
+  void aResponseThatLeftBeforeTheReleaseShowsTheOverlap() throws Exception {
+    assertLeavesAtOnce((request, response) -> response.flushBuffer());
+  }
+
+  /** The servlet keeps the token until the client, having had the headers, has taken it. */
+  void assertLeavesAtOnce(Container.Servlet servlet) throws Exception {
+    assertOutcome(
+        handover -> {
+          try (Site site =
+              container.start(
+                  handover.giver(),
+                  (request, response) -> {
+                    servlet.serve(request, response);
+                    handover.awaitTaken();
+                    handover.release();
+                  })) {
+            Site.client(handover.taker())
+                .send(
+                    site.request(),
+                    headers -> {
+                      handover.take();
+                      return HttpResponse.BodySubscribers.discarding();
+                    });
+          }
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  void assertOrdered(int status, Answer answer) throws Exception {
+    assertOrdered(answer, response -> assertThat(response.statusCode()).isEqualTo(status));
+  }
+
+  private void assertOrdered(Answer answer, Consumer<HttpResponse<String>> check) throws Exception {
+    Handover.Program program =
+        handover -> {
+          try (Site site =
+              container.start(
+                  handover.giver(),
+                  (request, response) -> answer.give(request, response, handover::release))) {
+            HttpResponse<String> response = site.get(Site.client(handover.taker()));
+            handover.take();
+            check.accept(response);
+          }
+        };
+    assertOutcome(program, Verdict.NEVER_HELD, 0);
+  }
+
+  private static void inTurn(Runnable first, Runnable second) {
+    first.run();
+    second.run();
+  }
+
+  private record OnTimeout(Consumer<AsyncContext> action) implements AsyncListener {
+    @Override
+    public void onTimeout(AsyncEvent event) {
+      action.accept(event.getAsyncContext());
+    }
+
+    @Override
+    public void onComplete(AsyncEvent event) {}
+
+    @Override
+    public void onError(AsyncEvent event) {}
+
+    @Override
+    public void onStartAsync(AsyncEvent event) {}
+  }
+
+  private record WhenReady(HttpServletRequest request, Runnable action)
+      implements ReadListener, WriteListener {
+    @Override
+    public void onDataAvailable() throws IOException {
+      request.getInputStream().read();
+    }
+
+    @Override
+    public void onAllDataRead() {
+      action.run();
+    }
+
+    @Override
+    public void onWritePossible() {
+      action.run();
+    }
+
+    @Override
+    public void onError(Throwable failure) {}
+  }
+}

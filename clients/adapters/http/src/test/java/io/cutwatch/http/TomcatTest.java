@@ -1,0 +1,52 @@
+package io.cutwatch.http;
+
+import io.cutwatch.harness.Library;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Servlet;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class TomcatTest extends ServletVerdicts {
+  TomcatTest() {
+    super(Container.TOMCAT);
+  }
+
+  @Test
+  void theIntendedVersionIsTested() {
+    Library.assertVersionOf(Servlet.class);
+  }
+
+  @Test
+  void aRedirectLeavesOnlyWhenTheServletReturns() throws Exception {
+    assertOrdered(
+        302,
+        (request, response, release) -> {
+          response.sendRedirect("/elsewhere");
+          release.run();
+        });
+  }
+
+  @Test
+  void aTextOfTheDeclaredLengthLeavesOnlyWhenTheServletReturns() throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          response.setContentLength(5);
+          response.getWriter().print("hello");
+          release.run();
+        });
+  }
+
+  @Test
+  @Tag("servlet-6.1")
+  void aForwardedResponseLeavesOnlyWhenTheServletReturns() throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          if (request.getDispatcherType() == DispatcherType.REQUEST) {
+            request.getRequestDispatcher("/other").forward(request, response);
+            release.run();
+          }
+        });
+  }
+}
