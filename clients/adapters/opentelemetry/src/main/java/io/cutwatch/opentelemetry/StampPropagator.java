@@ -6,7 +6,6 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,31 +23,32 @@ import org.jspecify.annotations.Nullable;
 public final class StampPropagator implements TextMapPropagator {
   private final Probe probe;
 
+  /**
+   * @throws IllegalStateException under the Java agent, unless {@link AgentStamps} is attached
+   */
   public StampPropagator(Probe probe) {
+    if (probe.isEnabled() && AgentStamps.isAgentRunning() && !AgentStamps.isAttached()) {
+      throw new IllegalStateException("the agent ignores this propagator: " + AgentStamps.SET_UP);
+    }
     this.probe = probe;
   }
 
   @Override
   public Collection<String> fields() {
-    return List.of(Probe.STAMP_HEADER);
+    return List.of(StampField.NAME);
   }
 
   @Override
   public <C> void inject(Context context, @Nullable C carrier, TextMapSetter<C> setter) {
     if (probe.isEnabled()) {
-      setter.set(carrier, Probe.STAMP_HEADER, probe.stampText());
+      setter.set(carrier, StampField.NAME, probe.stampText());
     }
   }
 
   /** Leaves the context as it is: a probe knows its process's past, on whichever thread. */
   @Override
   public <C> Context extract(Context context, @Nullable C carrier, TextMapGetter<C> getter) {
-    // Some setters append to a carrier that is used again, so the first stamp may be an old one.
-    Iterator<String> stamps = getter.getAll(carrier, Probe.STAMP_HEADER);
-    if (!stamps.hasNext()) {
-      probe.acceptText(null);
-    }
-    stamps.forEachRemaining(probe::acceptText);
+    StampField.read(carrier, getter, probe::acceptText);
     return context;
   }
 

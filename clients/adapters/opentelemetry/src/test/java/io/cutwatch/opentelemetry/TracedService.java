@@ -34,7 +34,7 @@ final class TracedService implements AutoCloseable {
           return "";
         }
       };
-  private static final MethodDescriptor<String, String> PING =
+  static final MethodDescriptor<String, String> PING =
       MethodDescriptor.newBuilder(EMPTY, EMPTY)
           .setType(MethodDescriptor.MethodType.UNARY)
           .setFullMethodName("test.Traced/Ping")
@@ -46,18 +46,8 @@ final class TracedService implements AutoCloseable {
   /** An end with no probe propagates only its trace. */
   TracedService(@Nullable Probe atClient, @Nullable Probe atServer, Runnable onRequest)
       throws IOException {
-    ServerCalls.UnaryMethod<String, String> ping =
-        (request, response) -> {
-          onRequest.run();
-          response.onNext("");
-          response.onCompleted();
-        };
     server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
-            .addService(
-                ServerServiceDefinition.builder("test.Traced")
-                    .addMethod(PING, ServerCalls.asyncUnaryCall(ping))
-                    .build())
+        serverBuilder(onRequest)
             .intercept(telemetry(atServer).createServerInterceptor())
             .build()
             .start();
@@ -66,6 +56,20 @@ final class TracedService implements AutoCloseable {
             .usePlaintext()
             .intercept(telemetry(atClient).createClientInterceptor())
             .build();
+  }
+
+  static NettyServerBuilder serverBuilder(Runnable onRequest) {
+    ServerCalls.UnaryMethod<String, String> ping =
+        (request, response) -> {
+          onRequest.run();
+          response.onNext("");
+          response.onCompleted();
+        };
+    return NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+        .addService(
+            ServerServiceDefinition.builder("test.Traced")
+                .addMethod(PING, ServerCalls.asyncUnaryCall(ping))
+                .build());
   }
 
   private static GrpcTelemetry telemetry(@Nullable Probe probe) {
