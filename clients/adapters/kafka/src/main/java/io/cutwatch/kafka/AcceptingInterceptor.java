@@ -2,6 +2,7 @@ package io.cutwatch.kafka;
 
 import io.cutwatch.probe.Probe;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,11 @@ import org.apache.kafka.common.header.Header;
  * overlaps. Public only for Kafka: use {@link KafkaStamps}.
  */
 public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, V> {
+  /** Batches have these since Kafka 4.0, and Kafka Streams commits nothing if they are dropped. */
+  private static final boolean HAS_NEXT_OFFSETS =
+      Arrays.stream(ConsumerRecords.class.getMethods())
+          .anyMatch(method -> method.getName().equals("nextOffsets"));
+
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
 
@@ -33,12 +39,20 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
     for (TopicPartition partition : batch.partitions()) {
       partitions.put(partition, new AcceptingList(batch.records(partition)));
     }
-    ConsumerRecords<K, V> accepting = new ConsumerRecords<>(partitions, batch.nextOffsets());
+    ConsumerRecords<K, V> accepting = withOffsetsOf(batch, partitions);
     // That the batch is not empty is already news of its first record.
     if (accepting.count() > 0) {
       accepting.iterator().next();
     }
     return accepting;
+  }
+
+  @SuppressWarnings({"deprecation", "removal"})
+  private ConsumerRecords<K, V> withOffsetsOf(
+      ConsumerRecords<K, V> batch, Map<TopicPartition, List<ConsumerRecord<K, V>>> partitions) {
+    return HAS_NEXT_OFFSETS
+        ? new ConsumerRecords<>(partitions, batch.nextOffsets())
+        : new ConsumerRecords<>(partitions);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -44,6 +45,12 @@ public final class KafkaStamps {
   private static Map<String, Object> withInterceptor(
       Probe probe, Map<?, ?> settings, String setting, Class<?> interceptor) {
     Map<String, Object> copy = new HashMap<>();
+    if (settings instanceof Properties properties) {
+      // Its defaults are not among its entries.
+      properties
+          .stringPropertyNames()
+          .forEach(name -> copy.put(name, properties.getProperty(name)));
+    }
     settings.forEach((name, value) -> copy.put(name.toString(), value));
     if (probe.isEnabled()) {
       Object given = copy.getOrDefault(setting, List.of());

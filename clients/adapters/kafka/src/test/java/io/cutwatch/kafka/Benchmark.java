@@ -9,7 +9,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Times Kafka with and without the adapter. Run it with {@code clients/adapters/benchmark kafka}. */
+/**
+ * Times Kafka with and without the adapter. Run it with {@code clients/adapters/benchmark kafka}.
+ */
 public final class Benchmark {
   private static final String PAYLOAD = "x".repeat(100);
 

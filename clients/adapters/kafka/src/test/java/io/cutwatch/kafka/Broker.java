@@ -1,64 +1,56 @@
 package io.cutwatch.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
-import java.io.OutputStream;
-import java.io.PrintStream;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import kafka.server.KafkaConfig;
-import kafka.server.KafkaRaftServer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.metadata.storage.Formatter;
 import org.jspecify.annotations.Nullable;
 
-/** A real broker on loopback. A client with no probe has no adapter. */
+/** A real broker on loopback, in a process of its own. A client with no probe has no adapter. */
 final class Broker implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("cutwatch-kafka-");
   private final String address;
-  private final KafkaRaftServer server;
+  private final Process server;
   private final Admin admin;
 
-  /** Started by hand, because Kafka's test kit listens on every interface. */
   Broker() throws Exception {
     List<Address> free = FreePorts.forNodes(2);
     address = free.get(0).toString();
     String controller = free.get(1).toString();
-    new Formatter()
-        .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
-        .setNodeId(1)
-        .setClusterId(Uuid.randomUuid().toString())
-        .addDirectory(directory.toString())
-        .setMetadataLogDirectory(directory.toString())
-        .setControllerListenerName("CONTROLLER")
-        .run();
-    Map<String, String> settings =
-        Map.of(
-            "process.roles", "broker,controller",
-            "node.id", "1",
-            "log.dirs", directory.toString(),
-            "listeners", "PLAINTEXT://" + address + ",CONTROLLER://" + controller,
-            "controller.listener.names", "CONTROLLER",
-            "controller.quorum.voters", "1@" + controller,
-            "offsets.topic.replication.factor", "1",
-            "offsets.topic.num.partitions", "1",
-            "log.cleaner.enable", "false");
-    server = new KafkaRaftServer(new KafkaConfig(settings), Time.SYSTEM);
-    server.startup();
+    // The broker needs the clients' jar of its own version, whichever one the tests use.
+    String classPath =
+        System.getProperty("broker.clients", "")
+            + File.pathSeparator
+            + System.getProperty("java.class.path");
+    server =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                classPath,
+                "io.cutwatch.kafka.BrokerProcess",
+                directory.toString(),
+                address,
+                controller)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    assertThat(server.inputReader().readLine()).isEqualTo("ready");
     admin = Admin.create(Map.of("bootstrap.servers", address));
   }
 
@@ -104,8 +96,8 @@ final class Broker implements AutoCloseable {
   @Override
   public void close() throws Exception {
     admin.close();
-    server.shutdown();
-    server.awaitShutdown();
+    server.getOutputStream().close();
+    server.waitFor();
     Directories.deleteTree(directory);
   }
 }

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
+import io.cutwatch.harness.Library;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -135,6 +138,38 @@ class KafkaStampsTest {
   }
 
   @Test
+  void theIntendedVersionIsTested() {
+    Library.assertVersionOf(KafkaConsumer.class);
+  }
+
+  @Test
+  @Tag("kafka-4")
+  void aBatchKeepsItsNextOffsets() throws Exception {
+    TopicPartition partition = produce(null, 10, 0, () -> {});
+    try (TestRun run = TestRun.start(List.of());
+        var consumer = broker.consumer(run.probe("p"), partition, Map.of())) {
+      assertThat(poll(consumer).nextOffsets().get(partition).offset()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void theDefaultsOfPropertiesAreKept() {
+    Properties defaults = new Properties();
+    defaults.putAll(Map.of("acks", "1", "linger.ms", "1", "interceptor.classes", "a.A"));
+    Properties settings = new Properties(defaults);
+    settings.put("linger.ms", 2);
+    try (TestRun run = TestRun.start(List.of())) {
+      assertThat(KafkaStamps.consumer(run.probe("p"), settings))
+          .containsEntry("acks", "1")
+          .containsEntry("linger.ms", 2)
+          .containsEntry(
+              "interceptor.classes", List.of("a.A", AcceptingInterceptor.class.getName()));
+    }
+    assertThat(KafkaStamps.producer(Probe.builder("idle").run("").open(), settings))
+        .isEqualTo(Map.of("acks", "1", "linger.ms", 2, "interceptor.classes", "a.A"));
+  }
+
+  @Test
   void theUsersInterceptorsAreKept() {
     try (TestRun run = TestRun.start(List.of())) {
       assertThat(KafkaStamps.producer(run.probe("p"), Map.of("interceptor.classes", "a.A, b.B")))
@@ -158,7 +193,6 @@ class KafkaStampsTest {
     try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
       ConsumerRecords<String, String> batch = poll(consumer);
       assertThat(batch.count()).isEqualTo(10);
-      assertThat(batch.nextOffsets().get(partition).offset()).isEqualTo(10);
       for (ConsumerRecord<String, String> record : batch) {
         if (record.offset() == takenAt) {
           handover.take();
