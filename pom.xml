@@ -43,6 +43,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <agrona.version>1.23.1</agrona.version>
     <jackson.version>2.23.0</jackson.version>
+    <junit.version>5.14.4</junit.version>
     <!-- Tests end before the optimizing compiler pays for itself. .ci/run turns it back on. -->
     <test.jvm.flags>-XX:TieredStopAtLevel=1</test.jvm.flags>
   </properties>
@@ -66,7 +67,7 @@
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
-        <version>5.14.4</version>
+        <version>${junit.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -8,7 +8,7 @@
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>cutwatch-junit</artifactId>
-  <description>A JUnit 5 extension that fails a test if a watch held.</description>
+  <description>A JUnit extension that fails a test if a watch held.</description>
 
   <dependencies>
     <dependency>
@@ -37,4 +37,85 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <library.version>${junit.version}</library.version>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <id>oldest</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>oldest</reportNameSuffix>
+              <systemPropertyVariables>
+                <library.version>5.8.2</library.version>
+              </systemPropertyVariables>
+              <classpathDependencyExcludes>
+                <exclude>org.junit.jupiter:*</exclude>
+                <exclude>org.junit.platform:*</exclude>
+                <exclude>org.opentest4j:*</exclude>
+                <exclude>org.jspecify:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.junit.jupiter</groupId>
+                  <artifactId>junit-jupiter</artifactId>
+                  <version>5.8.2</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.junit.platform</groupId>
+                  <artifactId>junit-platform-testkit</artifactId>
+                  <version>1.8.2</version>
+                  <exclusions>
+                    <exclusion>
+                      <groupId>org.assertj</groupId>
+                      <artifactId>*</artifactId>
+                    </exclusion>
+                  </exclusions>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+          <execution>
+            <id>newest</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>newest</reportNameSuffix>
+              <systemPropertyVariables>
+                <library.version>6.1.3</library.version>
+              </systemPropertyVariables>
+              <classpathDependencyExcludes>
+                <exclude>org.junit.jupiter:*</exclude>
+                <exclude>org.junit.platform:*</exclude>
+                <exclude>org.opentest4j:*</exclude>
+                <exclude>org.jspecify:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.junit.jupiter</groupId>
+                  <artifactId>junit-jupiter</artifactId>
+                  <version>6.1.3</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.junit.platform</groupId>
+                  <artifactId>junit-platform-testkit</artifactId>
+                  <version>6.1.3</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

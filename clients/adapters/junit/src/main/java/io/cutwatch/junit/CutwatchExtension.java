@@ -27,8 +27,12 @@ final class CutwatchExtension implements BeforeEachCallback, AfterEachCallback, 
 
   @Override
   public void beforeEach(ExtensionContext context) {
-    List<AnnotatedElement> places = new ArrayList<>(context.getEnclosingTestClasses());
-    places.add(context.getRequiredTestClass());
+    List<AnnotatedElement> places = new ArrayList<>();
+    // Outermost first. JUnit has getEnclosingTestClasses only since 5.12.
+    context
+        .getRequiredTestInstances()
+        .getAllInstances()
+        .forEach(test -> places.add(test.getClass()));
     places.add(context.getRequiredTestMethod());
 
     List<WatchSpec> watches = new ArrayList<>();

@@ -59,6 +59,12 @@ class CutwatchExtensionTest {
   }
 
   @Test
+  void theIntendedVersionIsTested() {
+    assertThat(Test.class.getPackage().getImplementationVersion())
+        .isEqualTo(System.getProperty("library.version"));
+  }
+
+  @Test
   void aDetectionFailsTheTestWithTheReport() {
     assertThat(failureOf("overlaps"))
         .isInstanceOf(AssertionError.class)
@@ -126,7 +132,7 @@ class CutwatchExtensionTest {
   private static TestExecutionResult resultOf(String method) {
     return EngineTestKit.engine("junit-jupiter")
         .configurationParameter("junit.jupiter.conditions.deactivate", "*DisabledCondition")
-        .selectors(selectMethod(Unhappy.class, method, TestRun.class))
+        .selectors(selectMethod(Unhappy.class, method, TestRun.class.getName()))
         .execute()
         .testEvents()
         .finished()
