@@ -13,6 +13,9 @@ and for streams and batches still detected when the token is taken one message t
 | --- | --- | --- | --- |
 | Kafka consumer | accept the batch in `onConsume` | the first record's handling follows the last one's sending | a list that accepts a record as it is read. `poll` accepts the first, since a batch that is not empty is already news |
 | servlet response | set the header before the chain, or after it | too early; or the response is already committed | renew it before every call that may commit |
+| servlet, once `isCommitted()` | stop renewing | after `sendError` on both containers, and `sendRedirect` or a full Content-Length on Tomcat, the headers have not left | renew whenever the application returns to the container |
+| gRPC blocking stub | accept in `onMessage` and `onClose` | the stub runs both ahead of the application | accept when the stub's queue is read |
+| OpenTelemetry agent | the application's propagator | the agent never calls it | an agent extension, given the probe as JDK types |
 | JDK server | a `Filter` | the stamp needs a wrapped exchange, which the authenticator that runs after filters cannot take | wrap the handler |
 | JDK client | accept when `send` returns | the body handler has already run | accept in front of the body handler |
 | MicroRaft | set flags in the role listener | a new leader broadcasts before the listener is called | update the flags in `send` too |
@@ -27,3 +30,35 @@ verdicts do not depend on stamps.
   `KafkaRaftServer` themselves, on loopback.
 - The OpenTelemetry propagator cannot cover responses: no hook is called for them. A test pins this
   limit, and the manual sends users who need replies to the other adapters.
+
+## Blocking stubs
+
+`next()` calls `request(1)` before it returns, so the following message or the trailers arrive while the
+application handles this one. `hasNext()` only takes from a private queue: no public hook says that the
+application has asked for more. Only the last option was built.
+
+| Option | Fault |
+| --- | --- |
+| Accept at the next `request(1)` | `hasNext()`, and the end of the stream, come with no request: false alarms |
+| Hold a callback until the reading thread is seen parked | polls; cannot tell two streams on one thread apart, nor follow an iterator to another thread |
+| Hold a callback until the queue is read | an interceptor never sees the end of a stream that is not read to its end, so a limiter would leak permits |
+| A wrapper for the iterator | a program that omits it gets a silent wrong verdict |
+| **Replace the queue by reflection, and defer only the stamp** | private names, which the tests check on 1.45.1 and 1.85.1. An interceptor hears a response before its stamp is accepted |
+
+## Responses that are committed but have not left
+
+Jetty takes a header after `sendError`. Tomcat's `ResponseFacade` drops it, though the response behind
+it would take it. Holding `sendError` and `sendRedirect` back until the filter returns needs no
+reflection, but Jetty sends a redirect at once, so that would change the program and hide a real
+overlap. A `Valve` would need a second kind of registration. So the filter reads the facade's field.
+
+A wrong guess: that reaching Content-Length behaves alike on every Tomcat. 11.0 closes the response when
+a stream reaches it; with a writer it waits for the servlet's return.
+
+## Old libraries
+
+Each adapter is compiled against the newest library, and a second Surefire execution swaps in the
+oldest. A test asserts which jar was loaded. Kafka's broker needs its own version of the clients, so it
+runs in a child process. Two calls are chosen by whether the method exists: `ConsumerRecords.nextOffsets`
+(Kafka 4.0) and `TextMapGetter.getAll`. Always using the old constructor would drop the next offsets,
+without which Kafka Streams does not commit.
