@@ -1,7 +1,9 @@
 package io.cutwatch.http;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("servlet-6.1")
 class JettyTest extends ServletVerdicts {
   JettyTest() {
     super(Container.JETTY);
