@@ -87,6 +87,25 @@
         </configuration>
         <executions>
           <execution>
+            <id>slim-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/assembly/rocksdbjni.xml</descriptor>
+                <descriptor>src/assembly/ratis-thirdparty.xml</descriptor>
+              </descriptors>
+              <appendAssemblyId>true</appendAssemblyId>
+              <finalName>slim</finalName>
+              <outputDirectory>${project.build.directory}/slim</outputDirectory>
+              <formats>
+                <format>jar</format>
+              </formats>
+            </configuration>
+          </execution>
+          <execution>
             <id>directory</id>
             <phase>package</phase>
             <goals>

@@ -61,7 +61,8 @@ public final class DiskTable implements Table {
     files = directory.resolve("table");
     try {
       Files.createDirectories(directory);
-      // By default each start would leave a copy of the library in /tmp when it is killed.
+      // Unless it is on java.library.path, the library is unpacked: here, so that no kill leaves it
+      // in /tmp.
       NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
