@@ -30,6 +30,12 @@ on an old address would answer the lost member's appends, and be counted twice.
 - The hard case: C is down, A and B commit, B is rolled back, and only B and C start. C has seen nothing,
   so no protocol can tell this from an honest restart. The file system can: the identity records the inode
   and change time of an empty file, which no copy reproduces. A copy waits for all voters.
+- `chown -R` resets change times too, so an intact disk passed for a copy at each mount in Kubernetes. Inode numbers alone
+  do not serve, since ext4 gives a freed number to the next file. Birth times alone miss `cp -a` over the original, which
+  keeps the files. That command must make a symbolic link anew, so the identity also records the birth times of a link and
+  of the file. A new change time is excused only if those are as before, and the link's change time or the file's mode is new.
+  Java gives the modification time where it cannot read a birth time, so the link's is set to 1970 to show that.
+  Still missed: a tool that writes into the files, keeps their times and skips links, followed by a `chown`.
 - What remains is that case with a rollback below the file system. `docs/ledger.md` states it.
 - Founding needs every founder, since a majority of empty disks is exactly the trial above.
 - `RaftAnswers` refuses Raft messages for another identity.

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +17,7 @@ final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties of(Path storage) {
-    var properties = new RaftProperties();
-    RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+    RaftProperties properties = storingIn(storage);
     failOverQuickly(properties);
     commitQuickly(properties);
     doNotChainAppends(properties);
@@ -25,6 +25,18 @@ final class RatisSettings {
     // A loss of power may tear the last entry. VoterDisk has told that from damage by now.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     return properties;
+  }
+
+  /** As text, Ratis would split the path at commas, trim it, and expand <code>${...}</code>. */
+  private static RaftProperties storingIn(Path storage) {
+    return new RaftProperties() {
+      @Override
+      public List<File> getFiles(String name, List<File> ifAbsent) {
+        return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+            ? List.of(storage.toAbsolutePath().toFile())
+            : super.getFiles(name, ifAbsent);
+      }
+    };
   }
 
   private static void failOverQuickly(RaftProperties properties) {

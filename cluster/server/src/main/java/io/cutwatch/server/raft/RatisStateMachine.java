@@ -19,9 +19,13 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
-/** Hands what Ratis commits to the {@link Replica}. */
+/**
+ * Hands what Ratis commits to the {@link Replica}. Once started, it keeps a failure for {@link
+ * #failure} and does no more: Ratis never finishes closing if its state machine throws meanwhile.
+ */
 final class RatisStateMachine extends BaseStateMachine {
   private static final long SNAPSHOT_AFTER_BYTES = 64 << 20;
 
@@ -64,20 +68,27 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     super.initialize(server, group, storage);
-    reinitialize();
+    snapshots.deleteLeftovers();
+    loadSnapshot();
     events.storageReady();
   }
 
+  /** Ratis calls this for each chunk of a snapshot, and says nothing if the transfer breaks. */
   @Override
   public void pause() {
     state = LifeCycle.State.PAUSED;
   }
 
   @Override
-  public void reinitialize() throws IOException {
+  public void reinitialize() {
+    attempt(this::loadSnapshot);
+  }
+
+  private void loadSnapshot() throws IOException {
     Position snapshot = snapshots.load(replica);
     if (snapshot.index() >= 0) {
       setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));
+      bytesSinceSnapshot.set(0);
     }
     state = LifeCycle.State.RUNNING;
   }
@@ -95,22 +106,30 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    apply(entry.getTerm(), entry.getIndex(), content(entry));
-    return CompletableFuture.completedFuture(Message.EMPTY);
+    attempt(() -> apply(entry.getTerm(), entry.getIndex(), content(entry)));
+    Throwable cause = failure;
+    return cause == null
+        ? CompletableFuture.completedFuture(Message.EMPTY)
+        : CompletableFuture.failedFuture(cause);
   }
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
-    apply(term, index, new byte[0]);
+    attempt(() -> apply(term, index, new byte[0]));
+  }
+
+  private void attempt(CheckedRunnable<IOException> step) {
+    try {
+      if (failure == null) {
+        step.run();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      failure = e;
+    }
   }
 
   private void apply(long term, long index, byte[] entry) {
-    try {
-      replica.apply(index, entry);
-    } catch (RuntimeException e) {
-      failure = e;
-      throw e;
-    }
+    replica.apply(index, entry);
     bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
     synchronized (progress) {
       updateLastAppliedTermIndex(term, index);
@@ -140,7 +159,12 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     Position position = Position.of(getLastAppliedTermIndex());
-    if (state != LifeCycle.State.RUNNING || !snapshots.take(position, replica)) {
+    try {
+      if (failure != null || !snapshots.take(position, replica)) {
+        return RaftLog.INVALID_LOG_INDEX;
+      }
+    } catch (RuntimeException | Error e) {
+      failure = e;
       return RaftLog.INVALID_LOG_INDEX;
     }
     bytesSinceSnapshot.set(0);

@@ -3,6 +3,7 @@ package io.cutwatch.server.raft;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -39,6 +41,21 @@ final class Snapshots implements StateMachineStorage {
     this.root = root;
   }
 
+  /** Where Ratis gathers a leader's snapshot. */
+  Path incoming() {
+    return root.resolveSibling(RaftStorageDirectory.TMP_DIR_NAME);
+  }
+
+  /** Deletes what an earlier server left of a transfer, and of the snapshots that it replaced. */
+  void deleteLeftovers() throws IOException {
+    Directories.deleteTree(incoming());
+    for (Path sibling : Directories.list(root.resolve("..").normalize())) {
+      if (sibling.toFile().getName().startsWith(root.getFileName() + ".tmp")) {
+        Directories.deleteTree(sibling);
+      }
+    }
+  }
+
   /** Looks at the disk, and loads the latest snapshot into the replica. */
   Position load(Replica replica) throws IOException {
     List<Position> all = positions();
@@ -46,6 +63,8 @@ final class Snapshots implements StateMachineStorage {
       return Position.NONE;
     }
     Position position = all.get(all.size() - 1);
+    // First, since Ratis cannot stop unless it moves on to a snapshot that it has received.
+    publish(position);
     // Ratis does not sync a snapshot that it has received.
     for (Path file : Directories.list(directory(position))) {
       Directories.sync(file);
@@ -54,12 +73,14 @@ final class Snapshots implements StateMachineStorage {
     Directories.sync(root);
     Directories.sync(root.resolve(".."));
     replica.restore(position.index(), directory(position));
-    publish(position);
     return position;
   }
 
-  /** Returns false if the replica is not at this position. */
-  boolean take(Position position, Replica replica) throws IOException {
+  /** Returns false if the replica is not at this position, or a snapshot has reached it. */
+  synchronized boolean take(Position position, Replica replica) throws IOException {
+    if (positions().stream().anyMatch(held -> held.index() >= position.index())) {
+      return false;
+    }
     Path draft = root.resolve("draft");
     Directories.deleteTree(draft);
     Directories.deleteTree(root.resolve("draft.tmp"));
@@ -128,10 +149,14 @@ final class Snapshots implements StateMachineStorage {
   }
 
   @Override
-  public void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
-    List<Position> all = positions();
-    for (Position old : all.subList(0, Math.max(0, all.size() - KEPT))) {
-      Directories.deleteTree(directory(old));
+  public synchronized void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+    try {
+      List<Position> all = positions();
+      for (Position old : all.subList(0, Math.max(0, all.size() - KEPT))) {
+        Directories.deleteTree(directory(old));
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause(); // Ratis survives only this kind.
     }
   }
 

@@ -55,6 +55,7 @@ final class Voter implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftAnswers answers;
+  private final SnapshotReceiver receiver;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile Map.@Nullable Entry<RaftConfiguration, Voters> parsed;
@@ -97,6 +98,7 @@ final class Voter implements AutoCloseable {
             .build();
     division = server.getDivision(group);
     answers = new RaftAnswers(server, ticket.lowestTerm());
+    receiver = new SnapshotReceiver(snapshots, answers, machine::applied);
   }
 
   void start() throws IOException {
@@ -105,7 +107,9 @@ final class Voter implements AutoCloseable {
 
   /** Answers another voter's message of Raft. */
   byte[] answer(Frame message) throws IOException {
-    return answers.answer(message);
+    return message.kind() == Frame.Kind.SNAPSHOT
+        ? receiver.answer(message)
+        : answers.answer(message);
   }
 
   Identity identity() {
@@ -209,6 +213,7 @@ final class Voter implements AutoCloseable {
     if (disk.hasLostTerm(identity) || (division.getInfo().isCandidate() && disk.isFull())) {
       throw new IOException("it cannot store its vote");
     }
+    receiver.dropOvertaken();
     if (machine.wantsSnapshot()) {
       server.snapshotManagementAsync(
           SnapshotManagementRequest.newCreate(

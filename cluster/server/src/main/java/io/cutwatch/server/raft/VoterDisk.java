@@ -10,14 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory with which a node votes. It is checked here before Ratis sees it, because Ratis
  * formats what is missing and carries on.
  *
  * <pre>
- * identity   who the voter is, and the inode and change time of the anchor
- * anchor     an empty file. No copy of it has the same inode and change time
+ * identity   who the voter is, and what its anchor was like
+ * anchor*    the {@link Anchor}, which no copy reproduces
  * raft/      Ratis's log, term and vote, and the snapshots
  * </pre>
  */
@@ -26,9 +27,9 @@ final class VoterDisk {
 
   private final Path root;
   private final Path identityFile;
-  private final Path anchor;
+  private final Anchor anchor;
 
-  private record Stored(Identity identity, String anchor) {}
+  private record Stored(Identity identity, String anchor, Anchor.@Nullable Origin origin) {}
 
   /**
    * What a readable disk holds.
@@ -47,7 +48,7 @@ final class VoterDisk {
   VoterDisk(Path root) {
     this.root = root;
     this.identityFile = root.resolve("identity");
-    this.anchor = root.resolve("anchor");
+    this.anchor = new Anchor(root);
   }
 
   Path storage() {
@@ -86,7 +87,7 @@ final class VoterDisk {
       Identity identity = stored.identity();
       var log = new StoredLog(current(identity), snapshots(identity.group()).load(replica));
       Voters voters = log.voters().orElse(new Voters(identity.founders(), List.of()));
-      boolean copied = !Files.exists(anchor) || !stored.anchor().equals(fingerprint());
+      boolean copied = !anchor.matches(stored.anchor(), stored.origin());
       return new Content(identity, log.term(), log.last(), voters, copied, log.termLost());
     } catch (RuntimeException e) {
       throw new IOException(e.toString(), e);
@@ -104,11 +105,10 @@ final class VoterDisk {
 
   /** Records that the directory, as it is now, is this voter's. */
   void claim(Identity identity) throws IOException {
-    if (!Files.exists(anchor)) {
-      Directories.sync(Files.createFile(anchor));
-    }
+    anchor.create();
     Directories.sync(storage());
-    CheckedFile.write(identityFile, Codec.encode(new Stored(identity, fingerprint())));
+    CheckedFile.write(
+        identityFile, Codec.encode(new Stored(identity, anchor.fingerprint(), anchor.origin())));
     Directories.sync(root.resolve(".."));
     Files.deleteIfExists(vouchingFile());
   }
@@ -124,9 +124,5 @@ final class VoterDisk {
 
   private Path current(Identity identity) {
     return storage().resolve(identity.group().toString()).resolve("current");
-  }
-
-  private String fingerprint() throws IOException {
-    return Files.getAttribute(anchor, "unix:ino") + " " + Files.getAttribute(anchor, "unix:ctime");
   }
 }

@@ -4,6 +4,8 @@ import io.cutwatch.server.transport.Frame;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -13,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.MD5FileUtil;
 
 /** What a leader sends to one follower, for tests that play the leader. */
 record Appends(UUID group, long term, Seat from, Seat to) {
@@ -41,6 +44,29 @@ record Appends(UUID group, long term, Seat from, Seat to) {
       request.addEntries(entry(index).setStateMachineLogEntry(data));
     }
     return frame(request);
+  }
+
+  /** A chunk of a snapshot, with one whole file. */
+  Frame snapshotChunk(String transfer, int number, long index, boolean last) {
+    var file =
+        FileChunkProto.newBuilder()
+            .setFilename("sm/%d_%d/file-%d".formatted(term, index, number))
+            .setData(ByteString.copyFromUtf8("x"))
+            .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(new byte[] {'x'})))
+            .setDone(true);
+    var chunk =
+        InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+            .setRequestId(transfer)
+            .setRequestIndex(number)
+            .setTermIndex(TermIndexProto.newBuilder().setTerm(term).setIndex(index))
+            .addFileChunks(file)
+            .setDone(last);
+    var request =
+        InstallSnapshotRequestProto.newBuilder()
+            .setLeaderTerm(term)
+            .setServerRequest(startingAt(0).getServerRequest())
+            .setSnapshotChunk(chunk);
+    return new Frame(Frame.Kind.SNAPSHOT, request.build().toByteArray());
   }
 
   private AppendEntriesRequestProto.Builder startingAt(long first) {

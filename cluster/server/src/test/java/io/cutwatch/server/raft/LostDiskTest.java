@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.PeerState.Standing;
@@ -176,6 +177,50 @@ class LostDiskTest extends ClusterFixture {
     cluster.start(0, false);
     cluster.start(1, false);
     cluster.assertComplete(1);
+  }
+
+  @Test
+  void aRestartDeletesWhatATransferOfASnapshotLeft() throws IOException {
+    cluster.found(1);
+    cluster.stop(0);
+    Path snapshots = cluster.files(0, "sm").get(0);
+    Path incoming = Files.createDirectories(snapshots.resolveSibling("tmp/snapshot-broken"));
+    Path replaced = Files.createDirectories(snapshots.resolveSibling("sm.tmp20270101"));
+    cluster.start(0, false);
+    cluster.assertComplete(0);
+    assertThat(incoming).doesNotExist();
+    assertThat(replaced).doesNotExist();
+  }
+
+  /** Kubernetes changes the owner of a volume's files at each mount. */
+  @Test
+  void aMajorityWhoseFilesChangedOwnerVotesWithoutTheRest() throws Exception {
+    cluster.found(3);
+    cluster.record(0, 10);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    String before = cluster.seated(1);
+    cluster.stop(0, 1, 2);
+    assumeTrue(
+        new Anchor(cluster.directory(1).resolve("voter")).origin() != null, "no birth times");
+    AnchorTest.run(root, "chown -R $(id -u):$(id -g) . && chmod -R g+rw .");
+    cluster.start(0, false);
+    cluster.start(1, false);
+    cluster.assertComplete(1);
+    assertThat(cluster.seated(1)).isEqualTo(before);
+  }
+
+  /** Were the path split at its comma, both parts would still be under the test's root. */
+  @Test
+  void aPathIsTakenAsItIs() throws IOException {
+    Path directory = root.resolve("${java.version}," + root + "/b");
+    try (var odd = new TestCluster(directory, null)) {
+      odd.found(1);
+      odd.record(0, 10);
+      odd.stop(0);
+      odd.start(0, false);
+      odd.assertComplete(0);
+    }
+    assertThat(Directories.list(root)).containsExactly(root.resolve("${java.version},"));
   }
 
   /** As an election leaves them when all the disks have filled up together. */

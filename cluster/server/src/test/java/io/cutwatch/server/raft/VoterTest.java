@@ -11,6 +11,7 @@ import io.cutwatch.server.transport.Acceptor;
 import io.cutwatch.server.transport.Dialer;
 import io.cutwatch.server.transport.Frame;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,7 @@ class VoterTest extends ClusterFixture {
   private final Submitter submitter = new Submitter((request, entry) -> new CompletableFuture<>());
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private Voter voter;
+  private Replica replica;
 
   @AfterEach
   void stop() throws Exception {
@@ -138,6 +141,80 @@ class VoterTest extends ClusterFixture {
     assertThat(Thread.getDefaultUncaughtExceptionHandler()).isNull();
   }
 
+  @Test
+  void afterABrokenTransferItTakesSnapshotsAgainAndKeepsNothingOfIt() throws IOException {
+    Appends leader = startFollower();
+    voter.answer(leader.snapshotChunk("broken", 0, 5, false));
+    assertThat(voter.snapshots().incoming()).isNotEmptyDirectory();
+
+    // Enough for a snapshot to be due.
+    int entries = 8_200;
+    append(leader.batch(0, entries, ByteString.EMPTY));
+    voter.answer(leader.heartbeat(entries, entries - 1));
+    cluster.until(() -> maintained() && voter.snapshots().getLatestSnapshot() != null);
+    assertThat(voter.snapshots().incoming()).doesNotExist();
+  }
+
+  @Test
+  void aNewTransferReplacesABrokenOneForGood() throws IOException {
+    Appends leader = startFollower();
+    voter.answer(leader.snapshotChunk("broken", 0, 5, false));
+    voter.answer(leader.snapshotChunk("next", 0, 5, false));
+    assertThat(voter.snapshots().incoming().toFile().list()).containsExactly("snapshot-next");
+    assertThatThrownBy(() -> voter.answer(leader.snapshotChunk("broken", 1, 5, true)))
+        .hasMessageContaining("given up");
+  }
+
+  @Test
+  void itClosesThoughAnEntryFailsToApplyMeanwhile() throws Exception {
+    Appends leader = startFollower();
+    append(leader.batch(0, 2, ByteString.copyFromUtf8("not an entry")));
+    closeWhileTheReplicaIsHeld(leader.heartbeat(2, 1));
+  }
+
+  @Test
+  void itClosesThoughAReceivedSnapshotFailsToLoadMeanwhile() throws Exception {
+    closeWhileTheReplicaIsHeld(startFollower().snapshotChunk("damaged", 0, 5, true));
+  }
+
+  /** Lets the replica take the message only once Ratis is waiting for its state machine to stop. */
+  private void closeWhileTheReplicaIsHeld(Frame message) throws Exception {
+    var closing =
+        new FutureTask<>(
+            () -> {
+              voter.close();
+              return true;
+            });
+    synchronized (replica) {
+      voter.answer(message);
+      Daemons.start("closing", closing);
+      cluster.until(
+          () ->
+              Thread.getAllStackTraces().values().stream()
+                  .flatMap(Stream::of)
+                  .anyMatch(call -> call.getMethodName().equals("stopAndJoin")));
+    }
+    cluster.until(closing::isDone);
+    assertThat(closing.get()).isTrue();
+    assertThat(replica.applied()).isNegative();
+  }
+
+  private boolean maintained() {
+    try {
+      voter.maintain();
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Appends startFollower() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat leader = Seat.fresh(cluster.address(1));
+    start(self, List.of(self, leader));
+    return new Appends(group, TERM, leader, self);
+  }
+
   private void start(Seat self, List<Seat> founders) throws IOException {
     voter = startVoter(self, founders);
   }
@@ -146,7 +223,7 @@ class VoterTest extends ClusterFixture {
     Path directory = Files.createDirectory(root.resolve(seat.id()));
     var disk = new VoterDisk(directory.resolve("voter"));
     disk.erase();
-    var replica = new Replica(directory.resolve("scratch"), submitter);
+    replica = new Replica(directory.resolve("scratch"), submitter);
     started.push(replica::close);
     var events =
         new RatisStateMachine.Events() {
