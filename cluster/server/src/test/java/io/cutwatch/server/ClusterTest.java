@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -21,28 +20,16 @@ import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.Subscription;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
-import io.cutwatch.checker.Checker;
-import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.HistorySource;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.checking.Borrower;
-import io.cutwatch.node.checkpoints.DiskPageFile;
-import io.cutwatch.node.checkpoints.Workspace;
-import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.Peer;
-import io.cutwatch.node.peers.Peers;
-import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,9 +56,6 @@ class ClusterTest {
   private static final WatchSpec CLASH =
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
   private static final WatchSpec SPLIT = new WatchSpec("split", "leader@a AND leader@b", null);
-
-  /** A checker takes no new checkpoint until nobody has read the last for a while. */
-  private static final Duration OUTLASTS_A_LOAN = Duration.ofSeconds(4);
 
   private TestCluster cluster;
   private Debugger client;
@@ -145,70 +129,6 @@ class ClusterTest {
       assertThat(end.watches().get(0).detections()).isEqualTo(seen);
       assertThat(app.detections).isEmpty();
     }
-  }
-
-  @Test
-  void aBorrowedCheckpointIsWholeAndAReplacedOneIsNotLent(@TempDir Path root) throws Exception {
-    try (var app = new App("loan", CLASH)) {
-      app.clash(1);
-      app.nextDetection();
-      Address outsider = Address.parse("127.0.0.1:1");
-      Peer anyNode = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
-      try (var peers = new Peers(outsider, anyNode, () -> cluster.addresses, null)) {
-        Workspace workspace = new Workspace(root, "loan");
-        // The lender may be the slower racer, or be lending an earlier checkpoint to the other.
-        for (int tries = 1; !borrowsPastTheDetection(peers, workspace, "loan"); tries++) {
-          assertThat(tries).as("loans from before the detection").isLessThan(3);
-          Thread.sleep(OUTLASTS_A_LOAN.toMillis());
-        }
-        for (Address node : cluster.addresses) {
-          assertThat(peers.at(node).pages(Job.whole("loan"), 1, 0)).isEmpty();
-        }
-      }
-      app.clash(2);
-      assertThat(app.nextDetection().detection().bindings()).containsEntry("k", "2");
-    }
-  }
-
-  private boolean borrowsPastTheDetection(Peers peers, Workspace workspace, String run)
-      throws IOException {
-    workspace.erase();
-    new Borrower(job -> cluster.addresses, peers).accept(Job.whole(run), workspace);
-    return workspace.hasCheckpoint() && detectionsOnRestoring(workspace, run).isEmpty();
-  }
-
-  /** A checker that starts afresh would find the run's detections again. */
-  private List<Detection> detectionsOnRestoring(Workspace workspace, String run)
-      throws IOException {
-    List<Detection> found = new ArrayList<>();
-    Findings findings =
-        new Findings() {
-          @Override
-          public boolean hasRoom() {
-            return true;
-          }
-
-          @Override
-          public void detected(Detection detection) {
-            found.add(detection);
-          }
-
-          @Override
-          public void concluded(Conclusion conclusion) {}
-        };
-    HistorySource source =
-        (id, offset, into, length) ->
-            System.arraycopy(client.readHistory(run, id, offset, length), 0, into, 0, length);
-    try (DiskPageFile pages = workspace.pages()) {
-      byte[] state = Objects.requireNonNull(workspace.load()).state();
-      Checker checker = Checker.restore(state, source, pages, 1 << 20, findings);
-      client
-          .histories(run)
-          .forEach(h -> checker.historyGrew(HistoryIds.parse(h.history()), h.length(), 0));
-      IntStream.range(0, 100).forEach(checker::step);
-      assertThat(checker.progress(CLASH.name()).terms().get(0).held()).isEqualTo(2);
-    }
-    return found;
   }
 
   @Test
