@@ -83,12 +83,12 @@ final class ShipperSession implements Link.Handler {
     store
         .control
         .submit(request.request())
-        .whenCompleteAsync(
-            (result, failure) -> {
-              openRequests--;
-              link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
-            },
-            store.thread);
+        .whenComplete((result, failure) -> store.thread.execute(() -> reply(request, failure)));
+  }
+
+  private void reply(Message.Request request, @Nullable Throwable failure) {
+    openRequests--;
+    link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
   }
 
   private static String describe(Throwable failure) {

@@ -14,34 +14,32 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A store on a real disk and network. Thread-safe. */
 public final class StoreServer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
   private static final long STATUS_TIMEOUT_SECONDS = 10;
 
   private final LocalDisk disk;
   private final Transport transport;
+  private final StoreThread thread;
   private final List<ThreadWorker> workers = new ArrayList<>();
   private final Store store;
   private final Address address;
-  private volatile @Nullable Throwable failure;
 
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
       throws IOException {
     disk = new LocalDisk(config.directory());
     transport = new Transport("store", config.credential());
+    thread = new StoreThread(transport);
     try {
-      var world = new Store.Environment(Clock.SYSTEM, disk, transport, this::newWorker, transport);
+      var world = new Store.Environment(Clock.SYSTEM, disk, thread, this::newWorker, thread);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
-      address = transport.listen(config.listen(), store::accept);
+      address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
-    transport.execute(this::tick);
+    thread.execute(this::tick);
   }
 
   /** Recovers the directory and listens. Nothing is stored before the first view arrives. */
@@ -55,21 +53,21 @@ public final class StoreServer implements AutoCloseable {
   }
 
   private Worker newWorker(String name) {
-    ThreadWorker worker = new ThreadWorker("store-" + name, transport);
+    ThreadWorker worker = new ThreadWorker("store-" + name, thread);
     workers.add(worker);
     return worker;
   }
 
   private void tick() {
-    try {
-      store.tick();
-      // At round times, so that a shipper wakes once for the acknowledgements of all its stores.
-      long pastMillis = Clock.SYSTEM.wallMicros() / 1_000 % Store.TICK_MILLIS;
-      transport.after(Store.TICK_MILLIS - pastMillis, this::tick);
-    } catch (RuntimeException | Error e) {
-      LOG.error("The store has stopped", e);
-      failure = e;
-    }
+    store.tick();
+    // At round times, so that a shipper wakes once for the acknowledgements of all its stores.
+    long pastMillis = Clock.SYSTEM.wallMicros() / 1_000 % Store.TICK_MILLIS;
+    thread.after(Store.TICK_MILLIS - pastMillis, this::tick);
+  }
+
+  /** The exception of its own that has stopped it, if any. Only a new start recovers from that. */
+  public @Nullable Throwable failure() {
+    return thread.failure();
   }
 
   /** Where it listens. */
@@ -79,17 +77,17 @@ public final class StoreServer implements AutoCloseable {
 
   /** Call whenever members, runs or awaited hosts change. Does not block. */
   public void viewChanged(ClusterView view) {
-    transport.execute(() -> store.viewChanged(view));
+    thread.execute(() -> store.viewChanged(view));
   }
 
   /** Whether to keep every history of a run here, and not only those that belong here. */
   public void mirror(String run, boolean wanted) {
-    transport.execute(() -> store.mirror(run, wanted));
+    thread.execute(() -> store.mirror(run, wanted));
   }
 
   /** As {@link Store#trim}. Does not block. */
   public void trim(String run, Map<Long, Long> offsets) {
-    transport.execute(() -> store.trim(run, offsets));
+    thread.execute(() -> store.trim(run, offsets));
   }
 
   /** Tells a listener, on this thread, how much of each of a run's histories can be read now. */
@@ -109,10 +107,11 @@ public final class StoreServer implements AutoCloseable {
 
   /** Waits for the store's thread, so a {@link GrowthListener} must not call it. */
   public StoreStatus status() {
+    Throwable failure = failure();
     if (failure != null) {
       return new StoreStatus(0, 0, 0, 0, "the store has stopped: " + failure, List.of());
     }
-    return CompletableFuture.supplyAsync(store::status, transport)
+    return CompletableFuture.supplyAsync(store::status, thread)
         .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
   }

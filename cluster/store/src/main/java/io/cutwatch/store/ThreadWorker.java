@@ -2,6 +2,7 @@ package io.cutwatch.store;
 
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,9 +32,14 @@ final class ThreadWorker implements Worker, AutoCloseable {
             storeThread.execute(() -> done.accept(result));
           } catch (IOException e) {
             storeThread.execute(() -> failed.accept(e));
-          } catch (RuntimeException | OutOfMemoryError e) {
-            LOG.error("A disk job failed", e);
-            storeThread.execute(() -> failed.accept(new IOException(e)));
+          } catch (UncheckedIOException e) {
+            storeThread.execute(() -> failed.accept(e.getCause()));
+          } catch (RuntimeException | Error e) {
+            // No fault of the disk, so no retry would mend it.
+            storeThread.execute(
+                () -> {
+                  throw e;
+                });
           }
         });
   }

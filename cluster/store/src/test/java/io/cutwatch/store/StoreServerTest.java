@@ -1,0 +1,124 @@
+package io.cutwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostControl;
+import io.cutwatch.wire.HostRequest;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class StoreServerTest {
+  private static final RuntimeException BUG = new IllegalStateException("a bug");
+  private static final GrowthListener DEAF = (run, history, length, alive) -> {};
+  private static final HostControl WILLING = request -> CompletableFuture.completedFuture(null);
+
+  @TempDir Path directory;
+
+  @Test
+  void anExceptionWhileItHandlesAMessageStopsIt() {
+    HostControl broken =
+        request -> {
+          throw BUG;
+        };
+    try (StoreServer store = start(DEAF, broken)) {
+      shipUntilClosed(store, new Message.Request(1, new HostRequest.Register("host")));
+      assertStopped(store);
+    }
+  }
+
+  @Test
+  void anExceptionAfterASyncStopsIt() {
+    GrowthListener broken =
+        (run, history, length, alive) -> {
+          throw BUG;
+        };
+    try (StoreServer store = start(broken, WILLING)) {
+      shipUntilClosed(
+          store,
+          new Message.Declare("r", List.of(1L)),
+          new Message.Append(List.of(new Message.Piece(0, 0, new byte[10], 0))));
+      assertStopped(store);
+    }
+  }
+
+  @Test
+  void aWrongMessageCostsOnlyItsLink() {
+    try (StoreServer store = start(DEAF, WILLING)) {
+      shipUntilClosed(store, new Message.Append(List.of(new Message.Piece(7, 0, new byte[1], 0))));
+      assertThat(store.status().problem()).isNull();
+    }
+  }
+
+  @Test
+  void aJobIsRetriedAfterAFaultOfTheDiskButNotAfterABug() throws InterruptedException {
+    BlockingQueue<Runnable> storeThread = new LinkedBlockingQueue<>();
+    BlockingQueue<IOException> retried = new LinkedBlockingQueue<>();
+    var full = new IOException("no space");
+    try (var worker = new ThreadWorker("test", storeThread::add)) {
+      for (RuntimeException thrown : List.of(new UncheckedIOException(full), BUG)) {
+        worker.submit(
+            () -> {
+              throw thrown;
+            },
+            result -> {},
+            retried::add);
+      }
+      storeThread.take().run();
+      assertThatThrownBy(storeThread.take()::run).isSameAs(BUG);
+      assertThat(retried).containsExactly(full);
+    }
+  }
+
+  private static void assertStopped(StoreServer store) {
+    assertThat(store.failure()).isSameAs(BUG);
+    assertThat(store.status().problem()).contains("has stopped", "a bug");
+  }
+
+  private StoreServer start(GrowthListener growth, HostControl control) {
+    var config = new StoreConfig("one", directory, new Address(Address.LOOPBACK, 0), null);
+    StoreServer store = StoreServer.start(config, growth, control);
+    var self = new ClusterView.Member("one", store.address());
+    store.viewChanged(new ClusterView("cluster", 1, List.of(self), List.of()));
+    assertThat(store.status().problem()).isNull();
+    return store;
+  }
+
+  private static void shipUntilClosed(StoreServer store, Message... messages) {
+    var closed = new CompletableFuture<Boolean>();
+    var handler =
+        new Link.Handler() {
+          @Override
+          public void received(Message message) {}
+
+          @Override
+          public void closed() {
+            closed.complete(true);
+          }
+        };
+    try (var shipper = new Transport("shipper", null)) {
+      shipper.execute(
+          () -> {
+            Link link = shipper.dial(store.address(), handler);
+            link.send(new Message.Ship("host"));
+            List.of(messages).forEach(link::send);
+          });
+      assertThat(closed).succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+}
