@@ -131,7 +131,9 @@ public final class LedgerState implements LedgerView {
       put.members().forEach(member -> catalog.members.put(member.name(), member));
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.RemoveMember remove) {
-      catalog.members.remove(remove.name());
+      if (catalog.members.remove(remove.name()) == null) {
+        throw new BadInputException(remove.name() + " is not a member of the cluster");
+      }
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);

@@ -33,7 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -146,8 +146,8 @@ public final class EmbeddedNode extends LocalDebugger {
             ledger.view(),
             run -> List.of(),
             () -> new NodeHealth.Quorum(true, true, ""));
-    Consumer<Address> noMembers =
-        node -> {
+    BiConsumer<UUID, Address> noMembers =
+        (request, node) -> {
           throw new BadInputException("an embedded node is not part of a cluster");
         };
     var parts = new Parts(ledger, changes, new Peers(SELF, local, List::of, null), noMembers);
@@ -217,6 +217,9 @@ public final class EmbeddedNode extends LocalDebugger {
     Throwable failure = shipperFailure;
     if (failure != null) {
       throw new DebuggerException("the shipper failed: " + failure, failure);
+    }
+    if (histories instanceof StoredHistories store) {
+      store.failIfStopped();
     }
     super.failIfHopeless(run);
   }

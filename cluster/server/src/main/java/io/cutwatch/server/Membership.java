@@ -41,7 +41,7 @@ final class Membership {
   }
 
   private boolean isMember() {
-    return members().contains(config.listen());
+    return members().contains(config.self());
   }
 
   /** Throws an {@link UnavailableException} if no majority answers. */
@@ -59,10 +59,10 @@ final class Membership {
     if (config.start() == NodeConfig.Start.INITIALISE && unused) {
       add(config.peers());
     } else if (config.start() == NodeConfig.Start.JOIN || unused) {
-      add(List.of(config.listen()));
+      add(List.of(config.self()));
     } else if (!isMember()) {
       throw new BadInputException(
-          config.listen() + " is not a member of the cluster; start it with the order to join");
+          config.self() + " is not a member of the cluster; start it with the order to join");
     }
   }
 

@@ -44,7 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** One node of a cluster: a store, a ledger, checkers and the HTTP API. */
 public final class Node implements AutoCloseable {
@@ -70,7 +70,7 @@ public final class Node implements AutoCloseable {
   private Node(NodeConfig config, Resources resources) {
     this.config = config;
     this.resources = resources;
-    Address self = config.listen();
+    Address self = config.self();
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
     Membership cluster = new Membership(config, ledger);
@@ -78,7 +78,8 @@ public final class Node implements AutoCloseable {
 
     var checkers = new Checkers();
     var storeConfig =
-        new StoreConfig(self.toString(), data.store(), self.store(), config.credential());
+        new StoreConfig(
+            self.toString(), data.store(), config.listen().store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
 
@@ -113,13 +114,15 @@ public final class Node implements AutoCloseable {
             new Retainer(ledger, store, checkers, peers, job -> plans.holdBack(job).isZero()));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
-    Consumer<Address> removal = node -> Threads.await(ledger.removeNode(node), REMOVAL_PATIENCE);
+    BiConsumer<UUID, Address> removal =
+        (request, node) -> Threads.await(ledger.removeNode(request, node), REMOVAL_PATIENCE);
     var debugger =
         new LocalDebugger(
             new LocalDebugger.Parts(ledger, changes, peers, removal), UUID::randomUUID);
     resources.add(
         new HttpServer(
             self,
+            config.listen(),
             config.credential(),
             List.of(
                 new ApiRoutes(debugger, serving::get),
@@ -138,7 +141,7 @@ public final class Node implements AutoCloseable {
   }
 
   private static RaftLedger startLedger(NodeConfig config, DataDirectory data) {
-    boolean alone = config.peers().stream().allMatch(config.listen()::equals);
+    boolean alone = config.peers().stream().allMatch(config.self()::equals);
     if (config.start() == NodeConfig.Start.RESTART && alone && !data.hasLedger()) {
       throw new BadInputException(
           config.directory()
@@ -147,7 +150,12 @@ public final class Node implements AutoCloseable {
     boolean initialise = config.start() == NodeConfig.Start.INITIALISE;
     return RaftLedger.start(
         new RaftLedgerConfig(
-            config.listen(), data.ledger(), initialise, config.peers(), config.credential()));
+            config.self(),
+            config.listen(),
+            data.ledger(),
+            initialise,
+            config.peers(),
+            config.credential()));
   }
 
   private static List<ClusterView.Member> stores(Membership cluster) {
@@ -172,7 +180,7 @@ public final class Node implements AutoCloseable {
   /** Until it has its vote back, the cluster cannot yet afford to lose another node. */
   private boolean awaitsVote(LedgerStatus status) {
     return status.role() == LedgerStatus.Role.OBSERVER
-        && (status.voters().contains(config.listen()) || status.voters().size() < LEAST_VOTERS);
+        && (status.voters().contains(config.self()) || status.voters().size() < LEAST_VOTERS);
   }
 
   private void run() {
@@ -187,6 +195,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void round() {
+    store.failIfStopped();
     try {
       if (!entered) {
         membership.enter();
@@ -198,14 +207,14 @@ public final class Node implements AutoCloseable {
       }
       if (!serving.get() && !awaitsVote(ledger.status())) {
         serving.set(true);
-        LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.listen());
+        LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.self());
       }
       if (!membership.wasRemoved()) {
         updateHolders();
         oversight.review(System.nanoTime());
         host.clusterChanged();
       } else {
-        LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.listen());
+        LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.self());
         serving.set(false);
         terminated.complete(null);
       }

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to start a node of a cluster.
  *
- * @param listen where it serves HTTP, and the name by which the other nodes reach it
+ * @param self its name, by which others reach it
+ * @param listen where it serves HTTP
  * @param peers what {@code start} asks for
  * @param credential needed beyond loopback
  */
 public record NodeConfig(
+    Address self,
     Address listen,
     Path directory,
     Start start,
@@ -32,13 +34,24 @@ public record NodeConfig(
   }
 
   public NodeConfig {
+    Credential.requireBeyondLoopback(self, credential);
     Credential.requireBeyondLoopback(listen, credential);
     peers = peers.stream().distinct().toList();
-    if (start == Start.INITIALISE && !peers.contains(listen)) {
-      throw new BadInputException("the founders of a cluster must include this node, " + listen);
+    if (start == Start.INITIALISE && !peers.contains(self)) {
+      throw new BadInputException("the founders of a cluster must include this node, " + self);
     }
-    if (start == Start.JOIN && peers.stream().allMatch(listen::equals)) {
+    if (start == Start.JOIN && peers.stream().allMatch(self::equals)) {
       throw new BadInputException("to join a cluster, give the address of one of its nodes");
     }
+  }
+
+  /** A node that listens at the address that is its name. */
+  public NodeConfig(
+      Address self,
+      Path directory,
+      Start start,
+      List<Address> peers,
+      @Nullable Credential credential) {
+    this(self, self, directory, start, peers, credential);
   }
 }

@@ -8,6 +8,7 @@ import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
@@ -17,6 +18,7 @@ import io.cutwatch.wire.Credential;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +76,40 @@ class HttpApiTest {
     assertThat(ask("POST /api/runs?run=once", "{}", "Idempotency-Key: k")).contains(" 204 ");
     assertThat(ask("POST /api/runs?run=once", "{}", "Idempotency-Key: k")).contains(" 204 ");
     assertThat(ask("POST /api/runs?run=once", "{}")).contains(" 400 ", "already exists");
+  }
+
+  @Test
+  void removesAMemberOnceForOneIdempotencyKey() throws IOException {
+    Address other = FreePorts.forNodes(1).get(0);
+    String remove = "DELETE /api/members?address=" + other;
+    cluster.enrol(other);
+    assertThat(ask(remove, "", "Idempotency-Key: leave")).contains(" 204 ");
+    assertThat(ask(remove, "", "Idempotency-Key: leave")).contains(" 204 ");
+    assertThat(ask(remove, "")).contains(" 400 ", "is not a member");
+
+    cluster.enrol(other);
+    assertThat(ask(remove, "", "Idempotency-Key: leave")).contains(" 204 ");
+    assertThat(ask(remove, "")).as("it had stayed a member").contains(" 204 ");
+  }
+
+  @Test
+  void aNodeBindsOnlyWhereItListensAndGoesByItsName(@TempDir Path root) throws IOException {
+    List<Address> free = FreePorts.forNodes(2);
+    Address name = free.get(0);
+    Address listen = free.get(1);
+    var config =
+        new NodeConfig(name, listen, root, NodeConfig.Start.INITIALISE, List.of(name), null);
+    try (Node unused = Node.start(config);
+        var client = new ClusterClient(List.of(listen))) {
+      client.startRun("r", RunStart.watching(List.of()));
+      assertThat(client.status().nodes())
+          .extracting(Status.Node::address)
+          .containsExactly(name.toString());
+      for (int port = 0; port < 3; port++) {
+        new Socket(listen.host(), listen.port() + port).close();
+        new ServerSocket(name.port() + port, 1, name.resolve().getAddress()).close();
+      }
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
@@ -59,6 +60,12 @@ public final class TestCluster implements AutoCloseable {
   /** As a racer does when the run outgrows its spread. */
   void raiseSpread(String run, int spread) {
     nodes.values().iterator().next().ledger().submit(new Command.RaiseSpread(run, spread)).join();
+  }
+
+  /** As a node does when it joins. */
+  void enrol(Address node) {
+    var member = new Command.PutMember(new Member(node.toString(), Map.of()));
+    nodes.values().iterator().next().ledger().submit(member).join();
   }
 
   /** As some node's ledger has it. */

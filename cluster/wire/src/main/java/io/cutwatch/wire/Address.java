@@ -21,18 +21,20 @@ public record Address(String host, int port) {
   /** Reads a node's {@code HOST:PORT}, with an IPv6 host in brackets. */
   public static Address parse(String text) {
     String problem = "an address is HOST:PORT with a port from 1 to " + MAX_NODE_PORT;
+    // Containers have names with underscores, which a URI's host may not have.
+    String plain = text.replace('_', 'x');
     URI uri;
     try {
-      uri = new URI("//" + text).parseServerAuthority();
+      uri = new URI("//" + plain).parseServerAuthority();
     } catch (URISyntaxException e) {
       throw new BadInputException(problem + ", not \"" + text + '"');
     }
     if (uri.getPort() < 1
         || uri.getPort() > MAX_NODE_PORT
-        || !text.equals(uri.getHost() + ":" + uri.getPort())) {
+        || !plain.equals(uri.getHost() + ":" + uri.getPort())) {
       throw new BadInputException(problem + ", not \"" + text + '"');
     }
-    return new Address(uri.getHost(), uri.getPort());
+    return new Address(text.substring(0, uri.getHost().length()), uri.getPort());
   }
 
   /** Reads {@code HOST:PORT[,...]}. */

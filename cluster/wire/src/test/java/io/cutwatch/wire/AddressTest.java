@@ -15,8 +15,17 @@ class AddressTest {
         .containsExactly(new Address("node-a", 7000), new Address("[::1]", 80));
   }
 
+  @Test
+  void takesANameWithUnderscores() {
+    assertThat(Address.parse("app_db_1.my_net:7400"))
+        .isEqualTo(new Address("app_db_1.my_net", 7400));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"", "a", "a:", ":1", "a:0", "a:65534", "a:1/b", "u@a:1", "a:1,"})
+  @ValueSource(
+      strings = {
+        "", "a", "a:", ":1", "a:0", "a:65534", "a:1/b", "u@a:1", "a:1,", "a:1_0", "[::_]:1"
+      })
   void refusesWhatIsNotHostAndPort(String text) {
     assertThatThrownBy(() -> Address.parseList(text))
         .isInstanceOf(BadInputException.class)

@@ -34,9 +34,14 @@ final class NodeCommand implements Callable<Integer> {
       names = "--listen",
       paramLabel = "HOST:PORT",
       description =
-          "Its address, by which others reach it too. It also takes the next two ports. Default:"
-              + " ${DEFAULT-VALUE}.")
+          "Where it listens. It also takes the next two ports. Default: ${DEFAULT-VALUE}.")
   String listen = Address.LOOPBACK + ":7400";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Its name, by which others reach it. Default: that of --listen.")
+  @Nullable String advertise;
 
   @Option(
       names = "--peers",
@@ -64,13 +69,14 @@ final class NodeCommand implements Callable<Integer> {
       throw new BadInputException("--join needs --peers");
     }
     Address address = Address.parse(listen);
+    Address self = advertise == null ? address : Address.parse(advertise);
     NodeConfig.Start start =
         mode.init
             ? NodeConfig.Start.INITIALISE
             : mode.join ? NodeConfig.Start.JOIN : NodeConfig.Start.RESTART;
-    List<Address> others = peers == null ? List.of(address) : Address.parseList(peers);
+    List<Address> others = peers == null ? List.of(self) : Address.parseList(peers);
     try (Node node =
-        Node.start(new NodeConfig(address, directory, start, others, credential.load()))) {
+        Node.start(new NodeConfig(self, address, directory, start, others, credential.load()))) {
       Lifetime.onSignal(
           () -> {
             Lifetime.sayWhyItStops("a signal asked for it");

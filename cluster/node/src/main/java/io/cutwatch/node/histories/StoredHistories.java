@@ -1,5 +1,6 @@
 package io.cutwatch.node.histories;
 
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
@@ -39,6 +40,14 @@ public final class StoredHistories implements Histories, LedgerListener {
 
   public Address address() {
     return store.address();
+  }
+
+  /** Throws if the store has stopped, after which it confirms nothing. */
+  public void failIfStopped() {
+    Throwable failure = store.failure();
+    if (failure != null) {
+      throw new DebuggerException("the store failed: " + failure, failure);
+    }
   }
 
   /** Lets the store start its work. Call it once the ledger has caught up. */

@@ -34,6 +34,7 @@ import io.cutwatch.wire.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ public class LocalDebugger implements Debugger {
 
   /** What requests are served from. */
   public record Parts(
-      Ledger ledger, LedgerChanges changes, Peers peers, Consumer<Address> removeMember) {}
+      Ledger ledger, LedgerChanges changes, Peers peers, BiConsumer<UUID, Address> removeMember) {}
 
   private final Parts parts;
   private final Ledger ledger;
@@ -282,10 +283,8 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void removeMember(Address node) {
-    if (caughtUp().members().stream().noneMatch(member -> member.name().equals(node.toString()))) {
-      throw new BadInputException(node + " is not a member of the cluster");
-    }
-    parts.removeMember().accept(node);
+    caughtUp();
+    parts.removeMember().accept(requestIds.get(), node);
   }
 
   @Override

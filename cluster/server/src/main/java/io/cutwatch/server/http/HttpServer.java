@@ -34,7 +34,8 @@ public final class HttpServer implements AutoCloseable {
 
   private final Javalin javalin;
 
-  public HttpServer(Address listen, @Nullable Credential credential, List<Routes> routes) {
+  public HttpServer(
+      Address self, Address listen, @Nullable Credential credential, List<Routes> routes) {
     javalin =
         Javalin.create(
             config -> {
@@ -45,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector(
                   (server, http) -> connector(server, http, listen, credential));
-              new SameSiteGuard(listen, credential != null).addTo(config.routes);
+              new SameSiteGuard(List.of(self, listen), credential != null).addTo(config.routes);
               routes.forEach(group -> group.addTo(config.routes));
               explainFailures(config.routes);
             });

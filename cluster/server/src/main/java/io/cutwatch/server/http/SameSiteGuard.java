@@ -4,6 +4,7 @@ import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -14,11 +15,11 @@ import java.util.Set;
 final class SameSiteGuard implements Routes {
   private static final Set<String> LOOPBACK_NAMES = Set.of("localhost", Address.LOOPBACK, "[::1]");
 
-  private final Address self;
+  private final List<Address> own;
   private final boolean tls;
 
-  SameSiteGuard(Address self, boolean tls) {
-    this.self = self;
+  SameSiteGuard(List<Address> own, boolean tls) {
+    this.own = own;
     this.tls = tls;
   }
 
@@ -30,7 +31,9 @@ final class SameSiteGuard implements Routes {
   private void check(Context request) {
     request.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
     String name = request.req().getServerName().toLowerCase(Locale.ROOT);
-    if (!tls && !LOOPBACK_NAMES.contains(name) && !name.equalsIgnoreCase(self.host())) {
+    if (!tls
+        && !LOOPBACK_NAMES.contains(name)
+        && own.stream().map(Address::host).noneMatch(name::equalsIgnoreCase)) {
       throw new ForbiddenResponse("this node answers only to its own name or a loopback name");
     }
     String origin = request.header("Origin");

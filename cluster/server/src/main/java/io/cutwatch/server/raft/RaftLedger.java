@@ -77,14 +77,16 @@ public final class RaftLedger implements Ledger {
   /** {@code dial} says where to connect for a node's {@link Request}s. */
   static RaftLedger start(RaftLedgerConfig config, UnaryOperator<Address> dial) {
     Credential.requireBeyondLoopback(config.self(), config.credential());
+    Credential.requireBeyondLoopback(config.listen(), config.credential());
     config.peers().forEach(peer -> Credential.requireBeyondLoopback(peer, config.credential()));
     var ledger = new RaftLedger(config, lock(config.directory()), dial);
     try {
-      ledger.acceptor = new Acceptor(config.self().ledger(), config.credential(), ledger.reception);
+      ledger.acceptor =
+          new Acceptor(config.listen().ledger(), config.credential(), ledger.reception);
     } catch (IOException e) {
       ledger.close();
       throw new BadInputException(
-          "cannot listen on " + config.self().ledger() + ": " + e.getMessage());
+          "cannot listen on " + config.listen().ledger() + ": " + e.getMessage());
     }
     ledger.threads.add(Daemons.named("ledger-supervise").newThread(ledger.supervisor));
     ledger.threads.add(Daemons.named("ledger-observe").newThread(ledger.supervisor.observer()));
@@ -148,10 +150,10 @@ public final class RaftLedger implements Ledger {
 
   /**
    * Takes a node, running or dead, out of the members and the voters. A spare member gets its seat.
-   * Refused for the only voter.
+   * Refused for the only voter. A repeated request only finishes what the first began.
    */
-  public CompletableFuture<Void> removeNode(Address node) {
-    return new Removal(this, supervisor, rpc, stop, node).start();
+  public CompletableFuture<Void> removeNode(UUID request, Address node) {
+    return new Removal(this, supervisor, rpc, stop, node).start(request);
   }
 
   public LedgerStatus status() {

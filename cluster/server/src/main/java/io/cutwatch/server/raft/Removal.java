@@ -6,6 +6,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -36,16 +37,30 @@ final class Removal {
     this.node = node;
   }
 
-  CompletableFuture<Void> start() {
+  CompletableFuture<Void> start(UUID request) {
     if (supervisor.voters().addresses().equals(List.of(node))) {
       done.completeExceptionally(onlyVoter());
       return done;
     }
     // In this order, or the node would be offered the seat that it has just left.
-    CompletableFuture<Void> removed = ledger.submit(new Command.RemoveMember(node.toString()));
-    removed.whenComplete((ignored, failure) -> dismiss());
+    CompletableFuture<Void> removed =
+        ledger.submit(request, new Command.RemoveMember(node.toString()));
+    removed.whenComplete(
+        (ignored, failure) -> {
+          if (failure != null) {
+            done.completeExceptionally(failure);
+          } else if (isMember()) {
+            done.complete(null); // The request is a repeat, and the node has joined again since.
+          } else {
+            dismiss();
+          }
+        });
     done.whenComplete((ignored, failure) -> removed.cancel(false));
     return done;
+  }
+
+  private boolean isMember() {
+    return ledger.view().members().stream().anyMatch(m -> m.name().equals(node.toString()));
   }
 
   private void dismiss() {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,8 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.stop(0);
     cluster.start(0, true);
     cluster.assertComplete(0);
-    assertThatThrownBy(() -> cluster.done(cluster.node(0).removeNode(cluster.address(0))))
+    assertThatThrownBy(
+            () -> cluster.done(cluster.node(0).removeNode(UUID.randomUUID(), cluster.address(0))))
         .hasMessageContaining("only node");
   }
 
@@ -104,7 +106,7 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.until(() -> cluster.node(5).status().voters().size() == 5);
     int leader = cluster.leader(5);
     int stays = (leader + 1) % 6;
-    cluster.done(cluster.node(stays).removeNode(cluster.address(leader)));
+    cluster.done(cluster.node(stays).removeNode(UUID.randomUUID(), cluster.address(leader)));
     cluster.stop(leader);
     cluster.record(stays, 10);
     for (int node = 0; node < 6; node++) {
