@@ -19,7 +19,11 @@ public final class Codec {
   static final String UNKNOWN_VERSION =
       "not a version of the ledger's format that this program knows";
 
-  private static final byte VERSION = 4;
+  private static final byte VERSION = 5;
+
+  /** What version 4 lacks, such as a watch's earlier armings, keeps its initial value. */
+  private static final byte OLDEST_VERSION = Version3.NUMBER;
+
   private static final ObjectMapper MAPPER =
       SmileMapper.builder()
           .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
@@ -44,7 +48,7 @@ public final class Codec {
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
     try {
-      if (bytes.length < 2 || (bytes[0] != VERSION && bytes[0] != Version3.NUMBER)) {
+      if (bytes.length < 2 || bytes[0] < OLDEST_VERSION || bytes[0] > VERSION) {
         throw new IOException(UNKNOWN_VERSION);
       }
       if (bytes[0] == Version3.NUMBER) {

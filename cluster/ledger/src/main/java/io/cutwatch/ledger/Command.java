@@ -78,8 +78,14 @@ public sealed interface Command {
    */
   record RemoveWatches(String run, List<String> names) implements Command {}
 
-  /** Checks a watch afresh, for intervals that had not ended by then. Its detections stay. */
-  record RearmWatch(String run, String watch, long sinceMicros) implements Command {}
+  /**
+   * Checks a watch afresh, for intervals that had not ended by {@code sinceMicros}. Its detections
+   * stay, and its arming so far is still checked up to {@code nowMicros}.
+   *
+   * @param nowMicros null in logs before version 5, whose re-arming gave up the arming so far
+   */
+  record RearmWatch(String run, String watch, long sinceMicros, @Nullable Long nowMicros)
+      implements Command {}
 
   /** Makes a shipper a host of every run that is not finished, and of those to come. */
   record RegisterHost(String host) implements Command {}

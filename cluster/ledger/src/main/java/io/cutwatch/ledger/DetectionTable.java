@@ -38,11 +38,11 @@ final class DetectionTable {
   }
 
   /** Adds the detections of instances that have none. Returns how many, for the caller to count. */
-  int add(RunRecord run, WatchRecord watch, List<Encoded> detections) {
+  int add(RunRecord run, WatchRecord watch, Command.RecordDetections command) {
+    long watchId = command.watchId();
+    List<Encoded> detections = watch.arming(watchId).whileArmed(command.detections());
     List<byte[]> keys =
-        detections.stream()
-            .map(found -> instanceKey(run.id, watch.id(), found.instance()))
-            .toList();
+        detections.stream().map(found -> instanceKey(run.id, watchId, found.instance())).toList();
     boolean[] known = table.containsEach(keys);
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
     List<Encoded> fresh = new ArrayList<>();
@@ -57,7 +57,7 @@ final class DetectionTable {
     for (int from = 0, to; from < fresh.size(); from = to) {
       to = endOfBlock(fresh, from);
       long sequence = run.detections + from + 1;
-      Encoder block = new Encoder().number(sequence).number(to - from).number(watch.id());
+      Encoder block = new Encoder().number(sequence).number(to - from).number(watchId);
       fresh.subList(from, to).forEach(found -> block.text(found.instance()).bytes(found.bytes()));
       entries.add(
           Map.entry(key(run.id, BY_SEQUENCE, 0, bytes(run.detections + to)), block.toBytes()));

@@ -79,7 +79,7 @@ public final class LedgerState implements LedgerView {
     int added = 0;
     Optional<String> refusal = Optional.empty();
     try {
-      added = run == null || watch == null ? 0 : detections.add(run, watch, found.detections());
+      added = run == null || watch == null ? 0 : detections.add(run, watch, found);
     } catch (RuntimeException e) {
       refusal = Optional.of(malformed(found, e));
     }
@@ -171,7 +171,7 @@ public final class LedgerState implements LedgerView {
       catalog.run(remove.run()).removeWatches(remove.names());
       return remove.run();
     } else if (command instanceof Command.RearmWatch rearm) {
-      catalog.run(rearm.run()).rearm(rearm.watch(), rearm.sinceMicros());
+      catalog.run(rearm.run()).rearm(rearm.watch(), rearm.sinceMicros(), rearm.nowMicros());
       return rearm.run();
     } else if (command instanceof Command.ListHistories list) {
       catalog.run(list.run()).list(list.host(), list.histories(), list.complete());

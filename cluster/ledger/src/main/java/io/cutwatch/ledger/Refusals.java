@@ -9,6 +9,9 @@ final class Refusals {
   static final int MAX_WATCHES = WatchesFile.MAX_WATCHES;
   static final int MAX_ROSTER = 100_000;
 
+  /** Of one watch. Each earlier arming stays with its checkers, if mostly idle. */
+  static final int MAX_REARMINGS = 1_000;
+
   private Refusals() {}
 
   static BadInputException noSuchWatch(String run, String watch) {
@@ -25,6 +28,14 @@ final class Refusals {
       throw new BadInputException(
           "a %s's name has 1 to %d characters, not %d"
               .formatted(kind, MAX_NAME_CHARS, name.length()));
+    }
+  }
+
+  static void checkRearmings(String watch, int count) {
+    if (count > MAX_REARMINGS) {
+      throw new BadInputException(
+          "watch \"%s\" has been re-armed %d times, which is the limit; add it under a new name"
+              .formatted(watch, MAX_REARMINGS));
     }
   }
 

@@ -14,6 +14,7 @@ import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.RosterCheck;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -146,10 +147,14 @@ final class RunRecord {
     watchesById = null;
   }
 
-  void rearm(String watchName, long sinceMicros) {
+  void rearm(String watchName, long sinceMicros, @Nullable Long nowMicros) {
     WatchRecord watch = watch(watchName);
     var spec = new WatchSpec(watchName, watch.spec.condition(), sinceMicros);
     if (!spec.equals(watch.spec)) {
+      if (nowMicros != null) {
+        Refusals.checkRearmings(watchName, watch.earlier.size() + 1);
+        watch.endArming(nowMicros);
+      }
       watch.arm(++lastWatchId, spec);
       watchesById = null;
     }
@@ -163,9 +168,15 @@ final class RunRecord {
     return watch;
   }
 
+  /** The watch that has an arming with this id. */
   @Nullable WatchRecord findWatch(long watchId) {
     if (watchesById == null) {
-      watchesById = watches.values().stream().collect(Collectors.toMap(WatchRecord::id, w -> w));
+      Map<Long, WatchRecord> byId = new HashMap<>();
+      for (WatchRecord watch : watches.values()) {
+        byId.put(watch.id(), watch);
+        watch.earlier.forEach(ended -> byId.put(ended.id(), watch));
+      }
+      watchesById = byId;
     }
     return watchesById.get(watchId);
   }
@@ -199,7 +210,7 @@ final class RunRecord {
     // "Never held" is the one answer that must not rest on a checker's word alone.
     boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
     if (whole || !part.gaps().isEmpty()) {
-      watch.conclude(part);
+      watch.arming(watchId).conclude(part);
     } else {
       throw new BadInputException("a conclusion lacks the gaps of run \"" + name + '"');
     }
@@ -299,7 +310,7 @@ final class RunRecord {
   private void factsChanged(int changes) {
     factsVersion += changes;
     facts = null;
-    watches.values().forEach(WatchRecord::reopen);
+    watches.values().forEach(WatchRecord::reopenAll);
   }
 
   private RunFacts facts() {

@@ -1,7 +1,10 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.WatchSpec;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param id unique within the run. It is new each time that the name is added or re-armed, and the
  *     watch must then be checked afresh
  * @param detections how many it has, from before any re-arming too
- * @param conclusion null unless every share of the watch is concluded for the run's current facts
+ * @param earlier its armings that have ended, oldest first
+ * @param conclusion null unless every share of every arming is concluded for the run's current
+ *     facts
  */
-public record Watch(long id, WatchSpec spec, long detections, @Nullable Conclusion conclusion) {
+public record Watch(
+    long id,
+    WatchSpec spec,
+    long detections,
+    List<Arming> earlier,
+    @Nullable Conclusion conclusion) {
   public String name() {
     return spec.name();
+  }
+
+  /** All that is checked for it: the earlier armings, and then the current one. */
+  public List<Arming> armings() {
+    return Stream.concat(earlier.stream(), Stream.of(new Arming(id, spec, null))).toList();
   }
 
   public Verdict verdict() {

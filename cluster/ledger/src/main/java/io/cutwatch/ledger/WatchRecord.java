@@ -2,11 +2,18 @@ package io.cutwatch.ledger;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutwatch.ledger.Command.RecordDetections.Encoded;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.Decoder;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +31,12 @@ final class WatchRecord {
   private final Map<Integer, Map<Integer, Conclusion>> concludedShares = new TreeMap<>();
 
   private @Nullable Conclusion conclusion;
+
+  /** The armings that have ended, each a record of its own with one id and no detections. */
+  final List<WatchRecord> earlier = new ArrayList<>();
+
+  /** Only in the record of an arming that has ended. */
+  private @Nullable Long untilMicros;
 
   @JsonCreator
   WatchRecord(@JsonProperty("spec") WatchSpec spec) {
@@ -44,9 +57,39 @@ final class WatchRecord {
     reopen();
   }
 
+  /** Keeps the current arming as one that has ended. Call it just before {@link #arm}. */
+  void endArming(long nowMicros) {
+    var ended = new WatchRecord(spec);
+    ended.ids.add(id());
+    ended.untilMicros = nowMicros;
+    ended.conclusion = conclusion;
+    earlier.add(ended);
+  }
+
+  /** The record of one of its armings, which for the current one is this. */
+  WatchRecord arming(long id) {
+    return id == id() ? this : earlier.stream().filter(e -> e.id() == id).findFirst().orElseThrow();
+  }
+
+  /** A checker that has yet to hear of a re-arming also finds matches that came after it. */
+  List<Encoded> whileArmed(List<Encoded> detections) {
+    return untilMicros == null ? detections : detections.stream().filter(this::isArmedFor).toList();
+  }
+
+  private boolean isArmedFor(Encoded found) {
+    return DetectionCodec.decode(found.instance(), new Decoder(found.bytes())).cut().stream()
+        .map(CutEntry::startMicros)
+        .noneMatch(start -> start != null && toArming().endedBefore(start));
+  }
+
   void reopen() {
     concludedShares.clear();
     conclusion = null;
+  }
+
+  void reopenAll() {
+    reopen();
+    earlier.forEach(WatchRecord::reopen);
   }
 
   /** A checker may conclude with a gap that is merely late, and conclude again without it. */
@@ -63,7 +106,27 @@ final class WatchRecord {
     }
   }
 
+  private Arming toArming() {
+    return new Arming(id(), spec, untilMicros);
+  }
+
   Watch toWatch() {
-    return new Watch(id(), spec, detections, conclusion);
+    List<Arming> ended = earlier.stream().map(WatchRecord::toArming).toList();
+    return new Watch(id(), spec, detections, ended, conclusionOfAll());
+  }
+
+  private @Nullable Conclusion conclusionOfAll() {
+    if (conclusion == null || earlier.isEmpty()) {
+      return conclusion;
+    }
+    Set<Gap> gaps = new LinkedHashSet<>(conclusion.gaps());
+    for (WatchRecord ended : earlier) {
+      if (ended.conclusion == null) {
+        return null;
+      }
+      ended.conclusion.gaps().stream().filter(gap -> gap.concerns(spec)).forEach(gaps::add);
+    }
+    return new Conclusion(
+        spec.name(), conclusion.factsVersion(), List.copyOf(gaps), conclusion.terms());
   }
 }

@@ -103,7 +103,7 @@ class LedgerRulesTest {
   void rearmingKeepsEarlierDetections() {
     start(ROSTER);
     record(Findings.range("both", 0, 1));
-    commit(new Command.RearmWatch(RUN, "both", 50));
+    commit(new Command.RearmWatch(RUN, "both", 50, 60L));
     record(Findings.range("both", 0, 1));
     assertThat(both().spec().sinceMicros()).isEqualTo(50);
     assertThat(view.detections(RUN, "both", 0, 10)).hasSize(2);

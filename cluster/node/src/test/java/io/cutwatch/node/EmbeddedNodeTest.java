@@ -83,6 +83,39 @@ class EmbeddedNodeTest {
   }
 
   @Test
+  void rearmingKeepsWhatHappenedWhileArmedThoughItIsShippedLater(@TempDir Path root) {
+    var fixed = new WatchSpec("fixed", "lock[1]@a AND lock[1]@b", null);
+    var after = new WatchSpec("after", "lock[2]@a AND lock[2]@b", null);
+    long now = System.currentTimeMillis() * 1_000;
+    long hour = 3_600_000_000L;
+    try (var node = EmbeddedNode.scripted(root, unused -> LocalLedger.inMemory())) {
+      node.startRun("r", new RunStart(ROSTER, List.of(), List.of(CLASH, fixed, after, QUIET)));
+      for (WatchSpec watch : node.watches("r")) {
+        node.rearmWatch("r", watch.name(), now);
+        node.rearmWatch("r", watch.name(), now + 1);
+      }
+      for (int id = 1; id <= 2; id++) {
+        ScriptedProbe script = ScriptedProbe.open("r", ROSTER.get(id - 1), id, StampKind.DIRECT, 0);
+        for (int key = 1; key <= 2; key++) {
+          script.setWall(key == 1 ? now - hour : now + hour);
+          script.probe().keyedFlag("lock").set(key, true);
+          script.probe().keyedFlag("lock").set(key, false);
+        }
+        script.probe().close();
+        byte[] bytes = script.bytes();
+        node.append("r", id, ROSTER.get(id - 1), bytes, 0, bytes.length, 0);
+      }
+      node.finishRun("r", RunFinish.of(null));
+      assertThat(node.awaitVerdicts("r", Patience.PATIENCE)).isTrue();
+
+      List<WatchReport> watches = node.report("r", 10).watches();
+      assertThat(watches).extracting(WatchReport::detectionCount).containsExactly(2L, 1L, 1L, 0L);
+      assertThat(watches.get(1).detections().get(0).detection().watch()).isEqualTo("fixed");
+      assertThat(watches.get(3).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
   void aFullReportHasEveryDetectionOfAFlood(@TempDir Path root) throws IOException {
     int keys = 12_000;
     try (var node = EmbeddedNode.scripted(root, unused -> LocalLedger.inMemory())) {

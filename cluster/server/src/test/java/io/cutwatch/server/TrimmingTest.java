@@ -7,6 +7,7 @@ import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Prelude;
@@ -23,6 +24,9 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,6 +153,55 @@ class TrimmingTest {
     assertThat(explanation.excerpt().lanes()).hasSizeGreaterThanOrEqualTo(2);
   }
 
+  @Test
+  void aRearmedWatchHasNoGapFromBeforeItsSinceAndIsTrimmedAsEver() {
+    var app = new App("rearmed", Duration.ofSeconds(1));
+    app.clash(0);
+    app.runPastATrim();
+    client.addWatches("rearmed", List.of(new WatchSpec("late", "leader@a AND leader@b", null)));
+    app.runPastATrim();
+    for (WatchSpec watch : client.watches("rearmed")) {
+      client.rearmWatch("rearmed", watch.name(), System.currentTimeMillis() * 1_000);
+    }
+    app.runPastATrim();
+    app.clash(1);
+
+    List<WatchReport> end = app.finish().watches();
+    assertThat(end)
+        .extracting(WatchReport::verdict)
+        .containsExactly(DETECTED, NEVER_HELD, NEVER_HELD);
+    assertThat(end.get(0).detections()).hasSize(2);
+  }
+
+  @Test
+  void trimmingGoesOnOnceAProcessThatWasLostWithItsFlagsUpIsAbandoned(@TempDir Path spool)
+      throws InterruptedException {
+    var app = new App("abandoned", Duration.ofSeconds(1), List.of("a", "b"));
+    app.awake = 2;
+    List<Address> stores = cluster.addresses.stream().map(Address::store).toList();
+    try (Probe lost = Probe.builder("c").run("abandoned").spool(spool).open()) {
+      try (var shipper = Shipper.start(new ShipperConfig("lost", spool, stores, null, null))) {
+        assertThat(shipper.awaitReady(Duration.ofMinutes(1))).isTrue();
+        lost.flag("leader").set(true);
+        lost.keyedFlag("lock").set(0, true);
+        eventually(
+            "both flags are seen up",
+            () ->
+                client.report("abandoned", 0).watches().stream()
+                    .allMatch(w -> w.terms().size() == 2 && w.terms().get(1).held() == 1));
+      }
+      lost.flag("leader").set(false);
+      lost.keyedFlag("lock").set(0, false);
+      byte[] released = lost.stamp();
+      app.probes.forEach(probe -> probe.accept(released));
+    }
+    client.abandon("abandoned", new Abandon(Abandon.Kind.PROCESS, "c"));
+    client.abandon("abandoned", new Abandon(Abandon.Kind.HOST, "lost"));
+
+    app.runPastATrim();
+    assertThat(app.finish().watches()).extracting(WatchReport::verdict).containsOnly(INCOMPLETE);
+  }
+
   private boolean isHealthy() {
     return client.status().nodes().stream()
         .allMatch(node -> node.up() && node.problems().isEmpty() && node.missingCopies() == 0);
@@ -161,10 +214,14 @@ class TrimmingTest {
     long rounds;
 
     App(String run, Duration retention) {
+      this(run, retention, ROSTER);
+    }
+
+    App(String run, Duration retention, List<String> processes) {
       this.run = run;
       client.startRun(
           run, new RunStart(ROSTER, List.of(), List.of(CLASH, SPLIT)).retaining(retention));
-      probes = ROSTER.stream().map(name -> cluster.probe(run, name)).toList();
+      probes = processes.stream().map(name -> cluster.probe(run, name)).toList();
       for (Probe probe : probes) {
         probe.flag("leader");
         probe.keyedFlag("lock");

@@ -88,7 +88,7 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
-  public void rearmWatch(String run, String watch, long sinceMicros) {
+  public void rearmWatch(String run, String watch, @Nullable Long sinceMicros) {
     change("POST", "/api/rearm", null, "run", run, "watch", watch, "since_micros", sinceMicros);
   }
 
@@ -174,7 +174,8 @@ public final class ClusterClient implements Debugger {
     threads.shutdownNow();
   }
 
-  private void change(String method, String path, @Nullable Object body, Object... query) {
+  private void change(
+      String method, String path, @Nullable Object body, @Nullable Object... query) {
     String target = target(path, query);
     UUID key = UUID.randomUUID();
     failover.call(

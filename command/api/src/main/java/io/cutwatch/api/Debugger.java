@@ -49,8 +49,13 @@ public interface Debugger extends AutoCloseable {
 
   void removeWatch(String run, String watch);
 
-  /** Checks a watch afresh, for intervals that had not ended by then. Its detections stay. */
-  void rearmWatch(String run, String watch, long sinceMicros);
+  /**
+   * Checks a watch afresh, for intervals that had not ended by then. Its detections stay, and what
+   * happened while it was armed is still detected, however late its history arrives.
+   *
+   * @param sinceMicros null for now, by the node's clock
+   */
+  void rearmWatch(String run, String watch, @Nullable Long sinceMicros);
 
   /** Declares, for good, that something which the run waits for will never arrive. */
   void abandon(String run, Abandon what);

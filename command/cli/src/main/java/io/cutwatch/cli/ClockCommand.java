@@ -1,11 +1,11 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Reported;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.launch.ExitStatus;
-import io.cutwatch.model.Detection;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -33,7 +33,7 @@ final class ClockCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Debugger debugger = cluster.connect()) {
-      Detection detection = Proofs.detection(debugger, run, number).detection();
+      Reported detection = Proofs.detection(debugger, run, number);
       Terminal.printJson(new Proofs(debugger, run).clock(detection, process));
     }
     return ExitStatus.OK;

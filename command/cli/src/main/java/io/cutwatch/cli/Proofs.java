@@ -4,7 +4,6 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Prelude;
 import io.cutwatch.api.Reported;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
@@ -27,6 +26,7 @@ final class Proofs {
   private final Debugger debugger;
   private final String run;
   private final Map<String, String> conditions = new HashMap<>();
+  private final Map<String, Long> firstSequences = new HashMap<>();
 
   Proofs(Debugger debugger, String run) {
     this.debugger = debugger;
@@ -43,22 +43,30 @@ final class Proofs {
   }
 
   /** Gives the results in the same order. */
-  List<Verification> verify(List<Detection> detections) {
+  List<Verification> verify(List<Reported> detections) {
     List<Verifier.Claim> claims =
         detections.stream()
             .filter(this::hasWatch)
-            .map(detection -> new Verifier.Claim(watchOf(detection), detection))
+            .map(found -> new Verifier.Claim(watchOf(found), found.detection()))
             .toList();
     Iterator<Verification> results = derive(verifier -> verifier.verify(claims)).iterator();
     return detections.stream().map(found -> hasWatch(found) ? results.next() : REMOVED).toList();
   }
 
-  private boolean hasWatch(Detection detection) {
-    return conditions.containsKey(detection.watch());
+  /** False if its watch was removed, even if another now has that name. */
+  private boolean hasWatch(Reported found) {
+    String watch = found.detection().watch();
+    return conditions.containsKey(watch)
+        && found.sequence() >= firstSequences.computeIfAbsent(watch, this::firstSequence);
   }
 
-  Map<String, Long> clock(Detection detection, String process) {
-    return derive(verifier -> verifier.clock(watchOf(detection), detection, process));
+  private long firstSequence(String watch) {
+    List<Reported> first = debugger.detections(run, watch, 0, 1);
+    return first.isEmpty() ? Long.MAX_VALUE : first.get(0).sequence();
+  }
+
+  Map<String, Long> clock(Reported found, String process) {
+    return derive(verifier -> verifier.clock(watchOf(found), found.detection(), process));
   }
 
   /** Starts again if a trim takes away what it is reading. */
@@ -81,11 +89,12 @@ final class Proofs {
   }
 
   /** Without its {@code since}, which a re-arm may have moved past this detection. */
-  private WatchSpec watchOf(Detection detection) {
-    String condition = conditions.get(detection.watch());
-    if (condition == null) {
-      throw new BadInputException("watch " + Names.excerpt(detection.watch()) + " was removed");
+  private WatchSpec watchOf(Reported found) {
+    String watch = found.detection().watch();
+    String condition = conditions.get(watch);
+    if (condition == null || !hasWatch(found)) {
+      throw new BadInputException("watch " + Names.excerpt(watch) + " was removed");
     }
-    return new WatchSpec(detection.watch(), condition, null);
+    return new WatchSpec(watch, condition, null);
   }
 }

@@ -98,10 +98,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private void verify(Debugger debugger, List<Reported> detections) {
-    Iterator<Verification> results =
-        new Proofs(debugger, run)
-            .verify(detections.stream().map(Reported::detection).toList())
-            .iterator();
+    Iterator<Verification> results = new Proofs(debugger, run).verify(detections).iterator();
     for (Reported reported : detections) {
       Verification verification = results.next();
       print(

@@ -13,12 +13,10 @@ import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
-import io.cutwatch.wire.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -133,11 +131,11 @@ final class WatchCommand {
 
     @Override
     public Integer call() throws IOException {
-      long micros = Objects.requireNonNullElseGet(since.micros(), Clock.SYSTEM::wallMicros);
+      Long micros = since.micros();
       try (Debugger debugger = cluster.connect()) {
         debugger.rearmWatch(run, name, micros);
       }
-      Terminal.tell("re-armed from " + Units.time(micros));
+      Terminal.tell("re-armed from " + (micros == null ? "now" : Units.time(micros)));
       return ExitStatus.OK;
     }
   }

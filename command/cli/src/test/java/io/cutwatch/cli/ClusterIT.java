@@ -71,6 +71,11 @@ class ClusterIT {
 
     on("watch", "remove", "live", "split").expect(0);
     assertThat(on("watch", "list", "live").out()).contains("late").doesNotContain("split");
+    on("watch", "add", "live", "split", "leader@a AND NOT leader@b").expect(0);
+    on("report", "live", "--wait", "1m").expect(1);
+    assertThat(on("verify", "live").expect(3).out())
+        .contains("Detection 1 of split: unproven", "Detection 2 of split: verified");
+    assertThat(on("clock", "live", 1, "b").expect(2).err()).contains("was removed");
     on("delete", "live").expect(0);
     assertThat(on("runs").expect(0).out()).doesNotContain("live");
     on("report", "live").expect(2);

@@ -131,7 +131,7 @@ public final class Checker {
   }
 
   public void addWatch(Assignment assignment) {
-    WatchChecker present = watches.get(assignment.spec().name());
+    WatchChecker present = watches.get(assignment.key());
     if (present == null || !present.assignment().equals(assignment)) {
       assign(assignment);
     }
@@ -139,8 +139,8 @@ public final class Checker {
 
   private WatchChecker assign(Assignment assignment) {
     WatchChecker watch = new WatchChecker(run, handoffs, assignment, findings);
-    removeWatch(assignment.spec().name());
-    watches.put(assignment.spec().name(), watch);
+    removeWatch(assignment.key());
+    watches.put(assignment.key(), watch);
     return watch;
   }
 
@@ -187,6 +187,14 @@ public final class Checker {
 
   public WatchProgress progress(String watch) {
     return Objects.requireNonNull(watches.get(watch), watch).progress(run.lagBytes(), gaps());
+  }
+
+  /** Where the current arming of each watch stands. */
+  public List<WatchProgress> progress() {
+    return watches.values().stream()
+        .filter(watch -> watch.assignment().arming().untilMicros() == null)
+        .map(watch -> watch.progress(run.lagBytes(), gaps()))
+        .toList();
   }
 
   /**

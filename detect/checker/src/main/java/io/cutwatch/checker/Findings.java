@@ -1,9 +1,13 @@
 package io.cutwatch.checker;
 
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 
-/** Where a checker's results go. Those of one watch must be committed in the order given. */
+/**
+ * Where a checker's results go. Those of one watch must be committed in the order given. A watch is
+ * known here by the {@link Arming#key} of each of its armings.
+ */
 public interface Findings {
   /** While this is false, matches wait on disk. */
   boolean hasRoom();
@@ -19,6 +23,11 @@ public interface Findings {
   }
 
   void detected(Detection detection);
+
+  /** For a receiver that tells a watch's armings apart: the detection has only its name. */
+  default void detected(String watch, Detection detection) {
+    detected(detection);
+  }
 
   void concluded(Conclusion conclusion);
 }

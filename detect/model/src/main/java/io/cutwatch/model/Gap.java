@@ -24,6 +24,18 @@ public record Gap(
     return new Gap(process, reason, false, null, null, null);
   }
 
+  /** History that was trimmed, and in which a watch may have missed a match. */
+  public static Gap trimmed(String process, String reason, @Nullable Long toMicros) {
+    return new Gap(process, reason, true, null, null, toMicros);
+  }
+
+  /** False only for {@link #trimmed} history that is all older than the watch's {@code since}. */
+  public boolean concerns(WatchSpec watch) {
+    Long since = watch.sinceMicros();
+    boolean trimmed = lost && history == null && fromMicros == null;
+    return !trimmed || since == null || toMicros == null || toMicros >= since;
+  }
+
   /** Each gap of the lists, once. Shares of a watch mostly have the same, and maybe thousands. */
   static List<Gap> union(List<List<Gap>> lists) {
     List<Gap> first = lists.get(0);

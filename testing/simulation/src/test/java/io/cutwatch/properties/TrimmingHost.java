@@ -12,6 +12,7 @@ import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
@@ -46,7 +47,7 @@ final class TrimmingHost implements Findings {
   private final Consumer<Detection> detections;
   private final int shares;
   private final Map<Long, Long> confirmed = new LinkedHashMap<>();
-  private final Map<WatchSpec, Long> watches = new LinkedHashMap<>();
+  private final Map<String, Arming> watches = new LinkedHashMap<>();
   private final Set<List<String>> committed = new HashSet<>();
   private final Map<String, Map<Integer, Conclusion>> conclusions = new HashMap<>();
   private final List<Checker> checkers = new ArrayList<>();
@@ -75,10 +76,23 @@ final class TrimmingHost implements Findings {
   }
 
   void addWatch(WatchSpec spec) {
-    watches.keySet().removeIf(old -> old.name().equals(spec.name()));
     committed.removeIf(instance -> instance.get(0).equals(spec.name()));
-    watches.put(spec, ++lastWatchId);
+    watches.put(spec.name(), new Arming(++lastWatchId, spec, null));
     tellAll();
+  }
+
+  /** Returns the key of the arming that this ends. */
+  String rearm(String watch, long sinceMicros, long nowMicros) {
+    Arming current = watches.get(watch);
+    var ended = new Arming(current.id(), current.spec(), nowMicros);
+    watches.put(ended.key(), ended);
+    for (List<String> instance : List.copyOf(committed)) {
+      if (instance.get(0).equals(watch)) {
+        committed.add(List.of(ended.key(), instance.get(1)));
+      }
+    }
+    addWatch(new WatchSpec(watch, current.spec().condition(), sinceMicros));
+    return ended.key();
   }
 
   void tell(RunFacts changed) {
@@ -172,7 +186,7 @@ final class TrimmingHost implements Findings {
     needs.forEach(own -> holds.addAll(own.holds()));
     if (needs.stream().allMatch(own -> own.standings().size() == watches.size())) {
       Map<String, Long> ids = new HashMap<>();
-      watches.forEach((spec, id) -> ids.put(spec.name(), id));
+      watches.forEach((key, arming) -> ids.put(key, arming.id()));
       var out = new ByteArrayOutputStream();
       maker.write(ids, out::writeBytes);
       byte[] bytes = out.toByteArray();
@@ -217,7 +231,7 @@ final class TrimmingHost implements Findings {
               checker.historyGrew(id, length, recording.history(id).aliveMicros(length)));
       checker.factsChanged(facts);
       int share = checkers.indexOf(checker);
-      watches.forEach((spec, id) -> checker.addWatch(new Assignment(spec, id, share, shares)));
+      watches.values().forEach(arming -> checker.addWatch(new Assignment(arming, share, shares)));
     }
   }
 
@@ -239,7 +253,12 @@ final class TrimmingHost implements Findings {
 
   @Override
   public void detected(Detection detection) {
-    if (committed.add(List.of(detection.watch(), detection.instance()))) {
+    detected(detection.watch(), detection);
+  }
+
+  @Override
+  public void detected(String watch, Detection detection) {
+    if (committed.add(List.of(watch, detection.instance()))) {
       detections.accept(detection);
     }
   }

@@ -2,11 +2,13 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checkpoints.CheckpointWriter;
@@ -93,7 +95,10 @@ final class CheckSession implements AutoCloseable {
     wentBack = retention != null && !retention.newest().equals(base);
     Map<String, Long> checked = outbox.watchIds();
     Map<String, Long> current =
-        state.watches().stream().collect(Collectors.toMap(Watch::name, Watch::id));
+        state.watches().stream()
+            .flatMap(watch -> Split.sharesOf(job, watch).stream())
+            .map(Assignment::arming)
+            .collect(Collectors.toMap(Arming::key, Arming::id));
     checked.forEach(
         (name, id) -> {
           if (!id.equals(current.get(name))) {
@@ -122,12 +127,14 @@ final class CheckSession implements AutoCloseable {
   }
 
   private void add(Watch watch) {
-    Split.shareOf(job, watch)
-        .ifPresent(
-            share -> {
-              outbox.open(watch.name(), watch.id());
-              checker.addWatch(share);
-            });
+    Map<String, Long> checked = outbox.watchIds();
+    for (Assignment share : Split.sharesOf(job, watch)) {
+      Arming arming = share.arming();
+      if (!checked.containsKey(arming.key())) {
+        outbox.open(arming.key(), arming.id());
+        checker.addWatch(share);
+      }
+    }
   }
 
   /** Does a slice of work on the questions, and returns whether there is more to do at once. */
@@ -204,7 +211,7 @@ final class CheckSession implements AutoCloseable {
   }
 
   List<WatchProgress> progress() {
-    return outbox.watchIds().keySet().stream().map(checker::progress).toList();
+    return checker.progress();
   }
 
   @Override

@@ -105,7 +105,12 @@ final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public void detected(Detection detection) {
-    waiting(detection.watch()).add(detection);
+    detected(detection.watch(), detection);
+  }
+
+  @Override
+  public void detected(String watch, Detection detection) {
+    waiting(watch).add(detection);
   }
 
   @Override

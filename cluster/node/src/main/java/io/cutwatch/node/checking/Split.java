@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -64,13 +63,13 @@ public final class Split {
         : List.of(spread + Math.floorMod(watch.id(), wideLanes(spread)));
   }
 
-  /** The share of the watch that the job checks, if any. */
-  static Optional<Assignment> shareOf(Job job, Watch watch) {
+  /** The share of each of the watch's armings that the job checks, if any. */
+  static List<Assignment> sharesOf(Job job, Watch watch) {
     List<Integer> lanes = lanesOf(watch, job.spread());
     int share = lanes.indexOf(job.lane());
     return share < 0
-        ? Optional.empty()
-        : Optional.of(new Assignment(watch.spec(), watch.id(), share, lanes.size()));
+        ? List.of()
+        : watch.armings().stream().map(each -> new Assignment(each, share, lanes.size())).toList();
   }
 
   /** The run's spread and watches are still those that this was made from. */

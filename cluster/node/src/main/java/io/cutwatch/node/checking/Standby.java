@@ -143,7 +143,7 @@ final class Standby {
   private static List<Job> heirs(Job outdated, Run run, Split split) {
     return run.watches().stream()
         .filter(Placement::needsChecking)
-        .filter(watch -> Split.shareOf(outdated, watch).isPresent())
+        .filter(watch -> !Split.sharesOf(outdated, watch).isEmpty())
         .map(Watch::name)
         .flatMap(watch -> split.jobsOf(watch).stream())
         .distinct()

@@ -133,8 +133,10 @@ public class LocalDebugger implements Debugger {
   }
 
   @Override
-  public void rearmWatch(String run, String watch, long sinceMicros) {
-    commit(new Command.RearmWatch(run, Inputs.watchName(watch), sinceMicros));
+  public void rearmWatch(String run, String watch, @Nullable Long sinceMicros) {
+    long nowMicros = Clock.SYSTEM.wallMicros();
+    long since = sinceMicros == null ? nowMicros : sinceMicros;
+    commit(new Command.RearmWatch(run, Inputs.watchName(watch), since, nowMicros));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Arming;
 import io.cutwatch.node.checking.Footing;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Peer;
@@ -42,7 +43,9 @@ final class Baser {
       Run run, Retention retention, List<Footing.Account> accounts, long nowMicros) {
     StoredBase parent = retention.startFor(run.watches());
     Map<String, Long> watchIds =
-        run.watches().stream().collect(Collectors.toMap(Watch::name, Watch::id));
+        run.watches().stream()
+            .flatMap(watch -> watch.armings().stream())
+            .collect(Collectors.toMap(Arming::key, Arming::id));
     List<Needs> needs = accounts.stream().map(Footing.Account::needs).toList();
     List<Needs.Hold> holds = new ArrayList<>();
     needs.forEach(own -> holds.addAll(own.holds()));

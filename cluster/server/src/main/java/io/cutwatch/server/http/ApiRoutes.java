@@ -75,7 +75,9 @@ public final class ApiRoutes implements Routes {
     routes.delete("/api/watches", change((d, r) -> d.removeWatch(run(r), text(r, "watch"))));
     routes.post(
         "/api/rearm",
-        change((d, r) -> d.rearmWatch(run(r), text(r, "watch"), number(r, "since_micros"))));
+        change(
+            (d, r) ->
+                d.rearmWatch(run(r), text(r, "watch"), Routes.optionalNumber(r, "since_micros"))));
 
     routes.get(
         "/api/report",

@@ -12,6 +12,7 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** A group of HTTP routes. Names travel in the query, never in the path, so any name will do. */
 interface Routes {
@@ -36,6 +37,10 @@ interface Routes {
 
   static long number(Context request, String name, long ifAbsent) {
     return request.queryParam(name) == null ? ifAbsent : number(request, name);
+  }
+
+  static @Nullable Long optionalNumber(Context request, String name) {
+    return request.queryParam(name) == null ? null : number(request, name);
   }
 
   static long parseNumber(String name, String text) {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
@@ -128,25 +129,33 @@ public final class Base {
         facts.losses());
   }
 
-  /** Where the watch that has this id in the ledger stands, if it starts here. */
-  public Standing standing(WatchSpec spec, long id) {
-    Contents.WatchEntry entry = entryOf(spec.name(), spec.condition());
+  /** Where an arming of a watch stands, if it starts here. */
+  public Standing standing(Arming arming) {
+    WatchSpec spec = arming.spec();
+    Contents.WatchEntry entry = entryOf(arming.key(), spec.condition());
+    // An arming that has ended was known by the watch's name until then.
+    entry = entry == null ? entryOf(spec.name(), spec.condition()) : entry;
     Long since = spec.sinceMicros();
     // A watch that was re-armed after the cut wants nothing from it but the numbers.
-    if (entry != null && (entry.id() == id || (since != null && since > latestWall))) {
+    if (entry != null && (entry.id() == arming.id() || (since != null && since > latestWall))) {
       return entry.standing();
     }
     if (isEmpty()) {
-      return new Standing(spec.name(), spec.condition(), null, null, false, Map.of());
+      return new Standing(spec.name(), spec.condition(), List.of(), null, false, Map.of());
     }
-    Gap gap = trimmed(Gap.WHOLE_RUN, "history was trimmed before the watch was added");
-    return new Standing(spec.name(), spec.condition(), gap, latestWall, false, Map.of());
+    List<Gap> missed = List.of(trimmedUnwatched());
+    return new Standing(spec.name(), spec.condition(), missed, latestWall, false, Map.of());
+  }
+
+  /** The gap of a watch that has seen none of the history in the cut. */
+  public Gap trimmedUnwatched() {
+    return trimmed(Gap.WHOLE_RUN, "history was trimmed before the watch was added");
   }
 
   /** The history in the cut, as a gap. */
   public Gap trimmed(String process, String reason) {
     Long until = latestWall == HistoryFormat.NO_WALL ? null : latestWall;
-    return new Gap(process, reason, true, null, null, until);
+    return Gap.trimmed(process, reason, until);
   }
 
   /** Of the changes that make a watch's term hold, how many are in no prelude. */

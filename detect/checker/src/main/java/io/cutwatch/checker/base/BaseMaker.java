@@ -85,7 +85,7 @@ public final class BaseMaker {
   /**
    * Hands over the base's bytes, in order.
    *
-   * @param watchIds by name, the ledger's id of each of the run's watches
+   * @param watchIds by key, the id of each arming of the run's watches
    */
   public void write(Map<String, Long> watchIds, Consumer<byte[]> sink) {
     Map<String, Standing> standings = new TreeMap<>();

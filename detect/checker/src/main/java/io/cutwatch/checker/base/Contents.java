@@ -1,6 +1,7 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -73,7 +74,7 @@ record Contents(
       }
     }
     for (int left = in.count(); left > 0; left--) {
-      WatchEntry watch = watch(in);
+      WatchEntry watch = watch(in, version);
       contents.watches.put(watch.standing().watch(), watch);
     }
     return contents;
@@ -109,10 +110,13 @@ record Contents(
 
   private static void put(Packing out, WatchEntry entry) {
     Standing standing = entry.standing();
-    Gap missed = standing.missed();
-    out.number(entry.id()).text(standing.watch()).text(standing.condition()).flag(missed != null);
-    if (missed != null) {
+    out.number(entry.id()).text(standing.watch()).text(standing.condition());
+    out.number(standing.missed().size());
+    for (Gap missed : standing.missed()) {
       out.text(missed.process()).text(missed.reason()).optional(missed.toMicros());
+      String history = missed.history();
+      out.optional(history == null ? null : HistoryIds.parse(history))
+          .optional(missed.fromMicros());
     }
     out.optional(standing.blindMicros()).flag(standing.skipped());
     out.number(standing.vouched().size());
@@ -122,16 +126,24 @@ record Contents(
     entry.uncountedByTerm().forEach(out::number);
   }
 
-  private static WatchEntry watch(Unpacking in) {
+  private static Gap located(Gap gap, Unpacking in) {
+    Long id = in.optional();
+    String history = id == null ? null : HistoryIds.format(id);
+    return new Gap(gap.process(), gap.reason(), true, history, in.optional(), gap.toMicros());
+  }
+
+  private static WatchEntry watch(Unpacking in, long version) {
     long id = in.number();
+    String watch = in.text();
+    String condition = in.text();
+    // Format 1 has a flag here, which reads as a count of 0 or 1.
+    List<Gap> missed = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      Gap gap = Gap.trimmed(in.text(), in.text(), in.optional());
+      missed.add(version == 1 ? gap : located(gap, in));
+    }
     var standing =
-        new Standing(
-            in.text(),
-            in.text(),
-            in.flag() ? new Gap(in.text(), in.text(), true, null, null, in.optional()) : null,
-            in.optional(),
-            in.flag(),
-            new HashMap<>());
+        new Standing(watch, condition, missed, in.optional(), in.flag(), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
       standing.vouched().put(in.number(), (in.number() - 1) & Long.MAX_VALUE);
     }

@@ -2,12 +2,15 @@ package io.cutwatch.checker.base;
 
 import io.cutwatch.model.Gap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a base remembers of how far a watch had been checked.
  *
+ * @param watch the key of the arming
  * @param missed history before the base in which the watch may have missed a match
  * @param blindMicros if the watch was added after a trim, the latest wall time that was trimmed
  * @param skipped a candidate was passed over because of lost history
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Standing(
     String watch,
     String condition,
-    @Nullable Gap missed,
+    List<Gap> missed,
     @Nullable Long blindMicros,
     boolean skipped,
     Map<Long, Long> vouched) {
@@ -28,7 +31,7 @@ public record Standing(
     Map<Long, Long> both = new HashMap<>(vouched);
     both.keySet().retainAll(other.vouched.keySet());
     both.replaceAll((history, time) -> Math.min(time, other.vouched.getOrDefault(history, 0L)));
-    Gap either = missed == null ? other.missed : missed;
+    List<Gap> either = Stream.concat(missed.stream(), other.missed.stream()).distinct().toList();
     return new Standing(watch, condition, either, blindMicros, skipped || other.skipped, both);
   }
 }

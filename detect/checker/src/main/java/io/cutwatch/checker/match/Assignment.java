@@ -2,35 +2,55 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.WatchSpec;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A watch, and which of so many shares of its instances a checker has.
- *
- * @param id the ledger's, by which a base knows the watch
- */
-public record Assignment(WatchSpec spec, long id, int share, int shares) {
+/** An arming of a watch, and which of so many shares of its instances a checker has. */
+public record Assignment(Arming arming, int share, int shares) {
   public Assignment {
     Objects.checkIndex(share, shares);
+  }
+
+  /** For a watch's current arming, with the ledger's id, by which a base knows it. */
+  public Assignment(WatchSpec spec, long id, int share, int shares) {
+    this(new Arming(id, spec, null), share, shares);
   }
 
   public Assignment(WatchSpec spec, int share, int shares) {
     this(spec, 0, share, shares);
   }
 
+  public WatchSpec spec() {
+    return arming.spec();
+  }
+
+  /** What the checker and its findings call it. */
+  public String key() {
+    return arming.key();
+  }
+
   public void save(Saver out) {
-    Long since = spec.sinceMicros();
-    out.put(spec.name()).put(spec.condition()).put(since != null).put(since == null ? 0 : since);
-    out.put(id).put(share).put(shares);
+    saveOptional(out.put(spec().name()).put(spec().condition()), spec().sinceMicros());
+    saveOptional(out.put(arming.id()), arming.untilMicros());
+    out.put(share).put(shares);
   }
 
   public static Assignment load(Loader in) {
-    String name = in.nextText();
-    String condition = in.nextText();
-    boolean limited = in.nextBoolean();
-    long since = in.nextLong();
-    WatchSpec spec = new WatchSpec(name, condition, limited ? since : null);
-    return new Assignment(spec, in.nextLong(), in.nextInt(), in.nextInt());
+    WatchSpec spec = new WatchSpec(in.nextText(), in.nextText(), loadOptional(in));
+    Arming arming = new Arming(in.nextLong(), spec, loadOptional(in));
+    return new Assignment(arming, in.nextInt(), in.nextInt());
+  }
+
+  private static void saveOptional(Saver out, @Nullable Long value) {
+    out.put(value != null);
+    if (value != null) {
+      out.put(value);
+    }
+  }
+
+  private static @Nullable Long loadOptional(Loader in) {
+    return in.nextBoolean() ? in.nextLong() : null;
   }
 }

@@ -37,10 +37,13 @@ final class CommonPast {
   void limit(Spare spare) {
     Roles roles = watch.origin().roles();
     List<Timeline> parties = run.opened().stream().filter(roles::includes).toList();
-    parties.forEach(party -> spare.keepFor(null, party, seenThrough.applyAsLong(party)));
+    parties.stream()
+        .filter(this::mayStartInTime)
+        .forEach(party -> spare.keepFor(null, party, seenThrough.applyAsLong(party)));
     List<Timeline> sources =
         sources(parties).stream()
             .filter(p -> !spare.isGone(p) || seenThrough.applyAsLong(p) < p.known())
+            .filter(this::mayStartInTime)
             .toList();
     if (roles.isSolo() || sources.isEmpty()) {
       return;
@@ -69,6 +72,11 @@ final class CommonPast {
       long dead = Math.max(past.reached(party), lastTooEarly(party, startWall));
       spare.keepFor(slowest, party, beforeNextChange(party, dead));
     }
+  }
+
+  /** False once the watch was re-armed before all that is left to see of the process. */
+  private boolean mayStartInTime(Timeline party) {
+    return !watch.endedBefore(party, seenThrough.applyAsLong(party));
   }
 
   /** If a process that is named has a flag yet to raise, every match waits for that one. */

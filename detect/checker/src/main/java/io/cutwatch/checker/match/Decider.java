@@ -98,10 +98,18 @@ final class Decider {
           if (prospects.isPending(prospect)) {
             Instance instance = new Instance(pattern, prospects.binding(prospect));
             List<TrackedIntervals> parts = resume(instance, prospect);
-            spare.keepHeads(parts, Intervals::findHead, watch, elimination.awaited());
+            Timeline awaited = elimination.awaited();
+            if (!elimination.isUnprovable(parts)) {
+              spare.keepHeads(parts, Intervals::findHead, watch, awaited);
+            }
           }
           return !effort.exhausted();
         });
+  }
+
+  /** Whether no instance waits for history, or for its turn. */
+  boolean isIdle() {
+    return agenda.allQueuedMatch(prospect -> !prospects.isPending(prospect));
   }
 
   private List<TrackedIntervals> resume(Instance instance, long prospect) {
@@ -129,7 +137,9 @@ final class Decider {
       index.lastMiss().starved(instance, index.newcomer().start());
     }
     // Another cast of the watch can give the same instance.
-    if ((outcome == Outcome.STARVED && needsRise(parts)) || watch.isDetected(instance)) {
+    if ((outcome == Outcome.STARVED && needsRise(parts))
+        || watch.isDetected(instance)
+        || watch.endedBefore(parts)) {
       prospects.close(known);
       return;
     }

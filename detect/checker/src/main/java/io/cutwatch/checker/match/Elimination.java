@@ -181,6 +181,9 @@ final class Elimination {
    * Whether nothing unknown could undo the match. Drops a head of which that can never be shown.
    */
   private boolean prove(List<? extends Intervals> parts) {
+    if (watch.endedBefore(parts)) {
+      return false;
+    }
     boolean proved = true;
     List<Intervals> doubtful = new ArrayList<>();
     for (Intervals part : parts) {
@@ -239,6 +242,40 @@ final class Elimination {
       }
     }
     return proved;
+  }
+
+  /**
+   * Whether lost history hides, for good, if an open head ended before the others started. Later
+   * intervals of theirs follow the same loss, so the instance has no match that can be proved.
+   */
+  boolean isUnprovable(List<? extends Intervals> parts) {
+    boolean unprovable =
+        parts.size() > 1
+            && parts.stream()
+                .filter(part -> part.timeline().isSpent() && part.findHead() && part.isOpen())
+                .filter(part -> part.isSearchedWhole() && mayEnd(part))
+                .anyMatch(part -> mayEndBeforeStarts(part, parts));
+    if (unprovable) {
+      watch.skippedCandidate();
+    }
+    return unprovable;
+  }
+
+  private boolean mayEndBeforeStarts(Intervals open, List<? extends Intervals> parts) {
+    Starts others = new Starts(watch.handoffs().cones());
+    others.clear(true, parts.size());
+    hidden.clear();
+    for (Intervals part : parts) {
+      long start = part.findHead() ? part.start() : part.through();
+      others.add(part.timeline(), start);
+      hidden.addStart(part.timeline(), start);
+    }
+    hidden.findSuspects();
+    Answer follows = others.mayFollow(open.timeline(), open.end());
+    return follows == Answer.YES
+        || follows == Answer.LOST
+        || hidden.mayInclude(open.timeline(), open.through()) == Answer.LOST
+        || watch.origin().mayHide(open, parts);
   }
 
   /** A prelude leaves events out, so it says what holds only at its end. */

@@ -57,6 +57,10 @@ final class FixedMatcher implements Matcher {
     checkedVersion = run.version();
     keepUp.tick(nowNanos, elimination.latestStart());
     outcome = isStarvedAtOnce() && !keepUp.isDue() ? Outcome.STARVED : eliminate();
+    if (watch.endedBefore(parts)) {
+      done = true;
+      return false;
+    }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       return prove(watch.startProof(parts));
     }
@@ -118,7 +122,9 @@ final class FixedMatcher implements Matcher {
       checkedVersion = -1;
       proof = null;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
-      spare.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
+      if (!elimination.isUnprovable(parts)) {
+        spare.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
+      }
     }
     return true;
   }

@@ -8,6 +8,7 @@ import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -33,6 +34,7 @@ final class Origin {
 
   private final RunIndex run;
   private final Base base;
+  private final Arming arming;
   private final Standing standing;
   private final Condition condition;
   private final Roles roles;
@@ -45,10 +47,11 @@ final class Origin {
   Origin(RunIndex run, Cones cones, Assignment assignment, Condition condition) {
     this.run = run;
     this.condition = condition;
+    arming = assignment.arming();
     base = run.base();
-    standing = base.standing(assignment.spec(), assignment.id());
+    standing = base.standing(arming);
     roles = new Roles(run, condition);
-    strangers = new Strangers(run, cones, standing, roles);
+    strangers = new Strangers(run, cones, arming, standing, roles);
     amender = new Amender(base, standing, condition);
   }
 
@@ -94,8 +97,7 @@ final class Origin {
 
   /** Trimmed history in which the watch may have a match that it never reported. */
   List<Gap> gaps() {
-    Gap missed = strangers.missed();
-    return missed == null ? List.of() : List.of(missed);
+    return strangers.missed().stream().filter(gap -> gap.concerns(arming.spec())).toList();
   }
 
   TermCount amend(int term, TermCount count) {
@@ -135,7 +137,11 @@ final class Origin {
       cut.add(amender.amend(entry, part, found.bindings(), found.cut(), join != null));
     }
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
-    gaps.addAll(gaps());
+    // What was trimmed before the watch was added may hold no match, and still lowers the numbers.
+    strangers.missed().stream()
+        .filter(gap -> gap.concerns(arming.spec()) || gap.process().equals(Gap.WHOLE_RUN))
+        .limit(WatchContext.MAX_GAPS_NAMED)
+        .forEach(gaps::add);
     return new Detection(
         found.watch(),
         found.instance(),
@@ -175,9 +181,9 @@ final class Origin {
       return null;
     }
     return new Standing(
-        standing.watch(),
+        arming.key(),
         standing.condition(),
-        Stream.concat(gaps().stream(), unseenDeaths.stream()).findFirst().orElse(null),
+        Stream.concat(strangers.missed().stream(), unseenDeaths.stream()).distinct().toList(),
         standing.blindMicros(),
         skipped,
         strangers.vouched(spare));

@@ -9,12 +9,14 @@ import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Looks at the processes that a base did not reckon with: those that are new, that have newly
@@ -27,46 +29,62 @@ final class Strangers {
   private final RunIndex run;
   private final Cones cones;
   private final Base base;
+  private final Arming arming;
   private final Standing standing;
   private final Roles roles;
   private final BitSet cleared = new BitSet();
-  private @Nullable Gap missed;
+  private final BitSet reported = new BitSet();
+  private final Set<Gap> missed = new LinkedHashSet<>();
   private boolean undecided;
   private long lookedVersion = -1;
 
-  Strangers(RunIndex run, Cones cones, Standing standing, Roles roles) {
+  Strangers(RunIndex run, Cones cones, Arming arming, Standing standing, Roles roles) {
     this.run = run;
     this.cones = cones;
+    this.arming = arming;
     this.standing = standing;
     this.roles = roles;
     base = run.base();
   }
 
-  /** Null if what has been read shows that nothing in the base could have matched. */
-  @Nullable Gap missed() {
-    if (base.isEmpty() || roles.isSolo() || standing.missed() != null) {
+  /** A gap for each process. None if what has been read shows that no match was trimmed. */
+  List<Gap> missed() {
+    if (isMoot()) {
       return standing.missed();
     }
     if (lookedVersion != run.version()) {
       lookedVersion = run.version();
-      missed = null;
+      missed.clear();
+      reported.clear();
+      missed.addAll(standing.missed());
       undecided = false;
       run.opened().stream().filter(this::isStranger).forEach(this::examine);
     }
-    return missed;
+    return List.copyOf(missed);
   }
 
-  /** Whether history that is yet to arrive could take the gap away. */
+  /** Whether nothing in the cut can match, or all of it is a gap already. */
+  private boolean isMoot() {
+    return base.isEmpty()
+        || roles.isSolo()
+        || !base.trimmedUnwatched().concerns(arming.spec())
+        || standing.missed().contains(base.trimmedUnwatched());
+  }
+
+  /** Whether history that is yet to arrive could take a gap away. */
   boolean isUndecided() {
-    return missed() != null && undecided;
+    return !missed().isEmpty() && undecided;
   }
 
   /** For the next base: {@link Standing#vouched}, if the watch spares no more than it must. */
   Map<Long, Long> vouched(Spare spare) {
-    boolean moot = base.isEmpty() || roles.isSolo() || missed() != null;
+    boolean moot = isMoot();
     Map<Long, Long> vouched = new HashMap<>();
     for (Timeline process : run.opened().stream().filter(roles::includes).toList()) {
-      if (moot || !isStranger(process) || isPastTrimmed(process)) {
+      if (moot
+          || !isStranger(process)
+          || reported.get(process.number())
+          || isPastTrimmed(process)) {
         vouched.put(process.history(), spare.isGone(process) ? process.known() : Standing.FOR_GOOD);
       } else if (standing.vouched().containsKey(process.history())) {
         vouched.put(process.history(), vouchedThrough(process));
@@ -91,7 +109,7 @@ final class Strangers {
 
   private void examine(Timeline process) {
     long start = firstStart(process);
-    if (start == NO_START) {
+    if (start == NO_START || arming.endedBefore(process.wallAt(start))) {
       return;
     }
     Answer follows = followsTrimmed(process, start);
@@ -100,7 +118,9 @@ final class Strangers {
       return;
     }
     undecided |= follows == Answer.LATE;
-    missed = base.trimmed(process.process(), "it took part before it had heard of trimmed history");
+    reported.set(process.number());
+    missed.add(
+        base.trimmed(process.process(), "it took part before it had heard of trimmed history"));
   }
 
   /** No interval of the watch starts earlier on it, but for those that were vouched for. */

@@ -35,6 +35,11 @@ final class VariableMatcher implements Matcher {
   private final List<Gate> gates;
   private int processesSeen;
 
+  /** By timeline: all that is left to see of it came after the arming had ended. */
+  private final BitSet passed = new BitSet();
+
+  private long dormantVersion = -1;
+
   VariableMatcher(WatchContext watch, Pattern pattern) {
     this.watch = watch;
     this.pattern = pattern;
@@ -59,6 +64,10 @@ final class VariableMatcher implements Matcher {
   @Override
   public boolean step(long nowNanos, Ripeness ripeness) {
     changes.poll(nowNanos, ripeness);
+    dormantVersion = mayRest() ? run.version() : -1;
+    if (isDormant()) {
+      return false;
+    }
     while (processesSeen < run.opened().size()) {
       Timeline process = run.opened().get(processesSeen++);
       join.countRise(Atom.EXISTS);
@@ -75,6 +84,26 @@ final class VariableMatcher implements Matcher {
       decider.agenda().startRounds(version(), finished);
     }
     return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
+  }
+
+  /** An arming that has ended does no work until history of its time arrives. */
+  private boolean isDormant() {
+    return dormantVersion == run.version();
+  }
+
+  private boolean mayRest() {
+    return watch.hasEnded()
+        && processesSeen == run.opened().size()
+        && run.opened().stream().allMatch(this::hasNothingForArming)
+        && decider.isIdle();
+  }
+
+  private boolean hasNothingForArming(Timeline process) {
+    long seen = changes.through(process);
+    if (!passed.get(process.number()) && watch.endedBefore(process, seen)) {
+      passed.set(process.number());
+    }
+    return passed.get(process.number()) || seen == process.known();
   }
 
   private void takeChanges(Ripeness ripeness) {
@@ -136,7 +165,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public boolean isSettled() {
-    return changes.isDrained() && decider.agenda().isSettled(version());
+    return isDormant() || (changes.isDrained() && decider.agenda().isSettled(version()));
   }
 
   @Override
@@ -150,7 +179,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public long eventsBehind() {
-    return changes.eventsBehind();
+    return isDormant() ? 0 : changes.eventsBehind();
   }
 
   @Override

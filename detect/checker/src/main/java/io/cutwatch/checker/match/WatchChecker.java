@@ -16,6 +16,7 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -54,7 +55,9 @@ public final class WatchChecker {
     Long since = origin.since(assignment.spec().sinceMicros());
     WallLimits limits = new WallLimits(condition.withinMicros(), since, origin);
     context = new WatchContext(run, handoffs, assignment, limits, findings);
-    tallies = condition.terms().stream().map(term -> new Tally(run, term)).toList();
+    // Terms are counted over the whole run, which the current arming does for all.
+    List<Term> counted = assignment.arming().untilMicros() == null ? condition.terms() : List.of();
+    tallies = counted.stream().map(term -> new Tally(run, term)).toList();
   }
 
   public Assignment assignment() {
@@ -180,7 +183,7 @@ public final class WatchChecker {
   }
 
   private String name() {
-    return assignment.spec().name();
+    return assignment.key();
   }
 
   public void save(Saver out) {

@@ -18,7 +18,7 @@ import java.util.Set;
 
 /** What the matchers of one watch share: its limits, and the instances that it has reported. */
 final class WatchContext {
-  private static final int MAX_GAPS_NAMED = 16;
+  static final int MAX_GAPS_NAMED = 16;
   private static final int DETECTION_EFFORT = 500;
 
   private final RunIndex run;
@@ -70,7 +70,26 @@ final class WatchContext {
 
   /** Whether a checker that started before this one's base has reported the instance. */
   boolean wasDetected(Instance instance) {
-    return !run.base().isEmpty() && findings.isCommitted(assignment.spec().name(), instance.id());
+    return !run.base().isEmpty() && findings.isCommitted(assignment.key(), instance.id());
+  }
+
+  /** Whether the watch has been re-armed, so that this arming has ended. */
+  boolean hasEnded() {
+    return assignment.arming().untilMicros() != null;
+  }
+
+  /** Whether whatever starts on the process at this time, or later, is too late for the arming. */
+  boolean endedBefore(Timeline process, long time) {
+    return hasEnded() && assignment.arming().endedBefore(process.wallAt(time));
+  }
+
+  /** Whether any match that these parts have left is too late for the arming. */
+  boolean endedBefore(List<? extends Intervals> parts) {
+    return hasEnded()
+        && parts.stream()
+            .anyMatch(
+                part ->
+                    endedBefore(part.timeline(), part.findHead() ? part.start() : part.through()));
   }
 
   boolean ownsAll() {
@@ -87,7 +106,7 @@ final class WatchContext {
   }
 
   boolean hasRoom() {
-    return findings.hasRoom(assignment.spec().name());
+    return findings.hasRoom(assignment.key());
   }
 
   /** An interval was passed over because lost history hides whether it matches. */
@@ -129,7 +148,7 @@ final class WatchContext {
             join,
             Proof.overlapOnWallClock(run, cut),
             gapsBefore(proof.heads()));
-    findings.detected(origin().amend(found, instance));
+    findings.detected(assignment.key(), origin().amend(found, instance));
   }
 
   private List<Gap> gapsBefore(List<? extends Intervals> heads) {

@@ -80,7 +80,7 @@ async function addWatch(event) {
 
 async function act({ action, watch }) {
   if (action === "rearm") {
-    await post("rearm", { run: place().run, watch, since_micros: Date.now() * 1000 });
+    await post("rearm", { run: place().run, watch });
   }
   forgetExplanation();
   await attempt(refreshRun);

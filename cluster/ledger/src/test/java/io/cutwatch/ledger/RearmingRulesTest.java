@@ -1,0 +1,108 @@
+package io.cutwatch.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.model.Arming;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.WatchSpec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RearmingRulesTest {
+  private static final WatchSpec WATCH = new WatchSpec("w", "up@a", null);
+
+  private final Ledger ledger = LocalLedger.inMemory();
+
+  @BeforeEach
+  void startRun() {
+    commit(new Command.StartRun("r", List.of("a"), List.of(), List.of(WATCH), 1));
+  }
+
+  @Test
+  void anEarlierArmingTakesOnlyWhatStartedWhileItWasArmed() {
+    Detection found = Findings.of("w", 1, 1, true);
+    long start = Objects.requireNonNull(found.cut().get(0).startMicros());
+    commit(new Command.RearmWatch("r", "w", 5, start - 1));
+    commit(new Command.RearmWatch("r", "w", 6, start));
+
+    ledger.record("r", 1, List.of(found)).join();
+    assertThat(watch().detections()).isZero();
+    ledger.record("r", 2, List.of(found)).join();
+    ledger.record("r", 2, List.of(found)).join();
+    assertThat(ledger.view().detections("r", "w", 0, 10))
+        .containsExactly(new RecordedDetection(1, 2, found));
+  }
+
+  @Test
+  void neverHeldWaitsForEveryArming() {
+    commit(new Command.RearmWatch("r", "w", 50, 50L));
+    commit(new Command.FinishRun("r", null, List.of(), 60));
+    conclude(2);
+    assertThat(watch().conclusion()).isNull();
+    conclude(1);
+    assertThat(watch().verdict()).isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
+  void anEarlierArmingKeepsItsGapsButForTrimsBeforeTheSince() {
+    commit(new Command.FinishRun("r", null, List.of(), 40));
+    Gap recent = Gap.trimmed("b", "trimmed", 50L);
+    Gap hole = new Gap("a", "spool space ran out", true, "1", null, 20L);
+    conclude(1, Gap.trimmed("a", "trimmed", 49L), recent, hole);
+    commit(new Command.RearmWatch("r", "w", 50, 50L));
+    conclude(2);
+    assertThat(Objects.requireNonNull(watch().conclusion()).gaps()).containsExactly(recent, hole);
+  }
+
+  @Test
+  void oneRearmingTooManyIsRefused() {
+    for (long now = 1; now <= Refusals.MAX_REARMINGS; now++) {
+      commit(new Command.RearmWatch("r", "w", now, now));
+    }
+    assertThatThrownBy(() -> commit(new Command.RearmWatch("r", "w", 0, 0L)))
+        .hasMessageContaining("which is the limit");
+    assertThat(watch().spec().sinceMicros()).isEqualTo(Refusals.MAX_REARMINGS);
+  }
+
+  @Test
+  void versionFourOpensAndReplaysAsItWasWritten() throws IOException {
+    var state = new LedgerState(new MemoryTable());
+    state.restore(resource("/catalog-4.bin"), () -> {});
+    state.apply(UUID.randomUUID(), Codec.decode(resource("/rearm-4.bin"), Command.class));
+    state.apply(UUID.randomUUID(), new Command.RearmWatch("r", "w", 11, 12L));
+
+    var restored = new LedgerState(new MemoryTable());
+    restored.restore(state.saveCatalog(), () -> {});
+    assertThat(restored.run("r").watch("w").armings())
+        .containsExactly(
+            new Arming(3, new WatchSpec("w", "up@a", 9L), 12L),
+            new Arming(4, new WatchSpec("w", "up@a", 11L), null));
+  }
+
+  private byte[] resource(String name) throws IOException {
+    try (InputStream in = getClass().getResourceAsStream(name)) {
+      return in.readAllBytes();
+    }
+  }
+
+  private void conclude(long arming, Gap... gaps) {
+    long facts = ledger.view().factsVersion("r");
+    commit(new Command.Conclude("r", arming, new Conclusion("w", facts, List.of(gaps), List.of())));
+  }
+
+  private Watch watch() {
+    return ledger.view().run("r").watch("w");
+  }
+
+  private void commit(Command command) {
+    ledger.submit(command).join();
+  }
+}

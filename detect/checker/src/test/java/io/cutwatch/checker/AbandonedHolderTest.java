@@ -1,0 +1,59 @@
+package io.cutwatch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A process is cut off with a lock, whose release the next holder has heard of. */
+class AbandonedHolderTest {
+  private static final int TURNS = 100;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lock[1]@a AND lock[1]@b",
+        "lock[$k]@a AND lock[$k]@b",
+        "lock[$k]@$x AND lock[$k]@$y",
+        "ALL lock[1]@*"
+      })
+  void nothingIsKeptForItOnceItIsAbandoned(String condition) {
+    var run = new ScriptedRun(condition);
+    ScriptedProbe lost = run.open("a");
+    ScriptedProbe next = run.open("b");
+    lost.probe().keyedFlag("lock").set("1", true);
+    run.ship(lost);
+    lost.probe().keyedFlag("lock").set("1", false);
+    ScriptedRun.send(lost, next);
+    for (int change = 0; change < 2 * TURNS; change++) {
+      next.probe().keyedFlag("lock").set("1", change % 2 == 0);
+    }
+    run.ship(next);
+
+    run.checker.factsChanged(facts(List.of()));
+    assertThat(spared(run, next)).isLessThan(TURNS);
+
+    run.checker.factsChanged(facts(List.of(new RunFacts.Loss(lost.id(), "a", "abandoned"))));
+    assertThat(spared(run, next)).isGreaterThanOrEqualTo(2 * TURNS);
+    assertThat(run.detections).isEmpty();
+  }
+
+  private static RunFacts facts(List<RunFacts.Loss> losses) {
+    return new RunFacts(1 + losses.size(), List.of("a", "b"), false, List.of(), List.of(), losses);
+  }
+
+  private static long spared(ScriptedRun run, ScriptedProbe process) {
+    run.settle();
+    NeedsSurvey survey = run.checker.survey(Long.MIN_VALUE);
+    Needs needs = survey.step();
+    for (; needs == null; needs = survey.step()) {
+      run.settle();
+    }
+    return needs.spare().getOrDefault(process.id(), 0L);
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.FlagId;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.probe.StampKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Processes a to d each take a lock many times, one after another, and never talk. */
+class TrimGapsTest {
+  private static final WatchSpec CLASH = new WatchSpec("clash", "lock@$x AND lock@$y", null);
+  private static final int STEPS_EACH = 41;
+  private static final long AFTER_ALL_MICROS = 1_000;
+
+  private final Scenario scenario = turns("a", "b", "c", "d");
+  private final Recording recording = Recording.of(scenario, StampKind.DIRECT);
+  private final TrimmingHost host =
+      new TrimmingHost(Seeds.random(1), scenario, recording, detection -> {});
+
+  @Test
+  void everyStrangerIsListed() {
+    host.addWatch(CLASH);
+    playTurns(0, 2);
+    // The last two come at the same base.
+    assertThat(finalGaps()).extracting(Gap::process).containsExactlyInAnyOrder("b", "c", "d");
+  }
+
+  @Test
+  void rearmingLeavesTheStrangersBehind() {
+    host.addWatch(CLASH);
+    playTurns(0, 3);
+    host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
+    assertThat(finalGaps()).isEmpty();
+  }
+
+  @Test
+  void rearmingLeavesBehindWhatWasTrimmedBeforeTheWatchWasAdded() {
+    playTurns(0, 1);
+    host.addWatch(CLASH);
+    playTurns(1, 2);
+    host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
+    assertThat(finalGaps()).isEmpty();
+  }
+
+  @Test
+  void aSinceWithinTheTrimmedHistoryKeepsItsGap() {
+    host.addWatch(CLASH);
+    playTurns(0, 1);
+    host.rearm(CLASH.name(), 1, AFTER_ALL_MICROS);
+    assertThat(finalGaps()).extracting(Gap::process).contains(Gap.WHOLE_RUN);
+  }
+
+  private void playTurns(int from, int to) {
+    host.expectNobodyBack();
+    for (int turn = from; turn < to; turn++) {
+      host.play(turn * STEPS_EACH, (turn + 1) * STEPS_EACH, 4);
+    }
+  }
+
+  private List<Gap> finalGaps() {
+    host.finish(Runs.facts(recording).get(2));
+    return host.conclusions(CLASH.name()).get(0).gaps();
+  }
+
+  private static Scenario turns(String... processes) {
+    List<Step> steps = new ArrayList<>();
+    for (String process : processes) {
+      for (int step = 1; step <= STEPS_EACH; step++) {
+        Step.Op op =
+            step == STEPS_EACH
+                ? new Step.End()
+                : new Step.SetFlag(new FlagId("lock", null), step % 2 == 1);
+        steps.add(new Step(process, op, (long) steps.size()));
+      }
+    }
+    return new Scenario(steps, List.of());
+  }
+}
