@@ -24,14 +24,18 @@ public final class FullReport {
 
   /** Returns the report that was written, without its detections. */
   public static Report write(Debugger debugger, String run, OutputStream out) throws IOException {
-    return write(debugger, run, (watch, page) -> page, out);
+    return write(debugger, run, (watch, page) -> page, Map.of(), out);
   }
 
-  /** The same, with each page of a watch's detections as {@code amend} returns it. */
+  /**
+   * The same, with each page of a watch's detections as {@code amend} returns it, and with further
+   * fields after the watches.
+   */
   public static Report write(
       Debugger debugger,
       String run,
       BiFunction<WatchReport, List<Reported>, List<Reported>> amend,
+      Map<String, ?> fields,
       OutputStream out)
       throws IOException {
     Report report = debugger.report(run, 0);
@@ -46,6 +50,10 @@ public final class FullReport {
         json.writeEndObject();
       }
       json.writeEndArray();
+      for (Map.Entry<String, ?> field : fields.entrySet()) {
+        json.writeFieldName(field.getKey());
+        WRITER.writeValue(json, field.getValue());
+      }
       json.writeEndObject();
       json.writeRaw('\n');
     }

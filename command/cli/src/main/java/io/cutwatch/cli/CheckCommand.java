@@ -27,6 +27,7 @@ import io.cutwatch.shipper.Shipper;
 import io.cutwatch.trace.PlayedHistory;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.trace.TracePlayer;
+import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import io.cutwatch.wire.Address;
@@ -123,12 +124,11 @@ final class CheckCommand implements Callable<Integer> {
       throw new BadInputException("a trace is one file; the files of a ShiViz log need --flags");
     }
     Path traceFile = files.get(0);
-    Trace trace =
-        traceFile.toString().equals("-")
-            ? Trace.read(System.in, "standard input", reading)
-            : Trace.read(traceFile, reading);
+    boolean piped = traceFile.toString().equals("-");
+    String name = piped ? "standard input" : traceFile.toString();
+    Trace trace = piped ? Trace.read(System.in, name, reading) : Trace.read(traceFile, reading);
     if (trace.roster().isEmpty()) {
-      Terminal.tell(traceFile + ": the trace is empty");
+      throw InputFiles.refusal(name, 1, "the trace is empty");
     }
     trace.checkWatches(watches);
     if (since.time != null) {

@@ -29,7 +29,8 @@ import picocli.CommandLine.Spec;
       "  cutwatch run --watches watches.yaml -- ./start-my-service.sh",
       "",
       "Exit status: 0 every watch never held, 1 something was detected, 2 bad usage or",
-      "input, 3 nothing detected but something incomplete, 4 the debugger failed."
+      "input, 3 nothing detected but something incomplete, 4 the debugger failed,",
+      "5 the program under `run` failed and nothing was detected."
     })
 final class Commands implements Runnable {
   private static final List<String> NAMES =

@@ -11,6 +11,7 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.HtmlReport;
 import io.cutwatch.report.JunitXmlReport;
+import io.cutwatch.report.RunError;
 import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.watch.Names;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run's report, to standard output and to files, as its options ask. */
@@ -31,6 +33,7 @@ final class ReportWriter {
   private final String run;
   private final FinalOverlaps overlaps;
   private final @Nullable String onlyWatch;
+  private final List<RunError> errors = new ArrayList<>();
 
   /**
    * @param onlyWatch null for every watch
@@ -43,17 +46,27 @@ final class ReportWriter {
     overlaps = new FinalOverlaps(debugger, run);
   }
 
+  /** Shows these too, in every form of the report. */
+  ReportWriter with(List<RunError> runErrors) {
+    errors.addAll(runErrors);
+    return this;
+  }
+
   /** Prints the report, writes its files, and returns the exit status. */
   int print() throws IOException {
     Report report;
     if (options.json) {
-      report = FullReport.write(debugger, run, overlaps::settle, System.out);
+      Map<String, ?> fields = errors.isEmpty() ? Map.of() : Map.of("errors", errors);
+      report = FullReport.write(debugger, run, overlaps::settle, fields, System.out);
     } else if (options.explain) {
       report = page(1);
       printExplained(debugger, report);
     } else {
       report = page(SHOWN_IN_TEXT);
       System.out.print(TextReport.of(report));
+    }
+    if (!options.json) {
+      errors.forEach(error -> System.out.print(TextReport.of(error)));
     }
     writeFiles();
     return ExitStatus.of(report.verdict());
@@ -75,10 +88,10 @@ final class ReportWriter {
     }
     Report report = page(SHOWN_IN_FILES);
     if (options.junit != null) {
-      Files.writeString(options.junit, JunitXmlReport.of(report));
+      Files.writeString(options.junit, JunitXmlReport.of(report, errors));
     }
     if (options.html != null) {
-      Files.writeString(options.html, HtmlReport.of(report));
+      Files.writeString(options.html, HtmlReport.of(report, errors));
     }
   }
 

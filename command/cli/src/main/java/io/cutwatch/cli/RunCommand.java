@@ -14,6 +14,7 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.ProbeBuilder;
+import io.cutwatch.report.RunError;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.server.rocksdb.DiskTable;
 import io.cutwatch.watch.Watch;
@@ -37,7 +38,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     description =
         "Run a program on this machine under an embedded node, report on it, and exit with the"
-            + " verdicts' status.",
+            + " verdicts' status, or 5 if the program failed and nothing was detected.",
     showEndOfOptionsDelimiterInUsageHelp = true,
     footerHeading = "%nExamples:%n",
     footer = {
@@ -47,6 +48,7 @@ import picocli.CommandLine.Parameters;
 final class RunCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration WAIT_AFTER_SIGNAL = Duration.ofSeconds(20);
+  private static final Duration SIGNAL_DELAY = Duration.ofSeconds(1);
   private static final int MAX_ANNOUNCED = 10;
 
   @Option(names = "--watches", required = true, paramLabel = "FILE", description = "The watches.")
@@ -83,16 +85,38 @@ final class RunCommand implements Callable<Integer> {
                 DiskTable::spillingLedger)) {
       node.startRun(
           run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
-      watchProgram(node, run, scratch.resolve("spool"));
+      int programStatus = watchProgram(node, run, scratch.resolve("spool"));
+      Instant endedAt = Instant.now();
       node.finishRun(run, RunFinish.of(roster));
-      List<Watch> refused =
-          awaitVerdicts(node, run) && roster == null ? giveRoster(node, run, watches) : List.of();
-      int status = new ReportWriter(report, node, run, null).print();
-      return refused.isEmpty() || status == ExitStatus.DETECTED ? status : ExitStatus.BAD_INPUT;
+      List<RunError> errors = new ArrayList<>();
+      if (awaitVerdicts(node, run) && roster == null) {
+        errors.addAll(giveRoster(node, run, watches));
+      }
+      boolean failed = programStatus != 0 && !wasInterrupted(endedAt);
+      if (failed) {
+        errors.add(0, new RunError(RunError.PROGRAM, exitedWith(programStatus)));
+      }
+      int status = new ReportWriter(report, node, run, null).with(errors).print();
+      if (errors.isEmpty() || status == ExitStatus.DETECTED) {
+        return status;
+      }
+      // A watch may be refused only because the program failed before its process began.
+      return failed ? ExitStatus.PROGRAM_FAILED : ExitStatus.BAD_INPUT;
     }
   }
 
-  private void watchProgram(Debugger node, String run, Path spool)
+  /** Ctrl-C goes to the program too, which may end of it before this process has noticed. */
+  private boolean wasInterrupted(Instant endedAt) {
+    Instant signalled = signalledAt;
+    return signalled != null && signalled.isBefore(endedAt.plus(SIGNAL_DELAY));
+  }
+
+  private static String exitedWith(int status) {
+    return "the program exited with status " + status;
+  }
+
+  /** Returns the program's exit status, or 0 if it had to be stopped. */
+  private int watchProgram(Debugger node, String run, Path spool)
       throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>();
     environment.put(ProbeBuilder.RUN_VARIABLE, run);
@@ -107,12 +131,13 @@ final class RunCommand implements Callable<Integer> {
         OptionalInt status = program.awaitExit(POLL);
         if (status.isPresent()) {
           if (status.getAsInt() != 0) {
-            Terminal.tell("the program exited with status " + status.getAsInt());
+            Terminal.tell(exitedWith(status.getAsInt()));
           }
-          return;
+          return status.getAsInt();
         }
       }
       Terminal.tell("stopping the program");
+      return 0;
     }
   }
 
@@ -126,9 +151,9 @@ final class RunCommand implements Callable<Integer> {
 
   /**
    * Takes the processes that appeared as the roster. A watch that does not fit it is refused alone,
-   * so that the others keep their answers. Returns those watches.
+   * so that the others keep their answers. Returns those refusals.
    */
-  private List<Watch> giveRoster(Debugger node, String run, List<Watch> watches) {
+  private List<RunError> giveRoster(Debugger node, String run, List<Watch> watches) {
     List<String> seen = RosterOptions.seen(node, run);
     if (seen.isEmpty()) {
       Terminal.tell("no process of the program opened a probe, so nothing was checked");
@@ -137,14 +162,14 @@ final class RunCommand implements Callable<Integer> {
     if (stopsEarly(node, run)) {
       return List.of();
     }
-    List<Watch> refused = new ArrayList<>();
+    List<RunError> refused = new ArrayList<>();
     for (Watch watch : watches) {
       try {
         watch.checkRoster(seen);
       } catch (BadInputException e) {
         Terminal.tell(String.valueOf(e.getMessage()));
         node.removeWatch(run, watch.spec().name());
-        refused.add(watch);
+        refused.add(new RunError(watch.spec().name(), String.valueOf(e.getMessage())));
       }
     }
     node.finishRun(run, RunFinish.of(seen));

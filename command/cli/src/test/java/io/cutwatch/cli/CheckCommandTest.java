@@ -64,6 +64,11 @@ class CheckCommandTest {
   }
 
   @Test
+  void anEmptyTraceProvesNothing() throws IOException {
+    assertRefused(check("\n", "w: up@$p"), "trace.jsonl:1: the trace is empty");
+  }
+
+  @Test
   void neverHeldNeedsTheEndOfEveryProcess() throws IOException {
     check(HANDOVER, ORDERED).expect(0);
     String unfinished = HANDOVER.replace("{\"p\":\"relay\",\"op\":\"end\"}", "");

@@ -115,9 +115,45 @@ class LauncherIT {
 
   @Test
   void aProgramWithNoProbeProvesNothing() throws Exception {
-    try (Running run = run(List.of("sh", "-c", "exit 7"))) {
-      assertThat(run.outcome().expect(3).err()).contains("exited with status 7", "opened a probe");
+    try (Running run = run(List.of("sh", "-c", "exit 0"))) {
+      assertThat(run.outcome().expect(3).err()).contains("opened a probe");
     }
+  }
+
+  @Test
+  void aProgramThatFailsIsAnErrorInEveryReport() throws Exception {
+    Files.writeString(watches, "ordered: leader@a AND leader@b\n");
+    Path junit = directory.resolve("out.xml");
+    Path html = directory.resolve("out.html");
+    String error = "the program exited with status 7";
+    try (Running run = run(failingAtTheEnd(), "--json", "--junit=" + junit, "--html=" + html)) {
+      assertThat(run.outcome().expect(5).json().at("/errors/0/message").asText()).isEqualTo(error);
+    }
+    assertThat(junit)
+        .content()
+        .contains("tests=\"2\"", "errors=\"1\"", "<error message=\"" + error);
+    assertThat(html).content().contains(error);
+  }
+
+  @Test
+  void aDetectionOutranksTheProgramsFailure() throws Exception {
+    try (Running run = run(failingAtTheEnd())) {
+      assertThat(run.outcome().expect(1).out()).contains("ERROR: the program exited with status 7");
+    }
+  }
+
+  @Test
+  void theProgramsFailureOutranksAWatchOnAProcessThatNeverBegan() throws Exception {
+    Files.writeString(watches, "late: leader@d\n");
+    try (Running run = run(failingAtTheEnd())) {
+      assertThat(run.outcome().expect(5).out()).contains("status 7", "unknown process d");
+    }
+  }
+
+  private static List<String> failingAtTheEnd() {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "\"$@\"; exit 7", "sh"));
+    command.addAll(TwoLeaders.command());
+    return command;
   }
 
   private Running run(List<String> program, String... options) throws IOException {

@@ -14,6 +14,9 @@ public final class ExitStatus {
   /** The debugger itself failed. */
   public static final int FAILED = 4;
 
+  /** The program under {@code run} failed, and nothing was detected. */
+  public static final int PROGRAM_FAILED = 5;
+
   private ExitStatus() {}
 
   public static int of(Verdict verdict) {

@@ -4,7 +4,9 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.trace.Script;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ final class Causality {
   private final List<String> gaps = new ArrayList<>();
 
   /** Fills in the senders of these events. Of several faults, the first in this order is named. */
-  Causality(Hosts hosts, List<Event> events) {
+  Causality(Hosts hosts, List<Event> events, List<Unread> unread) {
     this.hosts = hosts;
     hosts.names().forEach(name -> timelines.add(new ArrayList<>()));
     Event[] furthestWitness = new Event[timelines.size()];
@@ -40,6 +42,46 @@ final class Causality {
     }
     events.forEach(this::requireNoFall);
     events.forEach(this::findSenders);
+    // These come first, as they are often the cause of the other gaps.
+    gaps.addAll(0, addStandInsFor(unread, furthestWitness));
+  }
+
+  /** Returns a sentence for each line that shows a loss. */
+  private List<String> addStandInsFor(List<Unread> lines, Event[] furthestWitness) {
+    List<String> sentences = new ArrayList<>();
+    Map<Integer, Unread> lostAtEnd = new HashMap<>();
+    for (Unread unread : lines) {
+      boolean namesMissing = false;
+      for (Map.Entry<Integer, Integer> entry : unread.counts().entrySet()) {
+        int host = entry.getKey();
+        Event witness = furthestWitness[host];
+        if (witness == null || entry.getValue() > witness.clock.get(host)) {
+          lostAtEnd.putIfAbsent(host, unread);
+          namesMissing = true;
+        } else {
+          namesMissing |= Objects.requireNonNull(at(host, entry.getValue())).isMissing();
+        }
+      }
+      for (int host : unread.suspects()) {
+        if (!namesMissing || timelines.get(host).isEmpty()) {
+          lostAtEnd.putIfAbsent(host, unread);
+        }
+      }
+      if (namesMissing || !unread.suspects().isEmpty()) {
+        sentences.add(unread.sentence());
+      }
+    }
+    lostAtEnd.forEach(
+        (host, unread) -> {
+          List<Event> timeline = timelines.get(host);
+          Event last = timeline.isEmpty() ? null : timeline.get(timeline.size() - 1);
+          if (last == null || !last.isMissing()) {
+            Clock clock = (last == null ? Clock.ZERO : last.clock).ticked(host);
+            timeline.add(
+                new Event(host, clock, unread.file(), unread.line(), Script.NO_TIME, null));
+          }
+        });
+    return sentences;
   }
 
   /** Every event and stand-in, each after its causes. */
@@ -50,12 +92,12 @@ final class Causality {
         .toList();
   }
 
-  /** A sentence for each stretch of missing events. */
+  /** A sentence for each line that was not read, and each stretch of missing events. */
   List<String> gaps() {
     return gaps;
   }
 
-  private List<Event> withStandIns(int host, Event furthestWitness) {
+  private List<Event> withStandIns(int host, @Nullable Event furthestWitness) {
     List<Event> present = timelines.get(host);
     present.sort(Comparator.comparingInt(event -> event.number));
     List<Event> timeline = new ArrayList<>(present.size());
@@ -66,13 +108,17 @@ final class Causality {
             describe(event)
                 + " is given twice, first at "
                 + previous.place()
-                + "; a log of several executions needs a --delimiter");
+                + (previous.place().equals(event.place())
+                    ? "; the file is named twice"
+                    : "; two processes have the same name, or one restarted with a new clock, or the log has several executions and needs a --delimiter"));
       }
       addStandIn(timeline, host, event.number - 1, event);
       timeline.add(event);
       previous = event;
     }
-    addStandIn(timeline, host, furthestWitness.clock.get(host), furthestWitness);
+    if (furthestWitness != null) {
+      addStandIn(timeline, host, furthestWitness.clock.get(host), furthestWitness);
+    }
     return timeline;
   }
 

@@ -2,7 +2,9 @@ package io.cutwatch.shiviz;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says what an event does to one flag. */
@@ -35,6 +37,26 @@ final class CompiledFlag {
 
   boolean isKeyed() {
     return raise.isKeyed();
+  }
+
+  /** See {@link Trigger#checkMatched}. */
+  List<String> checkMatched() {
+    return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
+  }
+
+  /** See {@link CompiledPattern#tryOnWholeText}. */
+  void tryOnWholeText(String text, Event event, String host) {
+    triggers()
+        .flatMap(trigger -> trigger.patterns().stream())
+        .forEach(pattern -> pattern.tryOnWholeText(text, event, host));
+  }
+
+  boolean isTriggeredBy(Regex.Match event, String host) {
+    return triggers().anyMatch(trigger -> !trigger.match(event, host).isEmpty());
+  }
+
+  private Stream<Trigger> triggers() {
+    return lower == null ? Stream.of(raise) : Stream.of(raise, lower);
   }
 
   Effect effectOf(Regex.Match event, String host) {

@@ -5,7 +5,9 @@ import io.cutwatch.trace.Script;
 import io.cutwatch.watch.InputFiles;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,23 +15,30 @@ import org.jspecify.annotations.Nullable;
 /** Turns each match of a section's expression into an {@link Event}. */
 final class EventReader {
   private static final int EVENTS_PER_PROGRESS = 1 << 14;
+  private static final String CUT_TEXT =
+      "the file seems cut off in this event's text; if it is whole, end it with a line break";
 
   private final Hosts hosts;
   private final Function<String, HostFlags> flagsOf;
-  private final Collection<FlagRule> rules;
+  private final Collection<CompiledFlag> flags;
   private final @Nullable TimeFormat times;
   private final IntConsumer progress;
   private final List<Event> events = new ArrayList<>();
+  private final Map<Section, UnreadText> sections = new LinkedHashMap<>();
+  private final List<LastEvent> unterminated = new ArrayList<>();
+
+  /** An event whose text runs to the end of a file that has no final line break. */
+  private record LastEvent(Event event, String text, UnreadText unread) {}
 
   EventReader(
       Hosts hosts,
       Function<String, HostFlags> flagsOf,
-      Collection<FlagRule> rules,
+      Collection<CompiledFlag> flags,
       @Nullable String timeFormat,
       IntConsumer progress) {
     this.hosts = hosts;
     this.flagsOf = flagsOf;
-    this.rules = rules;
+    this.flags = flags;
     this.times = timeFormat == null ? null : new TimeFormat(timeFormat);
     this.progress = progress;
   }
@@ -39,35 +48,166 @@ final class EventReader {
     return events;
   }
 
+  /** The lines that show further events. Call it once, after the last section. */
+  List<Unread> unread() {
+    for (LastEvent last : unterminated) {
+      if (isStartOfOtherText(last.text())) {
+        events.remove(last.event());
+        last.unread().wasCutOff(last.event(), CUT_TEXT);
+      }
+    }
+    return sections.values().stream().flatMap(text -> text.events().stream()).toList();
+  }
+
   void read(Section section) {
     Regex regex = section.events();
-    rules.forEach(rule -> rule.requireGroups(regex.groups()));
+    flags.forEach(flag -> flag.rule().requireGroups(regex.groups()));
     String timeGroup = times == null ? "" : timeGroup(section);
+    LogText file = section.source();
+    UnreadText unread = new UnreadText(section, hosts);
+    sections.put(section, unread);
     Search search = new Search(section, regex, section.start());
+    Regex.Match last = null;
     for (Regex.Match match = search.next(); match != null; match = search.next()) {
       Window window = search.window();
+      unread.skipTo(match, window);
+      last = match;
       int clockIndex = window.text.indexOf(match.group("clock"), match.start() - window.offset);
       int line = window.lineAt(Math.max(match.start(), window.offset + clockIndex));
+      Event event;
       try {
-        long micros = times == null ? Script.NO_TIME : times.micros(match.group(timeGroup));
-        events.add(event(match, section.source().file(), line, micros));
+        event = event(match, file.file(), line, micros(match, timeGroup));
+        scanSwallowed(match, window, regex, unread);
+        tryRestOfLine(match, window, event);
       } catch (BadInputException e) {
-        throw InputFiles.refusal(section.source().file(), line, String.valueOf(e.getMessage()));
+        throw InputFiles.refusal(file.file(), line, String.valueOf(e.getMessage()));
       }
+      String text = match.group("event");
+      if (text.isEmpty() && match.end() == section.end()) {
+        unread.wasCutOff(event, "the log is cut off after this clock, before the event's text");
+        continue;
+      }
+      if (file.isUnterminated()
+          && match.end() == file.length() - 1
+          && window.text.endsWith(text + "\n")) {
+        unterminated.add(new LastEvent(event, text, unread));
+      }
+      events.add(event);
+      unread.wasRead(event);
       if (events.size() % EVENTS_PER_PROGRESS == 0) {
         progress.accept(line);
       }
     }
+    unread.finish(search.window());
+    if (last != null) {
+      findTextWithoutClock(section, last, unread);
+    }
+  }
+
+  private void tryRestOfLine(Regex.Match match, Window window, Event event) {
+    int end = match.end() - window.offset;
+    int lineEnd = window.text.indexOf('\n', end - 1);
+    String text = match.group("event");
+    if (lineEnd > end && window.text.startsWith(text, end - text.length())) {
+      String whole = window.text.substring(end - text.length(), lineEnd);
+      flags.forEach(flag -> flag.tryOnWholeText(whole, event, hosts.names().get(event.host)));
+    }
+  }
+
+  /**
+   * Where text comes before its clock, a cut between the two leaves no clock to find. The last line
+   * is such a text if, with a clock's line after it, it would be an event that sets a flag.
+   */
+  private void findTextWithoutClock(Section section, Regex.Match last, UnreadText unread) {
+    Window tail = section.around(section.end());
+    String text = tail.text.stripTrailing();
+    int lastLine = text.lastIndexOf('\n') + 1;
+    int end = last.end() - tail.offset;
+    if (end <= 0 || end > lastLine) {
+      return;
+    }
+    String clockLine = text.substring(text.lastIndexOf('\n', end - 2) + 1, end);
+    String lone = text.substring(lastLine);
+    int line = tail.lineAt(tail.offset + lastLine);
+    try {
+      Regex.Match joined = section.events().find(lone + "\n" + clockLine + "\n", 0);
+      if (joined != null
+          && joined.start() < lone.length()
+          && flags.stream().anyMatch(flag -> flag.isTriggeredBy(joined, joined.group("host")))) {
+        unread.lacksClock(line);
+      }
+    } catch (BadInputException e) {
+      throw InputFiles.refusal(section.source().file(), line, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Where an event lacks its line of text, the next event's line is taken for it. */
+  private static void scanSwallowed(
+      Regex.Match match, Window window, Regex regex, UnreadText unread) {
+    int end = match.end() - window.offset;
+    int lastLine = window.text.lastIndexOf('\n', end - 1) + 1;
+    if (lastLine > match.start() - window.offset
+        && ClockText.findOfEvent(match.group("event")) != null) {
+      Regex.Match next = regex.find(window.text, lastLine);
+      if (next != null && next.start() == lastLine) {
+        unread.scan(window, window.offset + lastLine, match.end());
+      }
+    }
+  }
+
+  /**
+   * Editors leave out the last line break too, so its lack alone does not show a cut. It does if
+   * other events go on after this text, and none stops there.
+   */
+  private boolean isStartOfOtherText(String text) {
+    int equal = 0;
+    boolean longer = false;
+    for (Section section : sections.keySet()) {
+      Search search = new Search(section, section.events(), section.start());
+      for (Regex.Match match = search.next(); match != null; match = search.next()) {
+        String other = match.group("event").stripTrailing();
+        equal += other.equals(text.stripTrailing()) ? 1 : 0;
+        longer |= other.length() > text.length() && other.startsWith(text);
+        if (equal > 1) {
+          return false;
+        }
+      }
+    }
+    return longer;
+  }
+
+  private long micros(Regex.Match match, String timeGroup) {
+    if (times == null) {
+      return Script.NO_TIME;
+    }
+    if (match.group(timeGroup).isEmpty()) {
+      throw new BadInputException(
+          "--time-format is given, but the expression finds no time in this event; give a --regex"
+              + " whose group (?<timestamp>...) has it");
+    }
+    return times.micros(match.group(timeGroup));
   }
 
   private Event event(Regex.Match match, String file, int line, long micros) {
     int host = hosts.numberOf(match.group("host"));
     Clock clock = hosts.parseClock(match.group("clock"));
     if (clock.get(host) == 0) {
-      throw new BadInputException("the clock has no entry for its own host " + hosts.spell(host));
+      throw new BadInputException(
+          "the clock has no entry for its own host " + hosts.spell(host) + hint(host, clock));
     }
     Effects effects = flagsOf.apply(hosts.names().get(host)).effectsOf(match);
     return new Event(host, clock, file, line, micros, effects);
+  }
+
+  private String hint(int host, Clock clock) {
+    for (int i = 0; i < clock.size(); i++) {
+      if (hosts.names().get(clock.hostAt(i)).contains(hosts.names().get(host))) {
+        return "; does the expression's group `host` take only a part of "
+            + hosts.spell(clock.hostAt(i))
+            + "?";
+      }
+    }
+    return "";
   }
 
   private static String timeGroup(Section section) {
@@ -78,7 +218,6 @@ final class EventReader {
             () ->
                 new BadInputException(
                     section.source().file()
-                        + ": --time-format needs an expression with one of the groups "
-                        + String.join(", ", TimeFormat.GROUPS)));
+                        + ": --time-format needs an expression with a group (?<timestamp>...), (?<date>...) or (?<time>...)"));
   }
 }

@@ -35,7 +35,11 @@ public final class FlagsFile {
 
   /** Like {@link #read}, for text in hand. {@code file} names it in errors. */
   public static Map<String, FlagRule> parse(String text, String file) {
-    return YamlEvents.parse(text, file, events -> new FlagsFile(file, events).documents());
+    return YamlEvents.parse(
+        text,
+        file,
+        "put the text in single quotes",
+        events -> new FlagsFile(file, events).documents());
   }
 
   private Map<String, FlagRule> documents() {
@@ -117,6 +121,10 @@ public final class FlagsFile {
             .replaceAll("\n+$", "");
     if (source.isEmpty()) {
       throw InputFiles.refusal(file, line, "the pattern is empty");
+    }
+    if (source.indexOf('\b') >= 0) {
+      throw InputFiles.refusal(
+          file, line, "in double quotes YAML reads \\b as a backspace; use single quotes");
     }
     return new FlagRule.Pattern(group, source, InputFiles.place(file, line));
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,9 +31,16 @@ final class Hosts {
     return Names.spell(names.get(host));
   }
 
+  boolean has(String spelling) {
+    return bySpelling.containsKey(spelling);
+  }
+
   int numberOf(String spelling) {
     Integer number = bySpelling.get(spelling);
     if (number == null) {
+      if (InputFiles.hasStrayByte(spelling)) {
+        throw new BadInputException("a host's name is " + InputFiles.STRAY_BYTE);
+      }
       String name = Names.normalize(spelling, "a host's name");
       number = byName.computeIfAbsent(name, added -> names.size());
       if (number == names.size()) {

@@ -21,8 +21,9 @@ import java.util.function.IntConsumer;
  *
  * @param trace has the flags that the watches use, and suits only those watches
  * @param gaps a sentence, with a file and line, for each stretch of events that the log lacks
+ * @param unmatched a sentence, with a file and line, for each pattern that matched no event
  */
-public record Log(Trace trace, int eventCount, List<String> gaps) {
+public record Log(Trace trace, int eventCount, List<String> gaps, List<String> unmatched) {
   /**
    * Reads one file, or several that each have some of the events.
    *
@@ -43,21 +44,18 @@ public record Log(Trace trace, int eventCount, List<String> gaps) {
       Map<String, HostFlags> flagsByHost = new HashMap<>();
       Function<String, HostFlags> flagsOf =
           host -> flagsByHost.computeIfAbsent(host, name -> new HostFlags(name, flags, watches));
-      EventReader reader =
-          new EventReader(
-              hosts,
-              flagsOf,
-              flags.stream().map(CompiledFlag::rule).toList(),
-              format.timeFormat(),
-              progress);
+      EventReader reader = new EventReader(hosts, flagsOf, flags, format.timeFormat(), progress);
       Sections sections = new Sections(engine, format);
       files.forEach(file -> reader.read(sections.choose(file)));
-      Causality causality = new Causality(hosts, reader.events());
+      List<Unread> unread = reader.unread();
+      Causality causality = new Causality(hosts, reader.events(), unread);
+      List<String> unmatched =
+          flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
       Set<String> roster = new HashSet<>(hosts.names());
       watches.forEach(watch -> watch.checkRoster(roster));
       Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
       causality.order().forEach(playback::play);
-      return new Log(playback.finish(), reader.events().size(), causality.gaps());
+      return new Log(playback.finish(), reader.events().size(), causality.gaps(), unmatched);
     }
   }
 
@@ -72,7 +70,6 @@ public record Log(Trace trace, int eventCount, List<String> gaps) {
       for (Term term : watch.condition().terms()) {
         CompiledFlag flag = defined.get(term.flag());
         if (flag == null) {
-
           throw watch.refusal(
               "the flags file does not define "
                   + Names.spell(term.flag())

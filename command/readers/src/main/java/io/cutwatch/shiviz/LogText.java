@@ -31,6 +31,7 @@ public final class LogText {
   private int length;
   private int lines;
   private int linesInBlocks;
+  private final boolean unterminated;
 
   private LogText(String file, Reader reader) throws IOException {
     this.file = file;
@@ -40,6 +41,9 @@ public final class LogText {
     char previous = 0;
     for (int count = reader.read(buffer); count >= 0; count = reader.read(buffer)) {
       for (int i = 0; i < count; previous = buffer[i++]) {
+        if (buffer[i] == '\uFEFF') {
+          continue; // Files that were joined have a byte-order mark each.
+        }
         if (buffer[i] != '\r' && buffer[i] != '\n') {
           pending.append(buffer[i]);
           if (pending.length() - lineStart > MAX_LINE_CHARS) {
@@ -52,7 +56,8 @@ public final class LogText {
         }
       }
     }
-    if (pending.length() > lineStart || lines == 0) {
+    unterminated = pending.length() > lineStart;
+    if (unterminated || lines == 0) {
       endLine(pending, 0);
     } else if (!pending.isEmpty()) {
       addBlock(pending);
@@ -95,6 +100,15 @@ public final class LogText {
     return file;
   }
 
+  /** Whether the file lacked the line break at its end. */
+  boolean isUnterminated() {
+    return unterminated;
+  }
+
+  int lastLine() {
+    return lines;
+  }
+
   int length() {
     return length;
   }
@@ -117,7 +131,11 @@ public final class LogText {
     return blocks.floorEntry(index).getValue();
   }
 
+  int lineAt(int index) {
+    return around(index, 0, length).lineAt(index);
+  }
+
   BadInputException refusal(int index, @Nullable String cause) {
-    return InputFiles.refusal(file, around(index, 0, length).lineAt(index), String.valueOf(cause));
+    return InputFiles.refusal(file, lineAt(index), String.valueOf(cause));
   }
 }

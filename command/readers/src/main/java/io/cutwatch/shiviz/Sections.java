@@ -13,8 +13,9 @@ final class Sections {
   private static final List<String> REQUIRED_GROUPS = List.of("host", "clock", "event");
   private static final int MAX_LISTED = 20;
 
-  /** A space after a clock would otherwise hide its event. */
-  private static final String GOVECTOR_AS_SAVED = LogFormat.GOVECTOR.replace("\\n", "[ \\t]*\\n");
+  /** GoVector may put a time before the host, and a space after a clock would hide its event. */
+  private static final String GOVECTOR_AS_SAVED =
+      "(?:^(?<timestamp>\\d+) )?" + LogFormat.GOVECTOR.replace("\\n", "[ \\t]*\\n");
 
   private final RegexEngine engine;
   private final LogFormat format;
@@ -25,6 +26,14 @@ final class Sections {
   }
 
   Section choose(LogText file) {
+    Section chosen = chosenExecution(file);
+    if (!hasEvent(chosen)) {
+      throw withoutEvents(chosen, hasHeader(file));
+    }
+    return chosen;
+  }
+
+  private Section chosenExecution(LogText file) {
     List<Section> executions = executions(file);
     String wanted = format.execution();
     if (wanted == null && executions.size() == 1) {
@@ -57,28 +66,78 @@ final class Sections {
   }
 
   private List<Section> executions(LogText file) {
-    List<String> top = file.around(0, 0, file.length()).text.lines().limit(2).toList();
-    boolean hasHeader = top.get(0).contains("(?<host>") || top.get(0).contains("(?<clock>");
-    List<String> header = hasHeader ? top : List.of();
+    List<String> top = top(file);
+    boolean hasHeader = hasHeader(file);
+    // The line for a delimiter is often left out.
+    boolean eventOnLine2 = top.size() == 2 && ClockText.findOfEvent(top.get(1)) != null;
+    List<String> header = !hasHeader ? List.of() : eventOnLine2 ? top.subList(0, 1) : top;
     int offset = header.stream().mapToInt(line -> line.length() + 1).sum();
     Regex events = eventRegex(file, header);
     Section body = new Section(file, "", offset, file.length(), events);
     Regex delimiter = delimiter(file, header);
-    List<Section> executions = delimiter == null ? List.of(body) : split(body, delimiter);
-    executions =
-        executions.stream().filter(e -> new Search(e, events, e.start()).next() != null).toList();
-    boolean byDefault = !hasHeader && format.regex() == null;
+    List<Section> parts = delimiter == null ? List.of(body) : split(body, delimiter);
+    List<Section> executions =
+        parts.stream().filter(part -> hasEvent(part) || firstClock(part) >= 0).toList();
     if (executions.isEmpty()) {
-      throw file.refusal(
-          offset,
-          byDefault
-              ? "no event matches GoVector's expression; give this log's own with --regex"
-              : "no event matches the expression");
+      throw withoutEvents(body, hasHeader);
     }
-    if (byDefault) {
-      executions.forEach(Sections::refuseTextBeforeClock);
+    if (!hasHeader && format.regex() == null) {
+      executions.stream().filter(Sections::hasEvent).forEach(Sections::refuseTextBeforeClock);
     }
     return executions;
+  }
+
+  private static List<String> top(LogText file) {
+    return file.around(0, 0, file.length()).text.lines().limit(2).toList();
+  }
+
+  private static boolean hasHeader(LogText file) {
+    String first = top(file).get(0);
+    return first.contains("(?<host>") || first.contains("(?<clock>");
+  }
+
+  private static boolean hasEvent(Section section) {
+    return new Search(section, section.events(), section.start()).next() != null;
+  }
+
+  /** The index of the first clock that looks like an event's, or -1. */
+  private static int firstClock(Section section) {
+    for (int from = section.start(); from < section.end(); ) {
+      Window window = section.around(from);
+      ClockText clock = ClockText.findOfEvent(window.text);
+      if (clock != null) {
+        return window.offset + clock.start();
+      }
+      from = window.end();
+    }
+    return -1;
+  }
+
+  private BadInputException withoutEvents(Section section, boolean hasHeader) {
+    LogText file = section.source();
+    Window head = section.around(section.start());
+    if (head.end() == section.end() && head.text.isBlank()) {
+      return file.refusal(
+          0,
+          (hasHeader ? "the file is empty but for its header" : "the file is empty")
+              + ", as when a process never flushed its log; leave it out to check the others");
+    }
+    if (head.text.indexOf('\0') >= 0) {
+      return file.refusal(
+          0, "the file is not text: it may be compressed, or UTF-16 with no byte-order mark");
+    }
+    int clock = firstClock(section);
+    if (file.isUnterminated() && clock >= 0 && file.lineAt(clock) == file.lastLine()) {
+      return file.refusal(clock, "no event matches, as the file is cut off in its first");
+    }
+    return file.refusal(
+        Math.max(clock, section.start()),
+        format.regex() != null
+            ? "no event matches the expression"
+            : hasHeader
+                ? "no event matches the expression on line 1, which must match whole lines, as in"
+                    + " ShiViz; one given with --regex need not"
+                : "no event matches GoVector's expression; give this log's own with --regex");
   }
 
   private Regex eventRegex(LogText file, List<String> header) {
@@ -88,8 +147,13 @@ final class Sections {
       origin = InputFiles.place(file.file(), 1);
       source = header.isEmpty() ? LogFormat.GOVECTOR : header.get(0).strip();
     }
-    Regex regex =
-        new Regex(engine, source.equals(LogFormat.GOVECTOR) ? GOVECTOR_AS_SAVED : source, origin);
+    if (source.equals(LogFormat.GOVECTOR)) {
+      source = GOVECTOR_AS_SAVED;
+    }
+    if (format.regex() == null && !header.isEmpty()) {
+      source = "^" + source + "[ \\t]*$"; // ShiViz anchors a header, but not what is typed in.
+    }
+    Regex regex = new Regex(engine, source, origin);
     for (String group : REQUIRED_GROUPS) {
       if (!regex.groups().contains(group)) {
         throw new BadInputException(origin + ": the expression has no group (?<" + group + ">...)");
@@ -142,8 +206,8 @@ final class Sections {
           .source()
           .refusal(
               lastLine,
-              "the log starts with text and ends with a clock, unlike GoVector's; if each event's"
-                  + " text precedes its clock, give"
+              "the log starts with text and ends with a clock, unlike GoVector's; it is cut off or, if each event's"
+                  + " text precedes its clock, needs"
                   + " --regex '(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})'");
     }
   }

@@ -26,7 +26,7 @@ public final class HtmlReport {
       th, td { text-align: left; padding: .2rem 1.4rem .2rem 0; border-bottom: 1px solid #8883; }
       th { font-weight: 500; opacity: .7; }
       .verdict { color: #fff; font-size: .8rem; font-weight: 600; padding: .15rem .6rem; border-radius: 1rem; }
-      .detected { background: #b42318; }
+      .detected, .error { background: #b42318; }
       .incomplete { background: #945f00; }
       .never-held { background: #1a7340; }
       </style>
@@ -34,11 +34,12 @@ public final class HtmlReport {
 
   private HtmlReport() {}
 
-  public static String of(Report report) {
+  public static String of(Report report, List<RunError> errors) {
     HtmlPage page = new HtmlPage();
     page.html.append(HEAD);
     page.element("title", "Cutwatch: " + report.run());
     page.element("h1", "Cutwatch: " + report.run());
+    errors.forEach(page::error);
     page.element("p", Layout.summary(report));
     page.contents(report.watches());
     Layout layout = new Layout(page, MAX_ROWS);
@@ -49,6 +50,11 @@ public final class HtmlReport {
   private static final class HtmlPage implements Page {
     private final StringBuilder html = new StringBuilder();
     private int sections;
+
+    void error(RunError error) {
+      html.append("<p><span class=\"verdict error\">error</span> ")
+          .append(escape(error.message()) + "</p>\n");
+    }
 
     void contents(List<WatchReport> watches) {
       html.append("<table>\n<tr><th>watch<th>verdict<th>detections<th>gaps\n");

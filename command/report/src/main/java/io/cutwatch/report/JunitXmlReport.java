@@ -4,15 +4,19 @@ import io.cutwatch.api.Report;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import java.io.StringWriter;
+import java.util.List;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 
-/** A report as JUnit XML: a test for each watch, which fails if detected and errs if incomplete. */
+/**
+ * A report as JUnit XML: a test for each watch, which fails if detected and errs if incomplete.
+ * Each {@link RunError} is one more test that errs.
+ */
 public final class JunitXmlReport {
   private JunitXmlReport() {}
 
-  public static String of(Report report) {
+  public static String of(Report report, List<RunError> errors) {
     StringWriter text = new StringWriter();
     try {
       XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);
@@ -20,13 +24,19 @@ public final class JunitXmlReport {
       xml.writeCharacters("\n");
       xml.writeStartElement("testsuite");
       xml.writeAttribute("name", "cutwatch " + SafeText.of(report.run()));
-      xml.writeAttribute("tests", Integer.toString(report.watches().size()));
-      xml.writeAttribute("failures", count(report, Verdict.DETECTED));
-      xml.writeAttribute("errors", count(report, Verdict.INCOMPLETE));
+      xml.writeAttribute("tests", Integer.toString(report.watches().size() + errors.size()));
+      xml.writeAttribute("failures", Long.toString(count(report, Verdict.DETECTED)));
+      xml.writeAttribute(
+          "errors", Long.toString(count(report, Verdict.INCOMPLETE) + errors.size()));
       xml.writeAttribute("skipped", "0");
       xml.writeCharacters("\n");
       for (WatchReport watch : report.watches()) {
         testCase(watch, xml);
+      }
+      for (RunError error : errors) {
+        startTestCase(error.subject(), xml);
+        problem("error", SafeText.of(error.message()), xml);
+        endTestCase(SafeText.of(error.message()), xml);
       }
       xml.writeEndDocument();
       xml.close();
@@ -36,18 +46,26 @@ public final class JunitXmlReport {
     return text + "\n";
   }
 
-  private static void testCase(WatchReport watch, XMLStreamWriter xml) throws XMLStreamException {
+  private static void startTestCase(String name, XMLStreamWriter xml) throws XMLStreamException {
     xml.writeStartElement("testcase");
     // CI servers follow a test from build to build by this name, so the run's name stays out.
     xml.writeAttribute("classname", "cutwatch");
-    xml.writeAttribute("name", SafeText.of(watch.name()));
+    xml.writeAttribute("name", SafeText.of(name));
+  }
+
+  private static void testCase(WatchReport watch, XMLStreamWriter xml) throws XMLStreamException {
+    startTestCase(watch.name(), xml);
     switch (watch.verdict()) {
       case DETECTED -> problem("failure", Units.count(watch.detectionCount(), "detection"), xml);
       case INCOMPLETE ->
           problem("error", "incomplete: " + Units.count(watch.gaps().size(), "gap"), xml);
       case NEVER_HELD -> xml.writeStartElement("system-out");
     }
-    xml.writeCharacters(TextReport.of(watch));
+    endTestCase(TextReport.of(watch), xml);
+  }
+
+  private static void endTestCase(String text, XMLStreamWriter xml) throws XMLStreamException {
+    xml.writeCharacters(text);
     xml.writeEndElement();
     xml.writeEndElement();
     xml.writeCharacters("\n");
@@ -59,7 +77,7 @@ public final class JunitXmlReport {
     xml.writeAttribute("message", message);
   }
 
-  private static String count(Report report, Verdict verdict) {
-    return Long.toString(report.watches().stream().filter(w -> w.verdict() == verdict).count());
+  private static long count(Report report, Verdict verdict) {
+    return report.watches().stream().filter(w -> w.verdict() == verdict).count();
   }
 }

@@ -39,6 +39,10 @@ public final class TextReport {
     return page.text.toString();
   }
 
+  public static String of(RunError error) {
+    return "ERROR: " + SafeText.of(error.message()) + "\n";
+  }
+
   /** Only the verdicts, for a reader who has seen the detections arrive. */
   public static String verdicts(Report report) {
     Table table = new Table("watch", "verdict", "detections", "gaps");

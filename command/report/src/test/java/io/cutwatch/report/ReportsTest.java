@@ -61,7 +61,9 @@ class ReportsTest {
   @Test
   void usersTextCannotControlATerminalOrAPage() {
     assertThat(TextReport.of(report(HOSTILE))).contains("<b>&]]>\\u001b[2J\\u000a\\u202e\\u0000");
-    assertThat(HtmlReport.of(report(HOSTILE))).contains("&lt;b&gt;&amp;").doesNotContain("<b>");
+    assertThat(HtmlReport.of(report(HOSTILE), List.of(new RunError(HOSTILE, HOSTILE))))
+        .contains("&lt;b&gt;&amp;")
+        .doesNotContain("<b>");
   }
 
   @Test
@@ -69,7 +71,7 @@ class ReportsTest {
     Element suite =
         DocumentBuilderFactory.newInstance()
             .newDocumentBuilder()
-            .parse(new InputSource(new StringReader(JunitXmlReport.of(report(HOSTILE)))))
+            .parse(new InputSource(new StringReader(JunitXmlReport.of(report(HOSTILE), List.of()))))
             .getDocumentElement();
     assertThat(Stream.of("tests", "failures", "errors").map(suite::getAttribute))
         .containsExactly("2", "1", "1");

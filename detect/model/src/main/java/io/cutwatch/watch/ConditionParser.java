@@ -63,6 +63,9 @@ public final class ConditionParser {
       throw cursor.error(
           "OR is not supported: a watch is a conjunction, so write one watch for each alternative");
     }
+    if (cursor.sees('&') || cursor.sees(',') || cursor.sees('∧')) {
+      throw cursor.error("to join terms, write AND");
+    }
     if (!cursor.atEnd()) {
       throw cursor.error(
           withinMicros == null
@@ -77,6 +80,9 @@ public final class ConditionParser {
     boolean negated = takeKeyword("not");
     if (negated && peekKeyword().equals("all")) {
       throw cursor.error("NOT ALL would be an OR; for \"on none of them\" write ALL NOT");
+    }
+    if (cursor.sees('!') || cursor.sees('~') || cursor.sees('¬')) {
+      throw cursor.error("to negate a term, write NOT");
     }
     if (cursor.sees('(')) {
       throw cursor.error("parentheses are not supported: a watch is terms joined by AND");
@@ -164,6 +170,9 @@ public final class ConditionParser {
   private String name(String expected) {
     if (cursor.sees('"')) {
       return cursor.quoted();
+    }
+    if ("'‘’“”„".chars().anyMatch(quote -> cursor.sees((char) quote))) {
+      throw cursor.error("a name goes in straight double quotes");
     }
     String word = cursor.word();
     if (word.isEmpty()) {

@@ -12,7 +12,7 @@ public final class Durations {
   private static final long MAX_MICROS = 1000L * 365 * 24 * 3600 * 1_000_000;
 
   private static final Pattern DURATION =
-      Pattern.compile("([0-9]{1,30}(?:\\.[0-9]{1,30})?)(us|ms|s|m)", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("([0-9]{1,30}(?:\\.[0-9]{1,30})?)(us|ms|s|m|h)", Pattern.CASE_INSENSITIVE);
 
   private Durations() {}
 
@@ -26,7 +26,7 @@ public final class Durations {
     if (!duration.matches()) {
       throw new BadInputException(
           what
-              + " needs a duration such as 50ms, in us, ms, s or m"
+              + " needs a duration such as 50ms, in us, ms, s, m or h"
               + (text.isEmpty() ? "" : ", not " + Names.excerpt(text)));
     }
     long unitMicros =
@@ -34,7 +34,8 @@ public final class Durations {
           case "us" -> 1;
           case "ms" -> 1_000;
           case "s" -> 1_000_000;
-          default -> 60_000_000;
+          case "m" -> 60_000_000;
+          default -> 3_600_000_000L;
         };
     BigDecimal micros = new BigDecimal(duration.group(1)).multiply(BigDecimal.valueOf(unitMicros));
     if (micros.compareTo(BigDecimal.valueOf(MAX_MICROS)) > 0) {

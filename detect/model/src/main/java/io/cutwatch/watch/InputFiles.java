@@ -1,11 +1,13 @@
 package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.StringWriter;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,6 +16,10 @@ import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
 /** Reads the user's text files, and words the errors in them. */
 public final class InputFiles {
+  public static final String STRAY_BYTE = "not valid UTF-8";
+
+  private static final int MAX_MARK_BYTES = 4;
+
   private InputFiles() {}
 
   /** Makes something of a file's text, which it reads to the end. */
@@ -22,7 +28,8 @@ public final class InputFiles {
   }
 
   /**
-   * Reads UTF-8, or what a byte-order mark announces.
+   * Reads UTF-8, or what a byte-order mark announces. The caller refuses a {@link #hasStrayByte
+   * stray byte} in what it uses.
    *
    * @param what the kind of file, for the error message, such as "a watches file"
    */
@@ -34,11 +41,11 @@ public final class InputFiles {
         reader -> {
           StringWriter text = new StringWriter();
           reader.transferTo(text);
-          return text.toString();
+          return text.toString().replace("\uFEFF", "");
         });
   }
 
-  /** As {@link #readText}, for text that is too long to hold. */
+  /** As {@link #readText}, for text that is too long to hold. Byte-order marks are left in. */
   public static <T> T read(Path file, int maxBytes, String what, Parser<T> parser) {
     try (InputStream in = Files.newInputStream(file)) {
       if (Files.size(file) > maxBytes) {
@@ -52,19 +59,20 @@ public final class InputFiles {
 
   public static <T> T read(InputStream in, String file, int maxBytes, String what, Parser<T> parser)
       throws IOException {
-    LineFeeder lines =
-        new LineFeeder(
-            in,
-            bytes -> {
-              if (bytes > maxBytes) {
-                throw tooLarge(file, maxBytes, what);
-              }
-            });
-    try {
-      return parser.parse(new YamlUnicodeReader(lines));
-    } catch (CharacterCodingException e) {
-      throw refusal(file, lines.line(), "not valid UTF-8");
-    }
+    InputStream bytes =
+        new BufferedInputStream(
+            new BoundedInput(in, maxBytes, () -> tooLarge(file, maxBytes, what)));
+    // SnakeYAML's reader knows the marks, but would stop at a stray byte in text that nobody needs.
+    bytes.mark(MAX_MARK_BYTES);
+    var marked = new YamlUnicodeReader(new ByteArrayInputStream(bytes.readNBytes(MAX_MARK_BYTES)));
+    marked.read(new char[0], 0, 0);
+    bytes.reset();
+    return parser.parse(new InputStreamReader(bytes, marked.getEncoding()));
+  }
+
+  /** Whether this part of a file had a byte that its encoding does not allow. */
+  public static boolean hasStrayByte(String text) {
+    return text.indexOf('\uFFFD') >= 0;
   }
 
   private static BadInputException tooLarge(String file, int maxBytes, String what) {

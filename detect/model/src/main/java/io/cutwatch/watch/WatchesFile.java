@@ -37,7 +37,11 @@ public final class WatchesFile {
 
   /** Like {@link #read}, for text in hand. {@code file} names it in errors. */
   public static List<Watch> parse(String yaml, String file) {
-    return YamlEvents.parse(yaml, file, events -> new WatchesFile(file, events).documents());
+    return YamlEvents.parse(
+        yaml,
+        file,
+        "to negate a term, write NOT",
+        events -> new WatchesFile(file, events).documents());
   }
 
   private List<Watch> documents() {

@@ -6,6 +6,8 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.events.AliasEvent;
@@ -23,22 +25,51 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 public final class YamlEvents {
   public static final int MAX_BYTES = 16 << 20;
 
+  private static final String STRING_TAG = "tag:yaml.org,2002:str";
+  private static final Pattern LEADING_TAG = Pattern.compile("^[^:]*:\\s+!(?!!str\\s)");
+  private static final Pattern FALSE_SPACE =
+      Pattern.compile("(?m)^(?: *+|[^:#\\r\\n]*+:)[\\p{Zs}&&[^ ]]");
+
   private final String file;
+  private final String tagAdvice;
   private final Iterator<Event> events;
   private final Map<String, String> anchored = new HashMap<>();
 
-  private YamlEvents(String yaml, String file) {
+  private YamlEvents(String yaml, String file, String tagAdvice) {
     this.file = file;
+    this.tagAdvice = tagAdvice;
     LoadSettings settings = LoadSettings.builder().setCodePointLimit(MAX_BYTES).build();
     events = new Parse(settings).parseString(yaml).iterator();
   }
 
-  /** Runs a reader over the events, and puts the file and line on any error of syntax. */
-  public static <T> T parse(String yaml, String file, Function<YamlEvents, T> reader) {
+  /**
+   * Runs a reader over the events, and puts the file and line on any error of syntax.
+   *
+   * @param tagAdvice what to write in place of a leading {@code !}
+   */
+  public static <T> T parse(
+      String yaml, String file, String tagAdvice, Function<YamlEvents, T> reader) {
     try {
-      return reader.apply(new YamlEvents(yaml, file));
+      return read(yaml, file, tagAdvice, reader);
+    } catch (BadInputException e) {
+      Matcher space = FALSE_SPACE.matcher(yaml);
+      if (!space.find()) {
+        throw e;
+      }
+      throw new BadInputException(
+          e.getMessage()
+              + "; line "
+              + yaml.substring(0, space.end()).lines().count()
+              + " has a no-break or other special space where YAML needs a plain one");
+    }
+  }
+
+  private static <T> T read(
+      String yaml, String file, String tagAdvice, Function<YamlEvents, T> reader) {
+    try {
+      return reader.apply(new YamlEvents(yaml, file, tagAdvice));
     } catch (MarkedYamlEngineException e) {
-      throw notYaml(file, yaml, e);
+      throw notYaml(file, yaml, tagAdvice, e);
     } catch (ReaderException e) {
       String before = yaml.substring(0, Math.max(0, yaml.indexOf(e.getCodePoint())));
       throw InputFiles.refusal(
@@ -61,6 +92,12 @@ public final class YamlEvents {
   /** The text of a scalar or of an alias for one. Anything else is refused at this line. */
   public String text(Event event, int line, String otherwise) {
     if (event instanceof ScalarEvent scalar) {
+      if (!scalar.getTag().orElse(STRING_TAG).equals(STRING_TAG)) {
+        throw tagged(file, line(scalar), tagAdvice);
+      }
+      if (InputFiles.hasStrayByte(scalar.getValue())) {
+        throw InputFiles.refusal(file, line(scalar), InputFiles.STRAY_BYTE);
+      }
       scalar.getAnchor().ifPresent(anchor -> anchored.put(anchor.getValue(), scalar.getValue()));
       return scalar.getValue();
     }
@@ -82,11 +119,20 @@ public final class YamlEvents {
     return mark.map(at -> at.getLine() + 1).orElse(1);
   }
 
-  private static BadInputException notYaml(String file, String yaml, MarkedYamlEngineException e) {
+  private static BadInputException tagged(String file, int line, String advice) {
+    return InputFiles.refusal(
+        file, line, "YAML takes a leading ! as a tag, and would drop it; " + advice);
+  }
+
+  private static BadInputException notYaml(
+      String file, String yaml, String tagAdvice, MarkedYamlEngineException e) {
     // An unclosed quote or a missing colon is noticed late; the context marks where it began.
     boolean noticedLate = e.getContext() != null && e.getContext().startsWith("while scanning a");
     int line = line(noticedLate ? e.getContextMark().or(e::getProblemMark) : e.getProblemMark());
     String source = yaml.lines().skip(line - 1L).findFirst().orElse("");
+    if (LEADING_TAG.matcher(source).find()) {
+      return tagged(file, line, tagAdvice);
+    }
     String hint =
         source.contains("\"") ? " (put a value that has double quotes in single quotes)" : "";
     return InputFiles.refusal(file, line, "not valid YAML: " + e.getProblem() + hint);

@@ -84,7 +84,7 @@ class ConditionParserTest {
           a@p AND NOT b[$k]@p => $k must occur
           a@p WITHIN 50 => needs a duration
           a@p WITHIN -1s => needs a duration
-          a@p WITHIN 1h => needs a duration
+          a@p WITHIN 1d => needs a duration
           a@p WITHIN 99999999999999m => limit
           a@p WITHIN 1s AND b@q => must come last
           WITHIN 1s => expected a term

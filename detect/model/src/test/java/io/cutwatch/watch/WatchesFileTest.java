@@ -60,6 +60,15 @@ class WatchesFileTest {
           a: x@p|b: x@p|a: y@p => w:3: => twice, first on line 1
           é: x@p|e\u0301: x@p => w:2: => twice
           a: x@p||b: x@p OR y@q => w:3: => OR is not supported
+          a: x@p|b: ! x@p AND y@q => w:2: => write NOT
+          a: x@p|b: !x@p AND y@q => w:2: => write NOT
+          a: x@p|b: !x[$k]@p => w:2: => write NOT
+          a: x@p|b: !"x y"@p => w:2: => write NOT
+          a: x@p|b:|  ! x@p => w:3: => write NOT
+          a: x@p AND !y@q => w:1: => write NOT
+          a: x@p && y@q => w:1: => write AND
+          a: x@“p q” => w:1: => straight double quotes
+          a: x@p|b:\u00A0x@p => w:2: => line 2 has a no-break
           a: x@p|b: => w:2: => is empty
           a: x@p|b: true => w:2: => expected @
           a: x@p|b: [x@p] => w:2: => must be text
@@ -78,6 +87,17 @@ class WatchesFileTest {
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(place)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void aStrayByteInACommentDoesNoHarm() throws IOException {
+    assertThat(read("# café\na: x@p".getBytes(ISO_8859_1))).hasSize(1);
+  }
+
+  @Test
+  void takesHours() {
+    assertThat(WatchesFile.parse("a: x@p WITHIN 1.5h", "w").get(0).condition().withinMicros())
+        .isEqualTo(5_400_000_000L);
   }
 
   @Test

@@ -74,8 +74,9 @@ public final class LogOptions {
             + Units.number(log.trace().roster().size()));
     log.gaps().stream().limit(MAX_GAPS_TOLD).forEach(Terminal::tell);
     if (log.gaps().size() > MAX_GAPS_TOLD) {
-      Terminal.tell("in all, " + Units.number(log.gaps().size()) + " stretches are missing");
+      Terminal.tell("in all, " + Units.number(log.gaps().size()) + " places show missing events");
     }
+    log.unmatched().forEach(Terminal::tell);
     return log.trace();
   }
 }

@@ -2,11 +2,8 @@ package io.cutwatch.cli.options;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.StoredHistory;
-import io.cutwatch.model.BadInputException;
-import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.cutwatch.watch.RosterFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +22,7 @@ public final class RosterOptions {
   @Option(
       names = "--roster-file",
       paramLabel = "FILE",
-      description = "The same, from a file with a name on each line.")
+      description = "The same, from a file with a name on each line, and # comments.")
   @Nullable Path file;
 
   /** Null if neither option was given. */
@@ -33,14 +30,12 @@ public final class RosterOptions {
     if (file == null && names.isEmpty()) {
       return null;
     }
-    List<String> all = new ArrayList<>(names);
+    List<String> all = new ArrayList<>();
+    names.forEach(name -> all.add(Names.normalize(name.strip(), "a process name on the roster")));
     if (file != null) {
-      all.addAll(linesOf(file));
+      all.addAll(RosterFile.read(file));
     }
-    return all.stream()
-        .map(name -> Names.normalize(name.strip(), "a process name on the roster"))
-        .distinct()
-        .toList();
+    return all.stream().distinct().toList();
   }
 
   /** The processes that have a history, which is all of them once every host has listed its own. */
@@ -50,17 +45,5 @@ public final class RosterOptions {
         .distinct()
         .sorted()
         .toList();
-  }
-
-  private static List<String> linesOf(Path file) {
-    try {
-      String text = Files.readString(file).replaceFirst("^\uFEFF", "");
-      if (text.isBlank()) {
-        throw new BadInputException(file + ": the roster is empty");
-      }
-      return text.lines().filter(line -> !line.isBlank()).toList();
-    } catch (IOException e) {
-      throw InputFiles.unreadable(file, e);
-    }
   }
 }

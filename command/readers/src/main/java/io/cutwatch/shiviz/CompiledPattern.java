@@ -1,0 +1,114 @@
+package io.cutwatch.shiviz;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.InputFiles;
+import io.cutwatch.watch.Names;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.mozilla.javascript.EcmaError;
+
+/** One pattern of a flags file, which remembers whether any event has matched it. */
+final class CompiledPattern {
+  private static final String OWN_HOST = "${host}";
+
+  private final RegexEngine engine;
+  private final FlagRule.Pattern pattern;
+  private final Regex regex;
+  private final Map<String, Regex> withHosts = new HashMap<>();
+  private final PatternSlips.@Nullable Correction correction;
+  private final boolean isAscii;
+  private boolean matched;
+
+  /** Why it failed to match an event that it was plainly meant for. */
+  private @Nullable String slip;
+
+  CompiledPattern(RegexEngine engine, FlagRule.Pattern pattern) {
+    this.engine = engine;
+    this.pattern = pattern;
+    regex = new Regex(engine, pattern.source(), pattern.origin());
+    correction = validCorrection(engine, pattern);
+    isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
+  }
+
+  private static PatternSlips.@Nullable Correction validCorrection(
+      RegexEngine engine, FlagRule.Pattern pattern) {
+    PatternSlips.Correction correction = PatternSlips.correct(pattern.source());
+    try {
+      if (correction != null) {
+        engine.compile(correction.source(), "");
+      }
+      return correction;
+    } catch (EcmaError e) {
+      return null; // Then it is not what the user meant.
+    }
+  }
+
+  List<String> groups() {
+    return regex.groups();
+  }
+
+  /** The first match in an event. */
+  Regex.@Nullable Match find(Regex.Match event, String host) {
+    String text = event.group(pattern.group());
+    Regex.Match match = findFrom(0, event, host);
+    matched |= match != null;
+    if (match == null && !isAscii && InputFiles.hasStrayByte(text)) {
+      throw new BadInputException(
+          InputFiles.STRAY_BYTE + ", so the pattern at " + pattern.origin() + " cannot be tested");
+    }
+    if (!matched
+        && correction != null
+        && slip == null
+        && withHost(correction.source(), host).find(text, 0) != null) {
+      slip =
+          correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
+    }
+    return match;
+  }
+
+  Regex.@Nullable Match findFrom(int index, Regex.Match event, String host) {
+    Regex own = pattern.source().contains(OWN_HOST) ? withHost(pattern.source(), host) : regex;
+    return own.find(event.group(pattern.group()), index);
+  }
+
+  boolean hasMatched() {
+    return matched;
+  }
+
+  /** Refuses a pattern that only a slip has kept from matching. */
+  void refuseSlip() {
+    if (!matched && slip != null) {
+      throw new BadInputException(matchesNothing() + ", because " + slip);
+    }
+  }
+
+  /** Tries it on an event's text together with the rest of the line, which the expression left. */
+  void tryOnWholeText(String text, Event event, String host) {
+    if (!matched
+        && slip == null
+        && pattern.group().equals("event")
+        && withHost(pattern.source(), host).find(text, 0) != null) {
+      slip =
+          "the expression's group `event` takes only the start of "
+              + Names.excerpt(text)
+              + " ("
+              + event.place()
+              + "); end the expression with (?<event>.*)";
+    }
+  }
+
+  String matchesNothing() {
+    return pattern.origin()
+        + ": the pattern "
+        + Names.excerpt(pattern.source())
+        + " matches no event of a watched host";
+  }
+
+  private Regex withHost(String source, String host) {
+    return withHosts.computeIfAbsent(
+        source.replace(OWN_HOST, "(?:" + Regex.quote(host) + ")"),
+        filled -> new Regex(engine, filled, pattern.origin()));
+  }
+}

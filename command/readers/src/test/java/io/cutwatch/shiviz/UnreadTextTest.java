@@ -1,0 +1,201 @@
+package io.cutwatch.shiviz;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.probe.StampKind;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing that was visibly not read ends never-held, and other text does not stop that verdict. */
+class UnreadTextTest {
+  private static final String FLAGS = "f: {raise: 'took (?<key>\\S+)', lower: 'left (?<key>\\S+)'}";
+  private static final String TWO = "f[$k]@$a AND f[$k]@$b";
+  private static final String ONE_LINE = "(?<clock>{.+}) INFO (?<host>\\w+) (?<event>.+)||";
+  private static final String TEXT_FIRST = "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})||";
+  private static final String A_HOLDS = "a {'a':1}|took door|b {'b':1}|up|";
+
+  private static String log(String lines) {
+    return lines.replace('|', '\n').replace('\'', '"');
+  }
+
+  private static Checked check(String lines) {
+    return Checked.of(log(lines), LogFormat.DEFAULT, FLAGS, TWO);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        ONE_LINE + "{'a':1} INFO a took door|{'n-b':1} INFO n-b took door|; log:4: this line has",
+        ONE_LINE + "{'n-b':1} INFO n-b took door|{'a':1} INFO a took door|; log:3: this line has",
+        ONE_LINE + "{'a':1} INFO a up|{'a':2} WARN took door|; log:4: this line has",
+        ONE_LINE + "{'a':1} INFO a up|{'a':1} WARN a took door|; log:4: this line has",
+        ONE_LINE + "{'a':1} INFO a up|{'a':2} WARN a x|{'a':3} INFO a x|; log:4: this line has",
+        ONE_LINE + "{'a':1} INFO a up|host=c|clock={\\'c\\' : 1}|; log:5: this line has",
+        A_HOLDS + "b\t{'b':2}|took door|; log:5: this line has",
+        A_HOLDS + "b {'b':2} took door|; log:5: this line has",
+        A_HOLDS + "b {'b':2}|b {'b':3}|took door|; log:6: this line has",
+        A_HOLDS + "b {'a':1, 'b|a {'a':2}|x|; log:5: this line is cut off",
+        A_HOLDS + "c {'c|; log:5: this line is cut off",
+        A_HOLDS + "b {|; log:5: this line is cut off",
+        A_HOLDS + "b {'b':2}|; log:5: the log is cut off after this clock",
+        A_HOLDS + "b {'b':2}|took do; log:5: the file seems cut off",
+        A_HOLDS + "b; log:5: the file seems cut off",
+        TEXT_FIRST + "up|b {'b':1}|took door|a {'a':1}|took door|; log:7: the log is cut off"
+      })
+  void anEventThatWasNotReadIsAGap(String text, String sentence) {
+    Checked checked = check(text);
+    assertThat(checked.verdict()).isEqualTo("incomplete");
+    assertThat(checked.log.gaps().get(0)).startsWith(sentence);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        A_HOLDS + "b {'b':2}|bye",
+        A_HOLDS + "b {'b':2}||",
+        A_HOLDS + "a={'a':0, 'b':0}|",
+        A_HOLDS + "sizes={'rows':3}|sizes={'rows':4}|config {|  'rows': 1|}|",
+        A_HOLDS + "b {'b':2}|put x {'x':9}|",
+        A_HOLDS + "b {'b':2}|got a message|with vc={'a':1}|",
+        A_HOLDS + "\uFEFFb {'b':2}|x|done|",
+        TEXT_FIRST + "up|b {'b':1}  |took door|a {'a':1}|done|"
+      })
+  void otherTextIsNoGap(String text) {
+    assertThat(check(text).verdict()).isEqualTo("never-held");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        A_HOLDS + "b {'a':1, 'b':2}|took door|",
+        TEXT_FIRST + "took door|a {'a':1}|up|b {'b':1}|took door|b {'b':2}|",
+        ONE_LINE + "{'a':1} INFO a took door|{'b':1} INFO b up|{'b':2} INFO b took door|"
+      })
+  void aLogCutInsideALineOfItsLastEventNeverEndsNeverHeld(String lines) {
+    String whole = log(lines);
+    assertThat(check(whole).verdict()).isEqualTo("detected");
+    int lastEvent = whole.lastIndexOf('\n', whole.length() - 2) + 1;
+    if (!lines.startsWith(ONE_LINE)) {
+      lastEvent = whole.lastIndexOf('\n', lastEvent - 2) + 1;
+    }
+    for (int end = lastEvent + 1; end < whole.length() - 1; end++) {
+      assertThat(check(whole.substring(0, end)).verdict())
+          .as("cut at %d", end)
+          .isEqualTo("incomplete");
+    }
+  }
+
+  @Test
+  void anUnreadLineIsFoundFarFromAnyEvent() {
+    String noise = ("x".repeat(99) + "\n").repeat(LogText.BLOCK_CHARS / 40);
+    String text = ONE_LINE + "{'a':1} INFO a up|" + noise + "{'a':2} WARN a x|" + noise + noise;
+    assertThat(check(text + "{'b':1} INFO b up|").log.gaps())
+        .singleElement()
+        .asString()
+        .startsWith("log:" + (4 + noise.lines().count()) + ": this line has a clock");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?<host>\\w+) (?<clock>{.*}) (?<event>.*?)||a {'a':1} took door|b {'b':1} took door|",
+        LogFormat.GOVECTOR + "|a {'a':1}|took door|b {'b':1}|took door|",
+        LogFormat.GOVECTOR + "||17 a {'a':1}|took door|not b {'x':1}|18 b {'b':1}|took door|",
+        A_HOLDS + "b {'b':2}|took door|b {'b"
+      })
+  void findsTheOverlap(String text) {
+    assertThat(check(text).verdict()).isEqualTo("detected");
+  }
+
+  @Test
+  void readsGoVectorsTimes() {
+    String text =
+        log("1000000 1 {'1':1}|took x|2000000 1 {'1':2}|left x|4000000 b {'b':1}|took x|");
+    LogFormat timed = new LogFormat(null, null, null, "ns");
+    assertThat(Checked.of(text, timed, FLAGS, TWO + " WITHIN 2ms").verdict()).isEqualTo("detected");
+    assertThat(Checked.of(text, timed, FLAGS, TWO + " WITHIN 1ms").verdict())
+        .isEqualTo("never-held");
+    assertThatThrownBy(() -> Checked.of(log(A_HOLDS), timed, FLAGS, TWO))
+        .hasMessageContainingAll("log:1:", "(?<timestamp>");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "``; log:1: the file is empty,",
+        ONE_LINE + "; log:1: the file is empty but for its header",
+        ONE_LINE + "|> {'a':1} INFO a up|; log:4: no event matches the expression on line 1",
+        "a {'a; log:1: no event matches, as the file is cut off",
+        "a\0 \0{\0; log:1: the file is not text",
+        "a {'a':1}|x|a {'a':1}|y|; two processes have the same name",
+        "(?<host>\\w+) (?<clock>{.*}) (?<event>.*)|--|a {'a':1} x|--|n-b {'n-b':1} x|; it has 2"
+      })
+  void aRefusalNamesItsCause(String text, String cause) {
+    assertThatThrownBy(() -> check(text))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "raise: \"\\btook\"; backspace",
+        "raise: /took/g; slashes",
+        "raise: ‘took’; quotes",
+        "raise: took\u00A0door; space",
+        "raise: to\u200Bok; invisible",
+        "raise: 'took\\\\sdoor'; doubled",
+        "raise: ! took; leading !",
+        "{raise: took, lower: /up/}; slashes"
+      })
+  void refusesAMistypedPattern(String rule, String cause) {
+    assertThatThrownBy(() -> Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f:\n  " + rule, "f@$p"))
+        .hasMessageStartingWith("flags:2: ")
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesAnExpressionThatStopsBeforeWhatAPatternNeeds() {
+    LogFormat lazy = new LogFormat("(?<host>\\w+) (?<clock>{.*}) (?<event>.*?)", null, null, null);
+    assertThatThrownBy(() -> Checked.of(log("a {'a':1} took door|"), lazy, FLAGS, TWO))
+        .hasMessageContaining("takes only the start of \"took door\" (log:1)");
+  }
+
+  @Test
+  void aPatternForWhatNeverOccurredIsNamedAndNeverHolds() {
+    Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f: {raise: /api/}", "f@$p");
+    assertThat(checked.verdict()).isEqualTo("never-held");
+    assertThat(checked.log.unmatched()).singleElement().asString().startsWith("flags:1: ");
+  }
+
+  @Test
+  void aStrayByteIsRefusedOnlyWhereItMatters() throws IOException {
+    assertThat(inLatin1("café|" + A_HOLDS + "b {'b':2}|took door é|", FLAGS).verdict())
+        .isEqualTo("detected");
+    assertThatThrownBy(() -> inLatin1("a {'a':1}|took é|", FLAGS))
+        .hasMessage("log:1: a key is not valid UTF-8");
+    assertThatThrownBy(() -> inLatin1("é {'é':1}|up|", FLAGS))
+        .hasMessage("log:1: a host's name is not valid UTF-8");
+    assertThatThrownBy(() -> inLatin1("a {'a':1}|é 1|", "f: {raise: é (?<key>.)}"))
+        .hasMessageStartingWith("log:1: not valid UTF-8");
+  }
+
+  private static Checked inLatin1(String lines, String flags) throws IOException {
+    LogText text = LogText.read(new ByteArrayInputStream(log(lines).getBytes(ISO_8859_1)), "log");
+    return new Checked(List.of(text), LogFormat.DEFAULT, flags, TWO, StampKind.DIRECT);
+  }
+}
