@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,14 +28,14 @@ final class Recorder {
   record Entry(String kind, String node, long askedMicros, long answeredMicros, JsonNode body) {}
 
   private final Http http;
-  private final Writer file;
+  private final RecordFile file;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<String> refusals = new ArrayList<>();
   private volatile boolean stopped;
 
   Recorder(Http http, Path record) throws IOException {
     this.http = http;
-    file = Files.newBufferedWriter(record);
+    file = new RecordFile(record);
   }
 
   void follow(Server node) {
@@ -53,16 +51,12 @@ final class Recorder {
     }
   }
 
-  /** Every stream shares the lock, so little happens under it: a flood must not make them lag. */
-  private synchronized void append(String kind, String node, long askedMicros, String json)
-      throws IOException {
+  /** The lock keeps the entries in the order of their times. */
+  private synchronized void append(String kind, String node, long askedMicros, String json) {
     if (!stopped) {
-      file.write("{\"kind\":\"" + kind + "\",\"node\":\"" + node + "\",\"askedMicros\":");
-      file.write(askedMicros + ",\"answeredMicros\":" + Time.micros() + ",\"body\":");
-      file.append(json).append("}\n");
-      if (kind.equals("act")) {
-        file.flush();
-      }
+      String source = "{\"kind\":\"" + kind + "\",\"node\":\"" + node + "\",\"askedMicros\":";
+      String times = askedMicros + ",\"answeredMicros\":" + Time.micros();
+      file.add(source + times + ",\"body\":" + json + "}\n");
     }
   }
 
