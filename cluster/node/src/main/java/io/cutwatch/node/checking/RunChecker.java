@@ -28,6 +28,9 @@ public final class RunChecker extends Worker {
       new AtomicReference<>();
   private volatile List<WatchProgress> lastProgress = List.of();
 
+  /** That takes seconds, and no report should wait for it. */
+  private volatile boolean borrowing;
+
   RunChecker(Job job, Setting setting) {
     super(job, setting);
     lender = new Lender(workspace);
@@ -54,7 +57,7 @@ public final class RunChecker extends Worker {
 
   /** The checker's account of its watches, or its last one if it gives none in time. */
   CompletableFuture<List<WatchProgress>> progress(Duration patience) {
-    if (!isRunning()) {
+    if (!isRunning() || borrowing) {
       return CompletableFuture.completedFuture(lastProgress);
     }
     CompletableFuture<List<WatchProgress>> answer =
@@ -86,7 +89,12 @@ public final class RunChecker extends Worker {
             .findRun(job.run())
             .filter(Placement::needsChecking)
             .isPresent()) {
-      setting.borrow().accept(job, workspace);
+      borrowing = true;
+      try {
+        setting.borrow().accept(job, workspace);
+      } finally {
+        borrowing = false;
+      }
     }
     do {
       var feed = new Feed(job.run(), chooseBase(), setting.histories(), inbox);
