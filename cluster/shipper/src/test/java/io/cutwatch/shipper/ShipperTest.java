@@ -20,6 +20,8 @@ import io.cutwatch.wire.Placement;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -126,10 +128,19 @@ class ShipperTest {
             cluster.store(0).histories(RUN, (run, history, length, micros) -> alive[0] = micros);
             return alive[0] > since;
           });
+      assertThat(lastSeenInSpool()).isGreaterThanOrEqualTo(alive[0]);
       assertThat(shipper.retire(Duration.ofMillis(300))).isFalse();
 
       probe.close();
       assertThat(shipper.retire(PATIENCE)).isTrue();
+    }
+  }
+
+  /** The field that docs/formats.md gives, of the one main file. */
+  private long lastSeenInSpool() throws IOException {
+    try (Stream<Path> files = Files.walk(spool())) {
+      Path main = files.filter(file -> file.toString().endsWith(".spool")).findAny().orElseThrow();
+      return ByteBuffer.wrap(Files.readAllBytes(main)).order(ByteOrder.LITTLE_ENDIAN).getLong(200);
     }
   }
 

@@ -145,7 +145,7 @@ class DeathsTest {
 
     /** A trim drops receives, so it may turn a match that only they proved into a gap. */
     void runTrimmed(long seed) {
-      var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detected);
+      var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detectedTrimmed);
       List<RunFacts> facts = Runs.facts(recording);
       host.tell(facts.get(0));
       Judge.watches(scenario).forEach(host::addWatch);
@@ -156,6 +156,15 @@ class DeathsTest {
           assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
           assertThat(dependsOnADeath(watch)).as("whether %s needs a gap", watch.name()).isFalse();
         }
+      }
+    }
+
+    private void detectedTrimmed(Detection detection) {
+      if (detection.afterGaps().isEmpty()) {
+        detected(detection);
+      } else {
+        Match earliest = certain.get(detection.watch()).matchOf(detection.bindings());
+        found.put(List.of(detection.watch(), earliest.instance()), detection);
       }
     }
 
