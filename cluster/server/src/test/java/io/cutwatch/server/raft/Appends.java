@@ -19,6 +19,8 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** What a leader sends to one follower, for tests that play the leader. */
 record Appends(UUID group, long term, Seat from, Seat to) {
+  private static final ClientId CLIENT = ClientId.randomId();
+
   /** The first entry of a log, which names the voters. */
   Frame opening(List<Seat> voters) {
     var configuration = RaftConfigurationProto.newBuilder();
@@ -40,7 +42,8 @@ record Appends(UUID group, long term, Seat from, Seat to) {
       var data =
           StateMachineLogEntryProto.newBuilder()
               .setLogData(content)
-              .setClientId(ClientId.emptyClientId().toByteString());
+              .setClientId(CLIENT.toByteString())
+              .setCallId(index);
       request.addEntries(entry(index).setStateMachineLogEntry(data));
     }
     return frame(request);
