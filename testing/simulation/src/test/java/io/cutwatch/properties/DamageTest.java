@@ -123,6 +123,9 @@ class DamageTest {
       List<RunFacts> facts = Runs.facts(recording);
       int early = seed % 4 < 2 ? facts.size() : 1;
       host.play(Judge.watches(scenario), facts.subList(0, early));
+      // Long enough for the checker to stop expecting the missing records.
+      host.settle();
+      host.settle();
       requireUntouchedMatches();
       facts.subList(early, facts.size()).forEach(host::tell);
       host.settle();
