@@ -151,6 +151,33 @@ With the product still at `5cb7a8c`, the same seed, order and jobs, and a GC log
   which a checker takes every 20 to 40 s, but that is a guess. So is any reason for the slower flood, whose speed the audit does not judge.
 - The heap first outgrew 8 GiB over five minutes after `flood` was judged, and reached 10.8 GiB. A recorder can still wait for memory then, which can only add to a delay.
 
+## Why `flood` failed
+
+At `9559565` it failed a third time, with the heap touched, on a machine that had just booted and had a load average of about 6: p50 297 ms, p99 1,184 ms.
+Setting each stream's position beside the ledger's, second by second, showed a plain queue. The ledger committed 30,000 to 49,000 detections a second.
+The streams kept up for four seconds, then fell to about 37,000 and up to 58,000 behind. A stream is in order, so the other watches waited behind that backlog.
+No node's collection took over 74 ms. So `flood` fails when the ledger is fast, and an idle machine is the harder test.
+
+The recorder's three streams wrote every event to one file under one lock, about 80 MB a second. The page cache grows into fresh memory just as the heap did.
+
+| trial | recycled memory | fresh memory, with the recycled pages held by another process |
+| --- | --- | --- |
+| writing a file in pieces of 8 KiB | 1,250 MiB/s | 250 MiB/s, all of it CPU time |
+| the lock's time for one event on three streams, in `flood` | 5 to 7 µs | mostly 14 to 22 µs |
+| the most that the lock lets through, by that | 140,000 to 200,000 a second | 45,000 to 70,000, before parsing (6 µs) and handing it over |
+
+A node's stream thread took under a fifth of a core at about 25,000 a second, and what waited in the sockets was on the reader's side. So the recorder was most likely the slow part.
+That is inferred: in the trials the machine was busy, the ledger stayed under 29,000 a second, and the old recorder passed twice (p99 117 and 121 ms).
+A further run failed (p99 1,911 ms) only in the two seconds in which a profiler was being attached to the nodes, and says nothing.
+
+`RecordFile` now writes on its own thread. Limits, workload and judge are the same, and an event is still timed once it has been read and parsed.
+A trial of it in fresh memory passed (p99 175 ms). Then ten runs in a row passed: seeds 20270106 to 20270110, each with both kinds of stamp, with a p99 of 133 to 333 ms
+and a longest delay of 815 ms. They overlapped, at load averages of 28 to 99, which slows the flood. **Ten runs on an idle machine have not been made.**
+
+**The slow reports were the product's.** They always came 17 s into the flood: a racer counts as behind after 2 s, and a third node steps in 15 s later.
+Its checker first borrows a checkpoint, and gave no account of its progress meanwhile, for which every report waited 500 ms. It now answers at once, which `RunCheckerTest` holds.
+The guess that checkpoints caused them was wrong.
+
 ## Wrong guesses
 
 - Four scenarios at a time on eight cores gave a load average of about 70 and a p50 delay of about 200 ms, against 21 ms
