@@ -102,3 +102,58 @@ neighbouring hosts instead, and a worker is sent only the addresses that it dial
 The paused process is a replica. A paused coordinator would soon hold the lock of every hot account, and leave plants
 half made, so the service itself would stop testing anything. Senders shed by connection, since one limit for all of a
 sender's peers would let a single paused peer stop the rest.
+
+## Messages in memory
+
+On sockets, 15M messages a second need over 100 cores, nearly all for the kernel and for waking 10,000 threads. The in-memory
+transport keeps what shapes a history (ticks, routes, the lingering of bulk) and drops the rest. As a check, the standard load
+writes 2.87 bytes of history a message in memory, and 2.77 on sockets. All figures from here on are single runs on a shared
+machine of 32 cores, at a load of 35 to 170, so they show what the generator does and only roughly what the debugger does.
+
+| attempt, at 10,030 processes and 15M a second, with no probe | what happened |
+| --- | --- |
+| a young generation of 256 MiB, and a heap that grows | 3.7M and 8.2M a second in the first two spans of 3 s, with 14 full collections. The backlog enlarged the inboxes, which grew the heap further |
+| a heap sized by the number of processes, and touched in advance | 14.8M from the first span, no full collection, 6 to 8 cores |
+
+With probes and three agents on that machine, it offered 15M on 10 cores. Scale 1 takes 0.64.
+
+A queue for each pair of processes, as on sockets, was not built: in `cells` any of 100M pairs may talk. Each process has one
+timing wheel instead, and a pair's delay is a hash of the pair, so its messages of one class stay in order.
+
+## Shapes that the checker was not tuned to
+
+They are one service with parameters, not six, so that a shape differs from the others only in what it names. A manager grants
+at a fixed rate and takes the next free key when the drawn one is busy. Letting grants wait for a hot key, as the standard load
+does, would turn most of them into re-locks by the same holder once a hand-off takes 100 ms, and those need no search.
+
+At first a plant waited until the manager drew one of the keys on which holders count intervals. `quorums` draws few keys, since
+a grant to readers is many changes, and made 217 plants of 300. Now a due plant moves on to such a key.
+
+`7494040` on each, in memory at scale 1, with seed 1 and a window of 10 s. Two or three of these ran at once.
+
+| shape | the service's cores | history, bytes a message | delay p50, p99 | found only after the service stopped |
+| --- | --- | --- | --- | --- |
+| `queued`, with `--lag 5` | 1.1 | 8.4 | 109 s, 115 s | 1,200 of 1,200 |
+| `brokered` | 0.7 | 3.1 | 22 s, 30 s | 2 of 1,198 |
+| `quorums` | 1.0 | 1.2 | 0.9 s, 6.3 s | none |
+| `churning` | 1.4 | 3.4 | 0.13 s, 1.1 s | none |
+| `buggy` | 1.2 | 3.3 | 2.0 s, 2.6 s | none |
+
+None had a false alarm or a wrong verdict.
+
+## The rise, in phases
+
+A pair of runs subtracts two totals of 14 cores, from different JVMs and different minutes, and gave anything from -0.43 to 1.18.
+Phases of 250 ms in the same JVMs share the compiled code, the placement of memory and the machine's other work.
+
+| standard load, scale 1 | pairs of phases | rise, cores | standard error |
+| --- | --- | --- | --- |
+| in memory | 40 | 0.166 | 0.007 |
+| on sockets, at a load of up to 166 | 60 | 0.63 | 0.12 |
+
+- A phase without the library hides causes, so the phases get a run of their own, with no watches. Its spools are still shipped.
+- The first 50 ms of a phase are left out, since the other phase's messages are still arriving.
+- In memory, a message is stamped if its *receiver* will be in a phase with the library. By the sender's phase, a lag of seconds
+  would spread the cost of accepting evenly over both kinds, and hide it.
+- The OS gives a process's CPU time in steps of 10 ms, and a worker on sockets uses 5 ms in a phase. So the meter adds up threads' clocks.
+- The estimate is the mean, since a median would drop costs that come in bursts, such as opening a probe.

@@ -18,11 +18,21 @@ final class Jvm {
     return command(Worker.class, workerClassPath(), lean(heapMebibytes), arguments);
   }
 
-  /** For a host's whole share in memory: one JVM, which can afford the optimising compiler. */
-  static ProcessBuilder memoryWorker(List<String> arguments) {
+  /**
+   * For a host's whole share in memory: one JVM, which can afford the optimising compiler. Its heap
+   * is touched in advance, since growing it stalled a large service for its first ten seconds.
+   */
+  static ProcessBuilder memoryWorker(int processes, List<String> arguments) {
+    int youngMebibytes = 64 + processes / 5;
+    int oldMebibytes = 128 + processes * 3 / 5;
     List<String> flags =
         List.of(
-            "-XX:MaxRAMPercentage=50", "-Xmn256m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4");
+            "-XX:MaxRAMPercentage=50",
+            "-Xms" + (youngMebibytes + oldMebibytes) + "m",
+            "-Xmn" + youngMebibytes + "m",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseParallelGC",
+            "-XX:ParallelGCThreads=4");
     return command(Worker.class, workerClassPath(), flags, arguments);
   }
 

@@ -107,7 +107,7 @@ final class LocalHost implements Host {
     List<String> arguments = share.workload().toArguments();
     ProcessBuilder command =
         share.workload().transport() == Transport.MEMORY
-            ? Jvm.memoryWorker(arguments)
+            ? Jvm.memoryWorker(Math.min(share.perJvm(), share.processes().size()), arguments)
             : Jvm.worker(heap, arguments);
     Map<String, String> environment = command.environment();
     environment.keySet().removeIf(name -> name.startsWith("CUTWATCH_"));
