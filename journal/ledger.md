@@ -35,7 +35,9 @@ on an old address would answer the lost member's appends, and be counted twice.
   keeps the files. That command must make a symbolic link anew, so the identity also records the birth times of a link and
   of the file. A new change time is excused only if those are as before, and the link's change time or the file's mode is new.
   Java gives the modification time where it cannot read a birth time, so the link's is set to 1970 to show that.
-  Still missed: a tool that writes into the files, keeps their times and skips links, followed by a `chown`.
+  The first version kept the link across starts and set its time at each, which looked like a `chown`: an older copy that was written into the files
+  then voted with no `chown` at all. Each start now makes the link anew. Still missed: a copy taken since the last start, by a tool that writes into the files,
+  keeps their times and skips links, followed by a `chown`. It leaves the very metadata that an intact disk has, as does a restored snapshot of the device.
 - What remains is that case with a rollback below the file system. `docs/ledger.md` states it.
 - Founding needs every founder, since a majority of empty disks is exactly the trial above.
 - `RaftAnswers` refuses Raft messages for another identity.

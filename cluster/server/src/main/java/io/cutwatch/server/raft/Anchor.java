@@ -37,15 +37,16 @@ final class Anchor {
     link = directory.resolve("anchor-link");
   }
 
-  /** Makes what is missing. The caller syncs the directory. */
+  /**
+   * Makes the link anew, so that no change of owner excuses a copy from before this call. The
+   * caller syncs the directory.
+   */
   void create() throws IOException {
     if (!Files.exists(file)) {
       Directories.sync(Files.createFile(file));
     }
-    if (!Files.isSymbolicLink(link)) {
-      Files.deleteIfExists(link);
-      Files.createSymbolicLink(link, file.getFileName());
-    }
+    Files.deleteIfExists(link);
+    Files.createSymbolicLink(link, file.getFileName());
     // Java gives the modification time, which a copy keeps, for a birth time that it cannot read.
     Files.getFileAttributeView(link, BasicFileAttributeView.class, NOFOLLOW_LINKS)
         .setTimes(EPOCH, null, null);

@@ -61,6 +61,15 @@ class AnchorTest {
     assertThat(anchor.matches(fingerprint, origin)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", CHOWN})
+  void soIsOneFromBeforeTheLastStartWhateverFollows(String then) throws Exception {
+    run(root, "cp -a live old");
+    anchor.create();
+    run(root, "cp -p old/anchor live/anchor && " + then);
+    assertThat(anchor.matches(fingerprint, origin)).isFalse();
+  }
+
   @Test
   void anAnchorThatWasStoredWithNoOriginGoesByItsChangeTime() throws Exception {
     Files.delete(root.resolve("live/anchor-link"));
