@@ -33,7 +33,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** On a cluster of one, where no second checker races or borrows. */
+/**
+ * On a cluster of one, where no second checker races or borrows, beside a node that has nothing to
+ * lend.
+ */
 @Isolated
 @Timeout(120)
 class LoanTest {
@@ -44,33 +47,35 @@ class LoanTest {
 
   @Test
   void aBorrowedCheckpointIsWholeAndAReplacedOneIsNotLent(@TempDir Path root) throws Exception {
-    try (var cluster = new TestCluster(root, 1, null)) {
+    try (var cluster = new TestCluster(root, 1, null);
+        var idle = new TestCluster(root.resolve("idle"), 1, null)) {
+      List<Address> nodes = List.of(idle.addresses.get(0), cluster.addresses.get(0));
       cluster.startShipper();
       cluster.client.startRun(RUN, RunStart.watching(List.of(CLASH)));
       Peer lender = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
       Workspace lent = JOB.workspace(cluster.directory(0).resolve("checkers"));
       try (Probe a = cluster.probe(RUN, "a");
           Probe b = cluster.probe(RUN, "b");
-          var peers =
-              new Peers(Address.parse("127.0.0.1:1"), lender, () -> cluster.addresses, null)) {
+          var peers = new Peers(Address.parse("127.0.0.1:1"), lender, () -> nodes, null)) {
         clash(cluster, 1, a, b);
         // An offer waits only so long for the checkpoint that it asks for.
         lender.offer(JOB);
         eventually("the checkpoint is stored", lent::hasCheckpoint);
 
         Workspace borrowed = new Workspace(root, RUN);
-        new Borrower(job -> cluster.addresses, peers).accept(JOB, borrowed);
+        new Borrower(job -> nodes, peers).accept(JOB, borrowed);
         assertThat(detectionsOnRestoring(cluster.client, borrowed)).isEmpty();
 
         long edition = lender.offer(JOB).edition();
         assertThat(lender.pages(JOB, edition, 0)).isNotEmpty();
+        assertThat(peers.at(nodes.get(0)).pages(JOB, edition, 0)).isEmpty();
         clash(cluster, 2, a, b);
         // A checker stores a checkpoint as it stops.
         cluster.stop(0);
         cluster.start(0, NodeConfig.Start.RESTART);
         clash(cluster, 3, a, b);
-        assertThat(lender.pages(JOB, edition, 0)).isEmpty();
         assertThat(lender.pages(JOB, lender.offer(JOB).edition(), 0)).isNotEmpty();
+        assertThat(lender.pages(JOB, edition, 0)).isEmpty();
       }
     }
   }
