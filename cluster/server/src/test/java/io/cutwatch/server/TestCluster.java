@@ -11,6 +11,7 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
@@ -66,6 +67,10 @@ public final class TestCluster implements AutoCloseable {
   void enrol(Address node) {
     var member = new Command.PutMember(new Member(node.toString(), Map.of()));
     nodes.values().iterator().next().ledger().submit(member).join();
+  }
+
+  RaftLedger ledger(int node) {
+    return Objects.requireNonNull(nodes.get(node)).ledger();
   }
 
   /** As some node's ledger has it. */
