@@ -35,4 +35,5 @@ of a watch with variables prunes by ends that rise along a history. The cap matt
 ## The verdict on an overlap
 
 Holding a detection until the next sighting would add up to 100 ms to it, and for ever with the shipper away. Amending it in the ledger would make
-detections mutable. The command's final report reads the ends from the stored histories instead, with the verifier's reader.
+detections mutable. A final report reads the ends from the stored histories instead, with the verifier's reader (`FinalOverlaps`).
+A node does that for its own reports, and the command for the pages that it puts together.

@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-verify</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

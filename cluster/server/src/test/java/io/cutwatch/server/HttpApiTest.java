@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
@@ -69,6 +70,28 @@ class HttpApiTest {
       var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).lines();
       assertThat(lines.filter(line -> line.startsWith("id: ")).findFirst()).contains("id: 3");
     }
+  }
+
+  @Test
+  void aFinalReportKnowsThatAnIdleHolderOverlapped() throws IOException {
+    var watch = new WatchSpec("clash", "leader@a AND lock[$k]@b", null);
+    cluster.client.startRun("idle", RunStart.watching(List.of(watch)));
+    try (Probe a = cluster.probe("idle", "a");
+        Probe b = cluster.probe("idle", "b")) {
+      a.flag("leader").set(true);
+      for (int key = 0; key < 10; key++) {
+        long before = key;
+        b.keyedFlag("lock").set(key, true);
+        Patience.eventually(
+            "it is detected", () -> cluster.client.report("idle", 0).lastSequence() > before);
+      }
+    }
+    var asMade = cluster.client.detections("idle", null, 0, 10);
+    cluster.client.finishRun("idle", RunFinish.of(List.of("a", "b")));
+    assertThat(cluster.finalReport("idle").watches().get(0).detections())
+        .hasSize(10)
+        .allMatch(found -> Boolean.TRUE.equals(found.detection().overlappedOnWallClock()));
+    assertThat(cluster.client.detections("idle", null, 0, 10)).isEqualTo(asMade);
   }
 
   @Test

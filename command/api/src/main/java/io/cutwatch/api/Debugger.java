@@ -60,7 +60,10 @@ public interface Debugger extends AutoCloseable {
   /** Declares, for good, that something which the run waits for will never arrive. */
   void abandon(String run, Abandon what);
 
-  /** Reports on every watch, with at most {@code detectionsPerWatch} of its first detections. */
+  /**
+   * Reports on every watch, with at most {@code detectionsPerWatch} of its first detections. Once
+   * the run has finished, these have the wall-clock verdicts that were unknown when they were made.
+   */
   Report report(String run, int detectionsPerWatch);
 
   /**

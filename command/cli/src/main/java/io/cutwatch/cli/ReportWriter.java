@@ -14,6 +14,7 @@ import io.cutwatch.report.JunitXmlReport;
 import io.cutwatch.report.RunError;
 import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
+import io.cutwatch.verify.FinalOverlaps;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportWriter {
   private static final int SHOWN_IN_TEXT = 5;
   private static final int SHOWN_IN_FILES = 50;
+  private static final int OVERLAPS_MEBIBYTES = 1024;
 
   private final ReportOptions options;
   private final Debugger debugger;
@@ -43,7 +45,7 @@ final class ReportWriter {
     this.debugger = debugger;
     this.run = run;
     this.onlyWatch = onlyWatch;
-    overlaps = new FinalOverlaps(debugger, run);
+    overlaps = new FinalOverlaps(debugger, run, OVERLAPS_MEBIBYTES, Terminal::tell);
   }
 
   /** Shows these too, in every form of the report. */

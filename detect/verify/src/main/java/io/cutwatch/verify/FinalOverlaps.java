@@ -1,16 +1,14 @@
-package io.cutwatch.cli;
+package io.cutwatch.verify;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
-import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.verify.StoredRun;
-import io.cutwatch.verify.Verifier;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,24 +16,31 @@ import org.jspecify.annotations.Nullable;
  * Says, for a finished run's report, whether intervals overlapped on the wall clock. A live
  * detection does not wait for that to be known, and the ledger keeps it as it was made.
  */
-final class FinalOverlaps {
-  /** Each page is a pass over its histories, so a flood of detections needs a limit. */
-  private static final long MAX_BYTES_READ = 1L << 30;
-
+public final class FinalOverlaps {
   private final Debugger debugger;
   private final String run;
+  private final int maxMebibytes;
+  private final Consumer<String> warn;
   private @Nullable StoredRun stored;
   private long bytesRead;
 
-  FinalOverlaps(Debugger debugger, String run) {
+  /**
+   * Serves one report.
+   *
+   * @param maxMebibytes how much history it may read: each page is a pass over its histories
+   * @param warn is told why a page was left as it is
+   */
+  public FinalOverlaps(Debugger debugger, String run, int maxMebibytes, Consumer<String> warn) {
+    this.maxMebibytes = maxMebibytes;
+    this.warn = warn;
     this.debugger = debugger;
     this.run = run;
   }
 
   /** Detections whose histories cannot be read stay as they are, with no verdict. */
-  List<Reported> settle(WatchReport watch, List<Reported> page) {
+  public List<Reported> settle(WatchReport watch, List<Reported> page) {
     List<Detection> found = page.stream().map(Reported::detection).toList();
-    if (bytesRead > MAX_BYTES_READ || found.stream().noneMatch(Verifier::isUnsettled)) {
+    if (hasReadTooMuch() || found.stream().noneMatch(Verifier::isUnsettled)) {
       return page;
     }
     try {
@@ -49,7 +54,7 @@ final class FinalOverlaps {
           .mapToObj(i -> new Reported(page.get(i).sequence(), settled.get(i)))
           .toList();
     } catch (BadInputException | DebuggerException e) {
-      Terminal.tell("some overlaps on the wall clock are left unsettled: " + e.getMessage());
+      warn.accept("some overlaps on the wall clock are left unsettled: " + e.getMessage());
       return page;
     }
   }
@@ -65,9 +70,14 @@ final class FinalOverlaps {
 
   private byte[] read(long history, long offset, int length) {
     bytesRead += length;
-    if (bytesRead > MAX_BYTES_READ) {
-      throw new DebuggerException("a report reads at most 1 GiB of history; use explain");
+    if (hasReadTooMuch()) {
+      throw new DebuggerException(
+          "a report reads at most " + maxMebibytes + " MiB of history; use explain");
     }
     return debugger.readHistory(run, history, offset, length);
+  }
+
+  private boolean hasReadTooMuch() {
+    return bytesRead > (long) maxMebibytes << 20;
   }
 }

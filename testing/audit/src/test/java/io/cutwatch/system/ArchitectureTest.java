@@ -33,7 +33,7 @@ class ArchitectureTest {
     "store,    model os wire",
     "shipper,  model os wire probe",
     "ledger,   model os watch wire",
-    "node,     model os watch wire history probe checker store shipper ledger api report",
+    "node,     model os watch wire history probe checker store shipper ledger api report verify",
     "server,   model os watch wire checker store ledger node api report",
     "api,      model os wire",
     "trace,    model watch probe",

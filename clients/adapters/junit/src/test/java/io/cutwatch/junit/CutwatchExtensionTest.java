@@ -36,6 +36,19 @@ class CutwatchExtensionTest {
     run.probe("b").flag("leader").set(true);
   }
 
+  @Test
+  @Watch(name = "clash", condition = "leader@a AND lock[$k]@b", expect = Verdict.DETECTED)
+  void theReportKnowsThatAnIdleHolderOverlapped(TestRun run) throws InterruptedException {
+    run.probe("a").flag("leader").set(true);
+    for (int key = 0; key < 10; key++) {
+      run.probe("b").keyedFlag("lock").set(key, true);
+      Thread.sleep(30); // Most are then detected before a is next seen alive.
+    }
+    assertThat(run.finish().watches().get(0).detections())
+        .hasSize(10)
+        .allMatch(found -> Boolean.TRUE.equals(found.detection().overlappedOnWallClock()));
+  }
+
   @Nested
   @Watch(name = "split-brain", condition = SPLIT_BRAIN)
   class OnAClass {

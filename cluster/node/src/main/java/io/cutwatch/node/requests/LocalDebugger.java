@@ -29,8 +29,10 @@ import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
+import io.cutwatch.verify.FinalOverlaps;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -43,10 +45,14 @@ import org.jspecify.annotations.Nullable;
  * The debugger, as one node serves it. Every answer waits until the node's ledger has caught up.
  */
 public class LocalDebugger implements Debugger {
+  private static final System.Logger LOG = System.getLogger(LocalDebugger.class.getName());
   private static final Duration READ_PATIENCE = Duration.ofSeconds(2);
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
   private static final Duration WAIT_SLICE = Duration.ofMillis(500);
   private static final int STREAM_PAGE = 500;
+
+  /** A node reads this much history well within the time that a client waits for a report. */
+  private static final int OVERLAPS_MEBIBYTES = 128;
 
   /** What requests are served from. */
   public record Parts(
@@ -160,7 +166,14 @@ public class LocalDebugger implements Debugger {
   public Report report(String run, int detectionsPerWatch) {
     Inputs.checkRange("the limit", detectionsPerWatch, 0, MAX_PAGE);
     caughtUp();
-    return reports.report(run, detectionsPerWatch);
+    Report report = reports.report(run, detectionsPerWatch);
+    if (!report.finished()) {
+      return report;
+    }
+    var overlaps =
+        new FinalOverlaps(this, run, OVERLAPS_MEBIBYTES, why -> LOG.log(Level.INFO, why));
+    return report.with(
+        report.watches().stream().map(w -> w.showing(overlaps.settle(w, w.detections()))).toList());
   }
 
   @Override
