@@ -6,6 +6,12 @@ mvn -B -q -pl measuring/benchmarks -am test-compile \
 classpath="measuring/benchmarks/target/classes:$(cat measuring/benchmarks/target/benchmarks.classpath)"
 export classpath
 
+# replay RECORDING PACE THREADS MIB WATCH_PATTERN
+replay() {
+  java "-Xmx$((3 * $4))m" "-Xms$((3 * $4))m" -Xmn128m -XX:+UseSerialGC -XX:+UseTransparentHugePages \
+    -XX:+AlwaysPreTouch -cp "$classpath" io.cutwatch.benchmarks.checker.ReplayRun "$@"
+}
+
 # start_run RUN NODES ROSTER WATCHES: on a new cluster in $work, which goes when the script ends.
 start_run() {
   work=$(mktemp -d)

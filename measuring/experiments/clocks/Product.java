@@ -1,5 +1,8 @@
 package io.cutwatch.benchmarks.checker;
 
+import io.cutwatch.checker.scratch.SpareMemory;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.causality.Cones;
@@ -22,8 +25,9 @@ final class Product implements Way {
 
   Product(Histories histories, PageFile scratch, boolean useHandoffs) {
     this.useHandoffs = useHandoffs;
-    run = new RunIndex(Base.START, histories::read, new Scratch(scratch, MEMORY_BYTES / 2), MEMORY_BYTES / 2);
-    handoffs = new Handoffs(run);
+    var pages = new Scratch(scratch, MEMORY_BYTES / 8, new SpareMemory(0));
+    run = new RunIndex(Base.START, histories::read, pages, MEMORY_BYTES / 2);
+    handoffs = new Handoffs(run, new Effort(pages));
     cones = handoffs.cones();
     starts = new Starts(cones);
     cut = new int[histories.count()];
@@ -38,8 +42,9 @@ final class Product implements Way {
       run.grew(process + 1, lengths[process], 0);
     }
     while (run.hasBacklog()) {
-      run.read(false, 0);
+      run.read(TaskRunner.INLINE);
     }
+    run.review(0);
     if (starts.isCluttered()) {
       starts.clear(false, cut.length);
       for (int process = 0; process < cut.length; process++) {

@@ -1,5 +1,6 @@
 package io.cutwatch.benchmarks.checker;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.MemoryPageFile;
 import java.util.concurrent.locks.LockSupport;
@@ -15,7 +16,7 @@ final class SingleChecker {
     MemoryPageFile file = new MemoryPageFile();
     referee =
         new Referee(
-            track, found -> new Checker(track.histories::read, file, Referee.MEMORY_BYTES, found));
+            track, found -> Checker.at(Base.START, new Checker.Resources(track.histories::read, file, Referee.MEMORY_BYTES), found));
     track.enter(this::step);
   }
 

@@ -76,6 +76,12 @@ public final class HistoryDecoder {
     this.wall = wall;
   }
 
+  /** Goes back to the start of a history. */
+  public void reset() {
+    resume(false, 0, 0, 0);
+    opened = false;
+  }
+
   public void feed(byte[] bytes, int from, int to) {
     this.bytes = bytes;
     this.at = from;
@@ -102,18 +108,19 @@ public final class HistoryDecoder {
    * Reads as many ordinary receives as come next, and leaves anything else to {@link #next}. Of the
    * getters, only {@link #time} and {@link #offset} follow it.
    *
-   * @param peers what to call each of the {@code peerCount} peers declared so far
-   * @param into gets two words for each, between these indexes: {@link #heardAt}, then the peer's
-   *     entry in {@code peers} above the {@link #TIME_BITS} of {@link #sentAt}
-   * @return the index after the last word written
+   * @param peerCount how many peers have been declared so far
+   * @param peers gets the peer's number for each receive, between these indexes
+   * @param times gets two words for each: {@link #heardAt}, then {@link #sentAt}
+   * @return the index after the last receive written
    */
-  public int nextReceives(int[] peers, int peerCount, long[] into, int from, int to) {
+  public int nextReceives(int peerCount, int[] peers, long[] times, int from, int to) {
     int next = at;
     int written = from;
+    int lastWord = Math.min(limit - 1, bytes.length - Long.BYTES);
     long now = time;
     long tick = direct ? 1 : 0;
     // No branch here depends on the data, except to leave: each would often be mispredicted.
-    while (written < to && next <= limit - Long.BYTES) {
+    while (written < to && next <= lastWord) {
       long word = (long) WORD.get(bytes, next);
       long lastBytes = ~word & 0x8080_8080_8080_8080L;
       int headBits = Long.numberOfTrailingZeros(lastBytes) + 1;
@@ -123,13 +130,15 @@ public final class HistoryDecoder {
       long sent = now + delta;
       long latest = now + (delta & ~(delta >> (Long.SIZE - 1)));
       int tooLong = (3 * Byte.SIZE - headBits) | (Integer.SIZE - (bits - headBits));
-      if ((-(word & 1) | tooLong | sent | (MAX_TIME - 1 - latest) | (peerCount - 1 - peer)) < 0) {
+      int after = next + bits / Byte.SIZE;
+      long outOfRange = sent | (MAX_TIME - 1 - latest) | (peerCount - 1 - peer);
+      if ((-(word & 1) | tooLong | outOfRange | (limit - after)) < 0) {
         break;
       }
-      into[written] = latest + 1;
-      into[written + 1] = (long) peers[(int) peer] << TIME_BITS | sent;
-      written += 2;
-      next += bits / Byte.SIZE;
+      times[2 * written] = latest + 1;
+      times[2 * written + 1] = sent;
+      peers[written++] = (int) peer;
+      next = after;
       now = latest + tick;
     }
     at = next;

@@ -70,7 +70,6 @@ class HistoryDecoderTest {
   @EnumSource
   void runsOfReceivesReadAsTheyDoOneByOne(StampKind kind) {
     SplittableRandom random = new SplittableRandom(1);
-    int[] peers = IntStream.range(0, 5_000).map(peer -> 3 * peer).toArray();
     int total = 0;
     for (int trial = 0; trial < 20_000; trial++) {
       byte[] bytes = new byte[40];
@@ -82,15 +81,16 @@ class HistoryDecoderTest {
       HistoryDecoder single = new HistoryDecoder();
       for (HistoryDecoder decoder : List.of(run, single)) {
         decoder.resume(kind == StampKind.DIRECT, time, 0, 0);
-        decoder.feed(bytes, 0, bytes.length);
+        decoder.feed(bytes, 0, 1 + trial % bytes.length);
       }
+      int[] peers = new int[6];
       long[] words = new long[12];
-      int end = run.nextReceives(peers, peers.length, words, 0, words.length);
-      for (int i = 0; i < end; i += 2, total++) {
+      int end = run.nextReceives(5_000, peers, words, 0, peers.length);
+      for (int i = 0; i < end; i++, total++) {
         assertThat(single.next()).isEqualTo(HistoryDecoder.HEARD);
-        long sender = (long) peers[(int) single.argument()] << HistoryDecoder.TIME_BITS;
-        assertThat(words[i]).isEqualTo(single.heardAt());
-        assertThat(words[i + 1]).isEqualTo(sender + single.sentAt());
+        assertThat(peers[i]).isEqualTo(single.argument());
+        assertThat(words[2 * i]).isEqualTo(single.heardAt());
+        assertThat(words[2 * i + 1]).isEqualTo(single.sentAt());
       }
       assertThat(run.offset()).isEqualTo(single.offset());
       assertThat(run.time()).isEqualTo(single.time());

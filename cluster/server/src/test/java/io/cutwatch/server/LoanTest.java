@@ -9,6 +9,7 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
@@ -109,7 +110,9 @@ class LoanTest {
             System.arraycopy(client.readHistory(RUN, id, offset, length), 0, into, 0, length);
     try (DiskPageFile pages = workspace.pages()) {
       byte[] state = Objects.requireNonNull(workspace.load()).state();
-      Checker checker = Checker.restore(state, source, pages, 1 << 20, findings);
+      Checker checker =
+          Checker.restore(
+              state, Base.START, new Checker.Resources(source, pages, 1 << 20), findings);
       client
           .histories(RUN)
           .forEach(h -> checker.historyGrew(HistoryIds.parse(h.history()), h.length(), 0));

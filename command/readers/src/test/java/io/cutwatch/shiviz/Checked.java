@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -30,11 +31,13 @@ final class Checked implements Findings {
     log = Log.read(files, format, FlagsFile.parse(flags, "flags"), watches, line -> {});
     Map<Long, byte[]> bytes = new HashMap<>();
     Checker checker =
-        new Checker(
-            (history, offset, into, length) ->
-                System.arraycopy(bytes.get(history), (int) offset, into, 0, length),
-            new MemoryPageFile(),
-            4 << 20,
+        Checker.at(
+            Base.START,
+            new Checker.Resources(
+                (history, offset, into, length) ->
+                    System.arraycopy(bytes.get(history), (int) offset, into, 0, length),
+                new MemoryPageFile(),
+                4 << 20),
             this);
     List<RunFacts.Listed> listed = new ArrayList<>();
     for (PlayedHistory history : TracePlayer.play(log.trace(), watches, "run", kind, done -> {})) {

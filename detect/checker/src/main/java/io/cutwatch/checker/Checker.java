@@ -1,7 +1,6 @@
 package io.cutwatch.checker;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
@@ -10,17 +9,24 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
 import io.cutwatch.checker.match.NeedsSurvey;
-import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.checker.match.Shard;
 import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Regions;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Snapshot;
+import io.cutwatch.checker.scratch.SpareMemory;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,72 +36,96 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks some watches against one run's histories.
  *
- * <p>It has no thread, clock or file of its own, and is not thread-safe. Which matches it finds
- * depends only on the histories, never on the order in which their bytes arrive. If a call throws,
- * the checker must be discarded.
+ * <p>It has no thread, clock or file of its own, and is not thread-safe. A step first reads new
+ * history into the index, and then gives each {@link Shard} a turn; either phase is a list of tasks
+ * that may run at once. Which matches it finds depends only on the histories, never on the order in
+ * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
  */
 public final class Checker {
-  private final Scratch scratch;
+  /** Each shard looks through the changes of the others' keys, so more would gain little. */
+  private static final int MAX_SHARDS = 8;
+
+  private final TaskRunner runner;
+  private final Regions file;
+  private final List<Scratch> scratches = new ArrayList<>();
   private final RunIndex run;
-  private final Handoffs handoffs;
+  private final List<ShardTask> shards = new ArrayList<>();
   private final Findings findings;
-  private final Map<String, WatchChecker> watches = new LinkedHashMap<>();
-  private final Map<String, Long> concludedVersions = new LinkedHashMap<>();
+  private final Map<String, SharedWatch> watches = new LinkedHashMap<>();
   private boolean busy;
   private List<Gap> gaps = List.of();
   private long gapsVersion = -1;
 
-  public Checker(HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    this(Base.START, source, file, memoryBytes, findings);
+  /**
+   * What a checker may use.
+   *
+   * @param memoryBytes for all that grows with the run's length or rate
+   */
+  public record Resources(
+      HistorySource source, PageFile file, long memoryBytes, TaskRunner runner) {
+    /** With no thread but the caller's. */
+    public Resources(HistorySource source, PageFile file, long memoryBytes) {
+      this(source, file, memoryBytes, TaskRunner.INLINE);
+    }
   }
 
-  private Checker(
-      Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    this.findings = findings;
-    scratch = new Scratch(file, memoryBytes - memoryBytes / 3);
-    run = new RunIndex(base, source, scratch, memoryBytes / 3);
-    handoffs = new Handoffs(run);
+  private Checker(Base base, Resources resources, int shardCount, Findings findings) {
+    this.findings = new SerialFindings(findings);
+    runner = resources.runner();
+    file = new Regions(resources.file());
+    long sixteenth = resources.memoryBytes() / 16;
+    var spare = new SpareMemory(5 * sixteenth);
+    run =
+        new RunIndex(
+            base, resources.source(), newScratch(sixteenth, new SpareMemory(0)), 8 * sixteenth);
+    while (shards.size() < shardCount) {
+      shards.add(new ShardTask(Shard.of(run, newScratch(2 * sixteenth / shardCount, spare))));
+    }
   }
 
-  /** Makes a checker that reads no history before the base. */
-  public static Checker at(
-      Base base, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    Checker checker = new Checker(base, source, file, memoryBytes, findings);
+  private Scratch newScratch(long memoryBytes, SpareMemory spare) {
+    var scratch = new Scratch(file.add(), memoryBytes, spare);
+    scratches.add(scratch);
+    return scratch;
+  }
+
+  /** Makes a checker that reads no history before the base, which may be {@link Base#START}. */
+  public static Checker at(Base base, Resources resources, Findings findings) {
+    int shards = Math.min(MAX_SHARDS, resources.runner().parallelism());
+    Checker checker = new Checker(base, resources, shards, findings);
     checker.run.takePreludes();
     return checker;
   }
 
   /**
-   * Goes on from a checkpoint. Tell it again how long the histories are, and the run's facts.
+   * Goes on from the checkpoint of a checker that started at this base. Tell it again how long the
+   * histories are, and the run's facts.
    *
    * @throws RuntimeException if the checkpoint is unusable; start afresh then
    */
   public static Checker restore(
-      byte[] checkpoint, HistorySource source, PageFile file, long memoryBytes, Findings findings) {
-    return restore(checkpoint, Base.START, source, file, memoryBytes, findings);
-  }
-
-  /** The same, for a checker that started at this base. */
-  public static Checker restore(
-      byte[] checkpoint,
-      Base base,
-      HistorySource source,
-      PageFile file,
-      long memoryBytes,
-      Findings findings) {
-    Checker checker = new Checker(base, source, file, memoryBytes, findings);
-    checker.load(checkpoint);
+      byte[] checkpoint, Base base, Resources resources, Findings findings) {
+    Loader in = new Loader(checkpoint);
+    Checker checker = new Checker(base, resources, in.nextInt() - 1, findings);
+    checker.load(in);
     checker.run.takePreludes();
     return checker;
   }
 
-  private void load(byte[] checkpoint) {
-    Loader in = new Loader(checkpoint);
-    scratch.load(in);
+  private void load(Loader in) {
+    file.load(in);
+    scratches.forEach(scratch -> scratch.load(in));
     run.load(in);
     for (int left = in.nextInt(); left > 0; left--) {
-      assign(Assignment.load(in)).load(in);
+      Assignment assignment = Assignment.load(in);
+      List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
+      assign(assignment, tasks).shares.forEach(share -> share.load(in));
     }
+  }
+
+  /** These bytes are confirmed. It reads from the source only those before them that it lacks. */
+  public void offer(Pieces pieces) {
+    run.offer(pieces);
   }
 
   /**
@@ -131,22 +161,25 @@ public final class Checker {
   }
 
   public void addWatch(Assignment assignment) {
-    WatchChecker present = watches.get(assignment.key());
-    if (present == null || !present.assignment().equals(assignment)) {
-      assign(assignment);
+    SharedWatch present = watches.get(assignment.key());
+    if (present == null || !present.assignment.equals(assignment)) {
+      ShardTask emptiest = Collections.min(shards, Comparator.comparingInt(ShardTask::size));
+      assign(assignment, assignment.dividesByKey() ? shards : List.of(emptiest));
     }
   }
 
-  private WatchChecker assign(Assignment assignment) {
-    WatchChecker watch = new WatchChecker(run, handoffs, assignment, findings);
+  private SharedWatch assign(Assignment assignment, List<ShardTask> tasks) {
+    var watch = new SharedWatch(assignment, tasks, findings);
     removeWatch(assignment.key());
     watches.put(assignment.key(), watch);
     return watch;
   }
 
   public void removeWatch(String name) {
-    watches.remove(name);
-    concludedVersions.remove(name);
+    SharedWatch removed = watches.remove(name);
+    if (removed != null) {
+      removed.close();
+    }
   }
 
   /** The names of its watches, a restored checker's included. */
@@ -159,15 +192,17 @@ public final class Checker {
    * once. While the run is live, call it every few milliseconds even so: some work is put off.
    */
   public boolean step(long nowNanos) {
-    boolean more = run.read(busy, nowNanos);
-    busy = false;
-    for (WatchChecker watch : watches.values()) {
-      busy |= watch.step(nowNanos, run.ripeness());
+    if (shards.stream().noneMatch(ShardTask::holdsReading)) {
+      run.read(runner);
     }
+    run.review(nowNanos);
+    shards.forEach(shard -> shard.setTime(nowNanos));
+    runner.runAll(shards);
+    busy = shards.stream().anyMatch(ShardTask::isBusy);
     if (run.facts().finished() && !run.hasBacklog()) {
-      watches.forEach(this::concludeIfSettled);
+      concludeWhatIsSettled();
     }
-    return busy || more;
+    return busy || run.hasBacklog();
   }
 
   /** Whether it has been through all the history that it has been told of. */
@@ -175,14 +210,23 @@ public final class Checker {
     return !busy && !run.hasBacklog();
   }
 
-  private void concludeIfSettled(String name, WatchChecker watch) {
-    if (concludedVersions.getOrDefault(name, -1L) != run.version()
-        && watch.isSettled()
+  private void concludeWhatIsSettled() {
+    List<SharedWatch> due = watches.values().stream().filter(w -> w.isDue(run.version())).toList();
+    if (!due.isEmpty()
         && run.all().stream().noneMatch(Timeline::isAwaited)
         && !run.lacksLostHistory()) {
-      concludedVersions.put(name, run.version());
-      watch.conclude(gaps());
+      due.forEach(watch -> watch.conclude(run.version(), gaps(), findings));
     }
+  }
+
+  /** How many bytes it has decoded a second time, because they were no longer in memory. */
+  public long bytesReadAgain() {
+    return run.bytesReadAgain();
+  }
+
+  /** All the work that its watches have done, in units of about one record scanned. */
+  public long effort() {
+    return shards.stream().mapToLong(task -> task.shard.effort().total()).sum();
   }
 
   public WatchProgress progress(String watch) {
@@ -192,7 +236,7 @@ public final class Checker {
   /** Where the current arming of each watch stands. */
   public List<WatchProgress> progress() {
     return watches.values().stream()
-        .filter(watch -> watch.assignment().arming().untilMicros() == null)
+        .filter(watch -> watch.assignment.arming().untilMicros() == null)
         .map(watch -> watch.progress(run.lagBytes(), gaps()))
         .toList();
   }
@@ -205,14 +249,21 @@ public final class Checker {
    */
   public Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
     return new CutInquiry(
-        run, detection, condition == null ? null : ConditionParser.parse(condition), detailed);
+        run,
+        shards.get(0).shard.effort(),
+        detection,
+        condition == null ? null : ConditionParser.parse(condition),
+        detailed);
   }
 
   /** Starts to explain why a watch has not held. In a finished run, it waits for the conclusion. */
   public Inquiry explain(String watch) {
-    WatchChecker asked = Objects.requireNonNull(watches.get(watch), watch);
+    SharedWatch asked = Objects.requireNonNull(watches.get(watch), watch);
     return new MissInquiry(
-        run, asked, () -> !run.facts().finished() || concludedVersions.containsKey(watch));
+        run,
+        shards.get(0).shard.effort(),
+        asked::nearestMiss,
+        () -> !run.facts().finished() || asked.hasConcluded());
   }
 
   /**
@@ -221,7 +272,10 @@ public final class Checker {
    * @param goneBeforeMicros nothing is kept for a process that ended before this wall time
    */
   public NeedsSurvey survey(long goneBeforeMicros) {
-    return new NeedsSurvey(run, watches.values(), goneBeforeMicros);
+    return new NeedsSurvey(
+        run,
+        watches.values().stream().flatMap(watch -> watch.shares.stream()).toList(),
+        goneBeforeMicros);
   }
 
   private List<Gap> gaps() {
@@ -242,20 +296,21 @@ public final class Checker {
 
   /** Starts a {@link #checkpoint} of this moment, to be written between later steps. */
   public Snapshot snapshot() {
-    return new Snapshot(scratch, this::save);
+    return new Snapshot(file, scratches, this::save);
   }
 
   private void save(Saver out) {
     run.save(out);
     out.put(watches.size());
-    for (WatchChecker watch : watches.values()) {
-      watch.assignment().save(out);
-      watch.save(out);
+    for (SharedWatch watch : watches.values()) {
+      watch.assignment.save(out);
+      out.put(watch.tasks.stream().mapToInt(shards::indexOf).toArray(), watch.tasks.size());
+      watch.shares.forEach(share -> share.save(out));
     }
   }
 
   /** The latest checkpoint has replaced the earlier ones, whose pages may now be reused. */
   public void checkpointStored() {
-    scratch.checkpointStored();
+    scratches.forEach(Scratch::checkpointStored);
   }
 }

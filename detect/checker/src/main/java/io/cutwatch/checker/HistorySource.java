@@ -1,6 +1,6 @@
 package io.cutwatch.checker;
 
-/** The confirmed bytes of a run's histories. */
+/** The confirmed bytes of a run's histories. Tasks that run at once use it. */
 @FunctionalInterface
 public interface HistorySource {
   /**

@@ -10,12 +10,12 @@ public final class MemoryPageFile implements PageFile {
   private final Map<Long, byte[]> pages = new HashMap<>();
 
   @Override
-  public void read(long offset, ByteBuffer into) {
+  public synchronized void read(long offset, ByteBuffer into) {
     into.put(Objects.requireNonNull(pages.get(offset), "page was never written"));
   }
 
   @Override
-  public void write(long offset, ByteBuffer from) {
+  public synchronized void write(long offset, ByteBuffer from) {
     byte[] page = new byte[from.remaining()];
     from.get(page);
     pages.put(offset, page);

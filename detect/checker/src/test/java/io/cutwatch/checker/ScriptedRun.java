@@ -2,6 +2,7 @@ package io.cutwatch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
@@ -20,7 +21,8 @@ final class ScriptedRun implements Findings {
   final List<Detection> detections = new ArrayList<>();
   final List<Conclusion> conclusions = new ArrayList<>();
   final MemoryPageFile scratch = new MemoryPageFile();
-  Checker checker = new Checker(this::read, scratch, MEMORY_BYTES, this);
+  Checker checker =
+      Checker.at(Base.START, new Checker.Resources(this::read, scratch, MEMORY_BYTES), this);
 
   private final List<String> names = new ArrayList<>();
   private final Map<Long, byte[]> stored = new HashMap<>();
@@ -84,7 +86,9 @@ final class ScriptedRun implements Findings {
   }
 
   void restore(byte[] checkpoint, PageFile file) {
-    checker = Checker.restore(checkpoint, this::read, file, MEMORY_BYTES, this);
+    checker =
+        Checker.restore(
+            checkpoint, Base.START, new Checker.Resources(this::read, file, MEMORY_BYTES), this);
     stored.forEach((history, bytes) -> checker.historyGrew(history, bytes.length, 0));
   }
 

@@ -48,23 +48,31 @@ public record WatchProgress(
   }
 
   private static WatchProgress whole(List<WatchProgress> split) {
+    WatchProgress all = ofParts(split, 0, 1);
+    String missing =
+        "a checker for " + unchecked(split) + " of its " + split.get(0).shares + " shares";
+    return unchecked(split) == 0
+        ? all
+        : new WatchProgress(all.watch, all.lagBytes, missing, all.gaps, all.terms, 0, 1);
+  }
+
+  /** Where one of so many shares stands, given all of its parts. */
+  public static WatchProgress ofParts(List<WatchProgress> split, int share, int shares) {
     List<WatchProgress> worstFirst = split.stream().sorted(LAG.reversed()).toList();
     WatchProgress worst = worstFirst.get(0);
     String waitingFor =
-        unchecked(split) > 0
-            ? "a checker for " + unchecked(split) + " of its " + worst.shares + " shares"
-            : worstFirst.stream()
-                .map(WatchProgress::waitingFor)
-                .filter(text -> !text.isEmpty())
-                .findFirst()
-                .orElse("");
+        worstFirst.stream()
+            .map(WatchProgress::waitingFor)
+            .filter(text -> !text.isEmpty())
+            .findFirst()
+            .orElse("");
     return new WatchProgress(
         worst.watch,
         worst.lagBytes,
         waitingFor,
         Gap.union(split.stream().map(WatchProgress::gaps).toList()),
-        TermCount.highest(split.stream().flatMap(share -> share.terms.stream())),
-        0,
-        1);
+        TermCount.highest(split.stream().flatMap(part -> part.terms.stream())),
+        share,
+        shares);
   }
 }

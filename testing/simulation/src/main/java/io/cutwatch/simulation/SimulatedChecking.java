@@ -12,6 +12,7 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.properties.ShuffledRunner;
 import io.cutwatch.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -81,11 +82,12 @@ final class SimulatedChecking implements Findings {
       workspace.base = base;
       workspace.checkpoint = null;
     }
-    long memoryBytes = 1L << 20;
+    var runner = new ShuffledRunner(world.random.nextLong());
+    var resources = new Checker.Resources(source, workspace, 1L << 20, runner);
     checker =
         workspace.checkpoint == null
-            ? Checker.at(base, source, workspace, memoryBytes, this)
-            : Checker.restore(workspace.checkpoint, base, source, workspace, memoryBytes, this);
+            ? Checker.at(base, resources, this)
+            : Checker.restore(workspace.checkpoint, base, resources, this);
     store.histories(
         World.RUN, (run, history, length, alive) -> historyGrew(history, length, alive));
   }

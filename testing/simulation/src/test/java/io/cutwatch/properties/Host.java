@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.StoredLengths;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.properties.Recording.History;
@@ -69,9 +71,12 @@ final class Host implements Findings {
   }
 
   private Checker start(byte[] checkpoint) {
+    var resources =
+        new Checker.Resources(
+            this::read, scratch, memoryBytes(), new ShuffledRunner(random.nextLong()));
     return checkpoint == null
-        ? new Checker(this::read, scratch, memoryBytes(), this)
-        : Checker.restore(checkpoint, this::read, scratch, memoryBytes(), this);
+        ? Checker.at(Base.START, resources, this)
+        : Checker.restore(checkpoint, Base.START, resources, this);
   }
 
   void onConclusion(Consumer<Conclusion> listener) {
@@ -167,6 +172,7 @@ final class Host implements Findings {
     List<Growth> growths = new ArrayList<>();
     int pieces = List.of(1, 4, 30, 100).get(random.nextInt(4));
     int spread = random.nextInt(3);
+    int pagedQuarters = random.nextInt(5);
     for (History history : recording.histories()) {
       int total = history.bytes().length;
       double lag = spread * random.nextDouble();
@@ -180,8 +186,13 @@ final class Host implements Findings {
     for (Growth growth : growths) {
       inputs.add(
           () -> {
+            int before = confirmed.getOrDefault(growth.history(), 0);
             confirmed.put(growth.history(), growth.length());
-            announce(growth.history(), growth.length());
+            if (random.nextInt(4) < pagedQuarters) {
+              offer(growth.history(), before, growth.length());
+            } else {
+              announce(growth.history(), growth.length());
+            }
           });
     }
     return inputs;
@@ -194,6 +205,21 @@ final class Host implements Findings {
 
   private void announce(long history, int length) {
     checker.historyGrew(history, length, recording.history(history).aliveMicros(length));
+  }
+
+  /** A piece may overlap the one before, or follow bytes that come in no piece. */
+  private void offer(long history, int before, int length) {
+    int from = random.nextInt(4) == 0 ? random.nextInt(length + 1) : before;
+    History whole = recording.history(history);
+    checker.offer(
+        new Pieces(
+            1,
+            new long[] {history},
+            new long[] {from},
+            new int[] {from},
+            new int[] {length - from},
+            new long[] {whole.aliveMicros(length)},
+            whole.bytes()));
   }
 
   private void addWatch(WatchSpec spec) {

@@ -200,7 +200,14 @@ final class TrimmingHost implements Findings {
     if (random.nextInt(4) == 0) {
       step(1);
       byte[] saved = checkers.get(0).checkpoint();
-      checkers.set(0, Checker.restore(saved, base, this::read, files.get(0), MEMORY_BYTES, this));
+      checkers.set(
+          0,
+          Checker.restore(
+              saved,
+              base,
+              new Checker.Resources(
+                  this::read, files.get(0), MEMORY_BYTES, new ShuffledRunner(random.nextLong())),
+              this));
       tellAll();
     }
   }
@@ -219,7 +226,15 @@ final class TrimmingHost implements Findings {
     files.clear();
     for (int share = 0; share < shares; share++) {
       files.add(new MemoryPageFile());
-      checkers.add(Checker.at(base, this::read, files.get(share), MEMORY_BYTES, this));
+      checkers.add(
+          Checker.at(
+              base,
+              new Checker.Resources(
+                  this::read,
+                  files.get(share),
+                  MEMORY_BYTES,
+                  new ShuffledRunner(random.nextLong())),
+              this));
     }
     tellAll();
   }

@@ -101,7 +101,8 @@ final class Archive implements AutoCloseable {
     DiskPageFile pages = workspace.sidePages(stored.number());
     Base base = HistoryUnreadable.base(setting.ledger().view(), run.name(), stored);
     var source = HistoryUnreadable.thrownBy(setting.histories(), run.name());
-    return new Volume(Checker.at(base, source, pages, MEMORY_BYTES, unused), pages);
+    return new Volume(
+        Checker.at(base, new Checker.Resources(source, pages, MEMORY_BYTES), unused), pages);
   }
 
   /** Reads on if questions wait, and returns whether there is more to read. */

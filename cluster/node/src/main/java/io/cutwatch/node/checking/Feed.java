@@ -35,11 +35,12 @@ final class Feed {
   }
 
   Checker start(PageFile pages, long memoryBytes, Findings findings) {
-    return Checker.at(base, source, pages, memoryBytes, findings);
+    return Checker.at(base, new Checker.Resources(source, pages, memoryBytes), findings);
   }
 
   Checker restore(byte[] checkpoint, PageFile pages, long memoryBytes, Findings findings) {
-    return Checker.restore(checkpoint, base, source, pages, memoryBytes, findings);
+    return Checker.restore(
+        checkpoint, base, new Checker.Resources(source, pages, memoryBytes), findings);
   }
 
   /** Tells the checker what has come since the last call. */

@@ -6,6 +6,7 @@ import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.StoredLengths;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
@@ -42,7 +43,11 @@ class StoreCensusTest implements Findings {
 
   @Test
   void aSurveyAsksAgainUntilTheCheckerLacksNothing() {
-    var checker = new Checker((id, at, into, length) -> {}, new MemoryPageFile(), 1 << 20, this);
+    var checker =
+        Checker.at(
+            Base.START,
+            new Checker.Resources((id, at, into, length) -> {}, new MemoryPageFile(), 1 << 20),
+            this);
     List<CompletableFuture<StoredLengths>> asked = new ArrayList<>();
     var survey =
         new LossSurvey(

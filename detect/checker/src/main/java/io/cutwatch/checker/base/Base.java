@@ -26,7 +26,13 @@ public final class Base {
   private final long latestWall;
 
   private Base(BaseBytes bytes, Contents contents) {
-    this.bytes = bytes;
+    // Shards and skimmers read at once.
+    this.bytes =
+        (offset, length) -> {
+          synchronized (bytes) {
+            return bytes.read(offset, length);
+          }
+        };
     this.contents = contents;
     latestWall = cutoffs().stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
   }

@@ -27,7 +27,7 @@ public record Standing(
   public static final long FOR_GOOD = Long.MAX_VALUE;
 
   /** With that of another share of the watch, or of another checker: the worse of the two. */
-  Standing and(Standing other) {
+  public Standing and(Standing other) {
     Map<Long, Long> both = new HashMap<>(vouched);
     both.keySet().retainAll(other.vouched.keySet());
     both.replaceAll((history, time) -> Math.min(time, other.vouched.getOrDefault(history, 0L)));

@@ -1,10 +1,11 @@
 package io.cutwatch.checker.causality;
 
-import io.cutwatch.checker.index.Block;
-import io.cutwatch.checker.index.Blocks;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Summaries;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ public final class Cone {
 
   private final RunIndex run;
   private final Frontier frontier;
+  private final Effort effort;
   private final long[] witnesses = new long[MAX_WITNESSES];
   private final LongConsumer following = this::follow;
   private final LongConsumer noting = this::note;
@@ -61,7 +63,8 @@ public final class Cone {
   private @Nullable Timeline awaited;
   private @Nullable LongConsumer explorer;
 
-  public Cone(RunIndex run) {
+  Cone(RunIndex run, Effort effort) {
+    this.effort = effort;
     this.run = run;
     frontier = run.frontier();
   }
@@ -279,40 +282,35 @@ public final class Cone {
     long newest = unscanned.topNewest();
     unscanned.removeTop();
     turns = Math.min(turns + 1, MAX_GROWING_TURNS);
-    run.effort().spend(TURN_EFFORT + turns);
+    effort.spend(TURN_EFFORT + turns);
     boolean direct = timeline.isDirect();
     if (direct && newest > run.wholeThrough()) {
       droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
     }
-    Blocks blocks = timeline.blocks();
-    Block block = blocks.at(newest);
+    ReceiveWindow receives = timeline.receivesBy(newest);
     int left = FIRST_TURN_RECORDS + 8 * turns;
     long previous = 0;
-    for (int end = block.heardThrough(newest); ; end = block.heardCount()) {
-      for (int i = end - 1; i >= 0; i--) {
-        long at = block.heardAt(i);
-        if (at <= after) {
-          return;
-        }
-        // The entries of one vector clock share a time, and a turn cannot end among them.
-        if ((left-- <= 0 || at <= floor) && at != previous) {
-          unscanned.add(timeline.number(), after, at);
-          return;
-        }
-        previous = at;
-        if (direct) {
-          follow(block.heard(i));
-        } else {
-          note(block.heard(i));
-        }
+    long next = receives.lastBy(newest);
+    for (long first = receives.first(); next > first; next--) {
+      long at = receives.time(next);
+      // The entries of one vector clock share a time, and a turn cannot end among them.
+      if (at <= after || ((left-- <= 0 || at <= floor) && at != previous)) {
+        break;
       }
-      if (block.startTime() < after) {
-        return;
+      previous = at;
+      if (direct) {
+        follow(receives.heard(next));
+      } else {
+        note(receives.heard(next));
       }
-      if (blocks.readSummary(block, direct ? following : noting)) {
-        return;
-      }
-      block = blocks.get(block.number() - 1);
+    }
+    long rest = receives.time(next);
+    if (rest > Math.max(after, floor)) {
+      long summarised = timeline.summaries().read(rest, newest, direct ? following : noting);
+      rest = summarised == Summaries.NONE ? rest : Math.min(rest, summarised);
+    }
+    if (rest > after) {
+      unscanned.add(timeline.number(), after, rest);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.causality;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -12,19 +13,21 @@ public final class Cones {
   public static final int KEPT = 6;
 
   private final RunIndex run;
+  private final Effort effort;
 
   /** The last used first. */
   private final Cone[] cones = new Cone[KEPT];
 
   private final long[] points = new long[KEPT];
 
-  Cones(RunIndex run) {
+  Cones(RunIndex run, Effort effort) {
+    this.effort = effort;
     this.run = run;
   }
 
   /** An empty cone, for the caller alone. */
   public Cone create() {
-    return new Cone(run);
+    return new Cone(run, effort);
   }
 
   /** Good until a few other points have been asked for. Add nothing to it. */

@@ -1,5 +1,9 @@
 package io.cutwatch.checker.causality;
 
+import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
+import static io.cutwatch.checker.causality.BidirectionalSearch.NONE;
+
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -9,26 +13,28 @@ import io.cutwatch.checker.index.Timeline;
  * new holder follows the old one's end. A full search would fan out over thousands of records.
  *
  * <p>If that end is old, an earlier answer about the same two processes covers it. If it is recent,
- * one of the {@link Chains} mostly does.
+ * a {@link BidirectionalSearch} finds the chain.
  */
 public final class Handoffs {
   private static final int ANSWER_BITS = 14;
 
-  private final Chains chains;
+  private final BidirectionalSearch search;
   private final Cones cones;
 
-  /** The last point that needed a search. Going on with that is cheaper than guessing again. */
+  /**
+   * The last point that needed its whole cone. Going on with that is cheaper than starting again.
+   */
   private long searched = -1;
 
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
-  public Handoffs(RunIndex run) {
-    chains = new Chains(run);
-    cones = new Cones(run);
+  public Handoffs(RunIndex run, Effort effort) {
+    search = new BidirectionalSearch(run, effort);
+    cones = new Cones(run, effort);
   }
 
-  /** Where it searches when the quick ways fail. A run's watches share these too. */
+  /** Where it searches when the quick ways fail. A shard's watches share these too. */
   public Cones cones() {
     return cones;
   }
@@ -42,9 +48,12 @@ public final class Handoffs {
       return true;
     }
     long point = Heard.of(from.number(), time);
-    boolean guess = from.isDirect() && point != searched;
-    long found = guess ? chains.follow(from, time, target, least) : 0;
-    if (found == 0) {
+    boolean fromBothEnds = from.isDirect() && point != searched;
+    long found = fromBothEnds ? search.find(from, time, target, least) : GAVE_UP;
+    if (found == NONE) {
+      return false;
+    }
+    if (found == GAVE_UP) {
       searched = point;
       Cone past = cones.of(from, time);
       if (!past.reaches(target, least)) {

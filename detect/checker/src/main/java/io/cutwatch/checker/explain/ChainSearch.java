@@ -1,6 +1,7 @@
 package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -25,6 +26,7 @@ final class ChainSearch {
   private record Link(Timeline timeline, long time, @Nullable Link hearer) {}
 
   private final RunIndex run;
+  private final Effort effort;
   private final Receives receives;
   private final Timeline source;
   private final long enough;
@@ -43,6 +45,7 @@ final class ChainSearch {
   /** Seeks the latest time of the source from {@code least} on, and stops at {@code enough}. */
   ChainSearch(
       RunIndex run,
+      Effort effort,
       Timeline source,
       long least,
       long enough,
@@ -54,7 +57,8 @@ final class ChainSearch {
     this.least = least;
     this.enough = enough;
     this.effortAllowed = effortAllowed;
-    receives = new Receives(run);
+    receives = new Receives(run, effort);
+    this.effort = effort;
     level.add(new Link(hearer, time, null));
     reached.put(hearer.number(), Long.MAX_VALUE);
   }
@@ -75,9 +79,9 @@ final class ChainSearch {
       followed = best;
       return best != null;
     }
-    long before = run.effort().total();
+    long before = effort.total();
     scan(level.remove());
-    effortSpent += run.effort().total() - before;
+    effortSpent += effort.total() - before;
     return true;
   }
 

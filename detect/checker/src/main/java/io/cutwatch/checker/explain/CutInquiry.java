@@ -1,6 +1,7 @@
 package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -57,14 +58,18 @@ public final class CutInquiry extends Inquiry {
    * @param asked processes of the cut to detail before any others
    */
   public CutInquiry(
-      RunIndex run, Detection detection, @Nullable Condition condition, List<String> asked) {
-    super(run.effort());
+      RunIndex run,
+      Effort effort,
+      Detection detection,
+      @Nullable Condition condition,
+      List<String> asked) {
+    super(effort);
     this.run = run;
     this.detection = detection;
     this.condition = condition;
     this.asked = asked;
     events = new Events(run.flagNames());
-    sketch = new Sketch(run);
+    sketch = new Sketch(run, effort);
   }
 
   /** The other checker of the run may have found it, in history that this one has yet to read. */
@@ -115,7 +120,7 @@ public final class CutInquiry extends Inquiry {
       if (cursor == null) {
         cursor = new EventCursor(timeline, entry.until() - 1);
       }
-      run.effort().spend(8L * EVENTS_PER_TURN);
+      effort().spend(8L * EVENTS_PER_TURN);
       for (int i = 0; i < EVENTS_PER_TURN; i++, cursor.skip()) {
         if (!cursor.hasNext()) {
           long until = timeline.positionAt(timeline.known()) + 1;
@@ -245,7 +250,7 @@ public final class CutInquiry extends Inquiry {
     }
     long time = timeOf(from, position);
     long start = hearer.holding().start();
-    var search = new ChainSearch(run, from, proved ? time : 1, time, to, start, effort);
+    var search = new ChainSearch(run, effort(), from, proved ? time : 1, time, to, start, effort);
     repeat(search::advance);
     once(
         () -> {

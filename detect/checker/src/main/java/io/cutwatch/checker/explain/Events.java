@@ -29,6 +29,15 @@ final class Events {
     return atPosition(timeline, timeline.positionAt(time));
   }
 
+  /** The event at this time as the end of an interval, which a restart finds already over. */
+  @Nullable Event ending(Timeline timeline, long time) {
+    Event event = by(timeline, time);
+    Long lastHeld = micros(timeline.lastAliveBefore(time));
+    return event == null
+        ? null
+        : new Event(event.time(), event.position(), event.what(), lastHeld, event.note());
+  }
+
   /** Those from one position to another, both included. */
   List<Event> between(Timeline timeline, long first, long last) {
     List<Event> events = new ArrayList<>();
@@ -61,6 +70,6 @@ final class Events {
     }
     return (event.raises() ? "raised " : "lowered ")
         + Names.spell(flags.name(event.flag()))
-        + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key()) + "]" : "");
+        + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key().text()) + "]" : "");
   }
 }

@@ -45,6 +45,10 @@ public abstract class Inquiry {
     return answer;
   }
 
+  final Effort effort() {
+    return effort;
+  }
+
   abstract boolean isReady();
 
   /** Adds a task that is called again for as long as it returns true. */

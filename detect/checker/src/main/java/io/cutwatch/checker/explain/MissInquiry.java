@@ -1,6 +1,7 @@
 package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.Holding;
 import io.cutwatch.checker.match.WatchChecker;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Explains why a watch has not held. Among the few intervals that its matchers kept, it seeks the
@@ -19,19 +21,21 @@ import java.util.function.BooleanSupplier;
 public final class MissInquiry extends Inquiry {
   private static final int MAX_PARTS = 1000;
 
-  private record Pair(Holding ended, Holding started) {}
+  private record Pair(Holding ended, Holding started, boolean tooFar) {}
 
   private final RunIndex run;
-  private final WatchChecker watch;
+  private final Supplier<WatchChecker> nearest;
   private final BooleanSupplier caughtUp;
   private final Deque<Pair> pairs = new ArrayDeque<>();
   private List<Insight.PartCount> parts = List.of();
   private long effortLeft = SEARCH_EFFORT;
 
-  public MissInquiry(RunIndex run, WatchChecker watch, BooleanSupplier caughtUp) {
-    super(run.effort());
+  /** Once it has caught up, it asks for the share of the watch that came nearest. */
+  public MissInquiry(
+      RunIndex run, Effort effort, Supplier<WatchChecker> nearest, BooleanSupplier caughtUp) {
+    super(effort);
     this.run = run;
-    this.watch = watch;
+    this.nearest = nearest;
     this.caughtUp = caughtUp;
     once(this::gather);
   }
@@ -42,6 +46,7 @@ public final class MissInquiry extends Inquiry {
   }
 
   private void gather() {
+    WatchChecker watch = nearest.get();
     parts =
         watch.partCounts().stream()
             .sorted(Comparator.comparingLong(Insight.PartCount::held))
@@ -58,14 +63,14 @@ public final class MissInquiry extends Inquiry {
     for (int i = 0; i < lastEnded.size(); i += 1 + i / 2) {
       Holding ended = lastEnded.get(i);
       if (!watch.endedBeforeArming(ended)) {
-        once(() -> pairUp(ended, byStart));
+        once(() -> pairUp(watch, ended, byStart));
       }
     }
     once(this::tryNextPair);
   }
 
   /** The first two to start after it come closest, and the last is the surest to follow it. */
-  private void pairUp(Holding ended, List<Holding> byStart) {
+  private void pairUp(WatchChecker watch, Holding ended, List<Holding> byStart) {
     List<Holding> later =
         byStart.stream()
             .filter(started -> started.timeline() != ended.timeline())
@@ -73,7 +78,7 @@ public final class MissInquiry extends Inquiry {
             .toList();
     for (int i = 0; i < later.size(); i++) {
       if (i < 2 || i == later.size() - 1) {
-        pairs.add(new Pair(ended, later.get(i)));
+        pairs.add(new Pair(ended, later.get(i), watch.tooFar(ended, later.get(i))));
       }
     }
   }
@@ -86,10 +91,11 @@ public final class MissInquiry extends Inquiry {
     }
     Holding ended = pair.ended();
     Holding started = pair.started();
-    boolean tooFar = watch.tooFar(ended, started);
+    boolean tooFar = pair.tooFar();
     var search =
         new ChainSearch(
             run,
+            effort(),
             ended.timeline(),
             ended.end(),
             ended.end(),
@@ -109,11 +115,11 @@ public final class MissInquiry extends Inquiry {
   }
 
   private Excerpt draw(Holding ended, Holding started, List<Hop> chain) {
-    var sketch = new Sketch(run);
+    var sketch = new Sketch(run, effort());
     sketch.addInterval(ended, ended.timeline().process(), 0, true);
     sketch.addInterval(started, sketch.label(started.timeline()), 0, true);
     if (!chain.isEmpty()) {
-      Excerpt.Event end = new Events(run.flagNames()).by(ended.timeline(), ended.end());
+      Excerpt.Event end = new Events(run.flagNames()).ending(ended.timeline(), ended.end());
       sketch.addNews(started.timeline(), ended.timeline(), end, false, chain);
     }
     sketch.addContext(ended);

@@ -44,7 +44,7 @@ record Part(List<Term> terms) {
     for (Term term : terms) {
       if (event.flag() == flags.find(term.flag(), term.key() != null)
           && event.raises() == term.negated()
-          && (!(term.key() instanceof Name key) || key.text().equals(event.key()))) {
+          && (!(term.key() instanceof Name key) || key.text().equals(event.key().text()))) {
         return true;
       }
     }

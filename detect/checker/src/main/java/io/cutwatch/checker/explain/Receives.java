@@ -1,8 +1,8 @@
 package io.cutwatch.checker.explain;
 
-import io.cutwatch.checker.index.Block;
-import io.cutwatch.checker.index.Blocks;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
@@ -19,29 +19,17 @@ final class Receives {
   record Hop(Timeline from, long sentAt, Timeline to, long receivedAt) {}
 
   private final RunIndex run;
+  private final Effort effort;
 
-  Receives(RunIndex run) {
+  Receives(RunIndex run, Effort effort) {
+    this.effort = effort;
     this.run = run;
   }
 
   /** Gives at least the latest {@link Heard} word of each sender between two times. */
   void forEach(Timeline receiver, long after, long through, LongConsumer action) {
-    run.effort().spend(SCAN_EFFORT);
-    LongConsumer counted = action.andThen(heard -> run.effort().spend(2));
-    Blocks blocks = receiver.blocks();
-    Block block = blocks.at(through);
-    for (int end = block.heardThrough(through); ; end = block.heardCount()) {
-      for (int i = end - 1; i >= 0; i--) {
-        if (block.heardAt(i) <= after) {
-          return;
-        }
-        counted.accept(block.heard(i));
-      }
-      if (block.startTime() < after || blocks.readSummary(block, counted)) {
-        return;
-      }
-      block = blocks.get(block.number() - 1);
-    }
+    effort.spend(SCAN_EFFORT);
+    receiver.forEachReceive(after, through, action.andThen(heard -> effort.spend(2)));
   }
 
   /** The first record that has this time of the sender or a later one. One must exist by then. */
@@ -76,26 +64,20 @@ final class Receives {
   /** Up to so many receives from wanted senders, the nearest first: by this time, or after it. */
   List<Hop> near(Timeline receiver, long time, boolean later, int most, Predicate<Timeline> want) {
     List<Hop> found = new ArrayList<>();
-    Blocks blocks = receiver.blocks();
-    long lastBlock = blocks.at(Long.MAX_VALUE).number();
-    int direction = later ? 1 : -1;
-    Block block = blocks.at(time);
-    int index = block.heardThrough(time) - (later ? 0 : 1);
-    for (int left = NEARBY_RECORDS; left > 0 && found.size() < most; left--) {
-      if (index >= 0 && index < block.heardCount()) {
-        long heard = block.heard(index);
+    long at = later ? time + 1 : time;
+    for (int left = NEARBY_RECORDS; left > 0 && found.size() < most && at > 0; ) {
+      ReceiveWindow window = receiver.receivesBy(at);
+      long index = later ? window.lastBy(at - 1) + 1 : window.lastBy(at);
+      while (index > window.first() && index < window.end() && left-- > 0 && found.size() < most) {
+        long heard = window.heard(index);
         Timeline sender = run.numbered(Heard.timeline(heard));
         if (sender != receiver && want.test(sender)) {
-          found.add(new Hop(sender, Heard.time(heard), receiver, block.heardAt(index)));
+          found.add(new Hop(sender, Heard.time(heard), receiver, window.time(index)));
         }
-        index += direction;
-      } else if (block.number() == (later ? lastBlock : 0)) {
-        break;
-      } else {
-        block = blocks.get(block.number() + direction);
-        index = later ? 0 : block.heardCount() - 1;
-        left -= NEARBY_RECORDS / 4;
+        index += later ? 1 : -1;
       }
+      at = later ? receiver.nextWindowAfter(at) : window.startTime();
+      left -= NEARBY_RECORDS / 4;
     }
     return found;
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Holding;
@@ -52,9 +53,9 @@ final class Sketch {
   private final List<Excerpt.News> heard = new ArrayList<>();
   private int detailedLanes;
 
-  Sketch(RunIndex run) {
+  Sketch(RunIndex run, Effort effort) {
     events = new Events(run.flagNames());
-    receives = new Receives(run);
+    receives = new Receives(run, effort);
   }
 
   /** The cut, if one is drawn, crosses the interval at {@code cut} or later. */
@@ -67,7 +68,7 @@ final class Sketch {
         new Excerpt.Interval(
             holding.terms(),
             events.by(timeline, holding.start()),
-            holding.end() == Holding.OPEN ? null : events.by(timeline, holding.end()));
+            holding.end() == Holding.OPEN ? null : events.ending(timeline, holding.end()));
     if (detailed) {
       detail(timeline);
     }

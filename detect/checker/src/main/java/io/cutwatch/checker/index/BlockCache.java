@@ -1,58 +1,60 @@
 package io.cutwatch.checker.index;
 
 import java.util.ArrayDeque;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The finished blocks that are in memory. One that was read again gets a second chance. */
+/** The old blocks that are in memory. One that was read again gets a second chance. Thread-safe. */
 final class BlockCache {
-  private static final int NUMBER_BITS = 40;
+  private record Place(Blocks owner, long offset, long endOffset) {
+    Place(Blocks owner, Block.Extent extent) {
+      this(owner, extent.offset(), extent.endOffset());
+    }
+  }
 
-  private record Entry(long key, Block block) {}
-
-  private final Long2ObjectHashMap<Block> blocks = new Long2ObjectHashMap<>();
-  private final ArrayDeque<Entry> oldestFirst = new ArrayDeque<>();
+  private final Map<Place, Block> blocks = new HashMap<>();
+  private final ArrayDeque<Block> oldestFirst = new ArrayDeque<>();
   private long bytesLeft;
-  private long[] spare = Block.NO_WORDS;
+  private long decodedBytes;
 
   BlockCache(long bytes) {
     bytesLeft = bytes;
   }
 
-  @Nullable Block get(int timeline, long number) {
-    Block block = blocks.get(key(timeline, number));
+  synchronized @Nullable Block get(Blocks owner, Block.Extent extent) {
+    Block block = blocks.get(new Place(owner, extent));
     if (block != null) {
       block.used = true;
     }
     return block;
   }
 
-  void add(int timeline, Block block) {
+  /** Returns the block to use, which is another if a second thread decoded it first. */
+  synchronized Block add(Block block) {
+    decodedBytes += block.extent.endOffset() - block.extent.offset();
+    Block first = blocks.putIfAbsent(new Place(block.owner, block.extent), block);
+    if (first != null) {
+      return first;
+    }
     bytesLeft -= block.bytes();
     while (bytesLeft < 0 && !oldestFirst.isEmpty()) {
-      Entry oldest = oldestFirst.remove();
-      if (oldest.block.used) {
-        oldest.block.used = false;
+      Block oldest = oldestFirst.remove();
+      if (oldest.used) {
+        oldest.used = false;
         oldestFirst.add(oldest);
       } else {
-        blocks.remove(oldest.key);
-        bytesLeft += oldest.block.bytes();
-        spare = oldest.block.evict();
+        blocks.remove(new Place(oldest.owner, oldest.extent));
+        bytesLeft += oldest.bytes();
+        oldest.owner.forget(oldest);
       }
     }
-    Entry entry = new Entry(key(timeline, block.number), block);
-    blocks.put(entry.key, block);
-    oldestFirst.add(entry);
+    oldestFirst.add(block);
+    return block;
   }
 
-  /** An array for a new block. Reusing the last one evicted keeps the collector out of it. */
-  long[] takeWords() {
-    long[] words = spare.length == Block.WORDS ? spare : new long[Block.WORDS];
-    spare = Block.NO_WORDS;
-    return words;
-  }
-
-  private static long key(int timeline, long number) {
-    return (long) timeline << NUMBER_BITS | number;
+  /** How much history has had to be decoded a second time. */
+  synchronized long decodedBytes() {
+    return decodedBytes;
   }
 }

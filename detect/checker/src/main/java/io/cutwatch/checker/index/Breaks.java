@@ -1,74 +1,66 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.checker.scratch.Lists;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
-import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.List;
 
 /** The rare events of one history: restarts, gaps and damaged stamps, each by its time. */
 public final class Breaks {
   public static final long NEVER = Long.MAX_VALUE;
 
-  private final Scratch scratch;
-  private final Lists pairs;
-
   /** The events that end every interval: time, and GAP, RESUME or RESTART. */
-  private long splits;
+  private final Marks splits;
 
   /** The stretches with no records: the GAP's time, and the last time that is missing. */
-  private long holes;
+  private final Marks holes;
 
   /** The damaged stamps: time and wall time. */
-  private long damages;
+  private final Marks damages;
 
   /** The restarts of a process that was found dead after it was last seen: time, and when found. */
-  private long deaths;
+  private final Marks deaths;
 
-  private long lastDeath;
   private long taintedAfter = NEVER;
   private long firstHole = NEVER;
 
   Breaks(Scratch scratch) {
-    this.scratch = scratch;
-    pairs = new Lists(scratch, Arena.INDEX, 2);
-    splits = pairs.create();
-    holes = pairs.create();
-    damages = pairs.create();
-    deaths = pairs.create();
+    splits = new Marks(scratch);
+    holes = new Marks(scratch);
+    damages = new Marks(scratch);
+    deaths = new Marks(scratch);
   }
 
   void split(long time, int type) {
-    scratch.set(pairs.append(splits, time) + 1, type);
+    splits.add(time, type);
     if (type == HistoryFormat.GAP) {
-      scratch.set(pairs.append(holes, time) + 1, NEVER);
+      holes.add(time, NEVER);
       firstHole = Math.min(firstHole, time);
     }
   }
 
   /** A SKIP that follows no GAP, as in a base's prelude, loses nothing. */
   void skippedTo(long time) {
-    if (firstHole != NEVER && pairs.get(holes, holeCount() - 1, 1) == NEVER) {
-      scratch.set(pairs.entry(holes, holeCount() - 1) + 1, time);
+    if (firstHole != NEVER && holes.value(holeCount() - 1) == NEVER) {
+      holes.setLastValue(time);
     }
   }
 
   void died(long restartTime, long deadByWall) {
-    scratch.set(pairs.append(deaths, restartTime) + 1, deadByWall);
-    lastDeath = restartTime;
+    deaths.add(restartTime, deadByWall);
   }
 
   /** What {@link #died} was told for this time, or {@code NO_WALL}. */
   long deadBy(long time) {
-    long count = time > lastDeath ? 0 : pairs.countAtMost(deaths, 0, time);
-    return count > 0 && pairs.get(deaths, count - 1, 0) == time
-        ? pairs.get(deaths, count - 1, 1)
+    long count = deaths.countBy(time);
+    return count > 0 && deaths.time(count - 1) == time
+        ? deaths.value(count - 1)
         : HistoryFormat.NO_WALL;
   }
 
   void damaged(long time, long wall) {
-    scratch.set(pairs.append(damages, time) + 1, wall);
+    damages.add(time, wall);
     taint(time - 1);
   }
 
@@ -86,21 +78,21 @@ public final class Breaks {
     long last = Math.min(time, taintedAfter);
     // A taint that came during a gap is recorded only after it.
     boolean inHole = last > 0 && lastMissing(last) == last;
-    return inHole ? holeStart(pairs.countAtMost(holes, 0, last - 1) - 1) : last;
+    return inHole ? holeStart(holes.countBy(last - 1) - 1) : last;
   }
 
   /** The time of the last damaged stamp at or before this time, or 0. */
   public long lastDamage(long time) {
-    long count = pairs.countAtMost(damages, 0, time);
-    return count == 0 ? 0 : pairs.get(damages, count - 1, 0);
+    long count = damages.countBy(time);
+    return count == 0 ? 0 : damages.time(count - 1);
   }
 
   public long damageCount() {
-    return pairs.size(damages);
+    return damages.size();
   }
 
   public long damageWall(long index) {
-    return pairs.get(damages, index, 1);
+    return damages.value(index);
   }
 
   /** The latest time, up to this one, at which a record may be missing; 0 if there is none. */
@@ -108,7 +100,7 @@ public final class Breaks {
     if (time <= firstHole) {
       return 0;
     }
-    return Math.min(time, pairs.get(holes, pairs.countAtMost(holes, 0, time - 1) - 1, 1));
+    return Math.min(time, holes.value(holes.countBy(time - 1) - 1));
   }
 
   /** The time of the first GAP. */
@@ -117,22 +109,22 @@ public final class Breaks {
   }
 
   public long holeCount() {
-    return pairs.size(holes);
+    return holes.size();
   }
 
   public long holeStart(long index) {
-    return pairs.get(holes, index, 0);
+    return holes.time(index);
   }
 
   /** The time of the last split at or before this time, or 0. */
   public long lastSplit(long time) {
-    long count = pairs.countAtMost(splits, 0, time);
-    return count == 0 ? 0 : pairs.get(splits, count - 1, 0);
+    long count = splits.countBy(time);
+    return count == 0 ? 0 : splits.time(count - 1);
   }
 
   public long nextSplit(long time) {
-    long count = pairs.countAtMost(splits, 0, time);
-    return count == pairs.size(splits) ? NEVER : pairs.get(splits, count, 0);
+    long count = splits.countBy(time);
+    return count == splits.size() ? NEVER : splits.time(count);
   }
 
   /** Whether the flags are unknown just after this time. */
@@ -145,26 +137,22 @@ public final class Breaks {
   }
 
   private boolean lastSplitIs(int type, long time) {
-    long count = pairs.countAtMost(splits, 0, time);
-    return count > 0 && pairs.get(splits, count - 1, 1) == type;
+    long count = splits.countBy(time);
+    return count > 0 && splits.value(count - 1) == type;
   }
 
   public long splitCount() {
-    return pairs.size(splits);
+    return splits.size();
   }
 
   void save(Saver out) {
-    out.put(splits).put(holes).put(damages).put(taintedAfter).put(firstHole);
-    out.put(deaths).put(lastDeath);
+    List.of(splits, holes, damages, deaths).forEach(marks -> marks.save(out));
+    out.put(taintedAfter).put(firstHole);
   }
 
   void load(Loader in) {
-    splits = in.nextLong();
-    holes = in.nextLong();
-    damages = in.nextLong();
+    List.of(splits, holes, damages, deaths).forEach(marks -> marks.load(in));
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
-    deaths = in.nextLong();
-    lastDeath = in.nextLong();
   }
 }

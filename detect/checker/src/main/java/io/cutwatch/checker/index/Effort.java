@@ -10,7 +10,7 @@ public final class Effort {
   private long spent;
   private long limit;
 
-  Effort(Scratch scratch) {
+  public Effort(Scratch scratch) {
     this.scratch = scratch;
   }
 

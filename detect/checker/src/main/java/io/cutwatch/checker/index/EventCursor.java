@@ -3,23 +3,25 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.Objects;
 
 /** Walks forward over the events of an opened timeline. The getters describe the next event. */
 public final class EventCursor {
-  private static final int TOUCHED_TOGETHER = 16;
-
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
-
   private final Timeline timeline;
-  private Block block;
-  private int event;
+
+  /** The position of the last event that has been passed. */
+  private long passed;
+
+  private EventWindow window;
+
+  /** The next event's entry. If the window no longer has it, it must be found again. */
+  private long next = -1;
 
   /** Starts after so many events. If the next ones were lost, it starts with the first known. */
   public EventCursor(Timeline timeline, long position) {
     this.timeline = timeline;
-    block = timeline.blocks().after(position);
-    event = (int) Math.min(position - block.start.position(), block.eventCount());
+    passed = position;
+    window = timeline.recentEvents();
   }
 
   /** Starts with the first event after this time. */
@@ -29,80 +31,106 @@ public final class EventCursor {
 
   /** False if no further event has been read yet. */
   public boolean hasNext() {
-    while (event == block.eventCount()) {
-      if (block.isLast()) {
-        return false;
-      }
-      Blocks blocks = timeline.blocks();
-      block = blocks.after(blocks.endPosition(block));
-      event = 0;
+    if (passed >= timeline.position()) {
+      return false;
     }
-    return true;
+    boolean found =
+        next > window.first() && next < window.end() && window.type(next) != HistoryFormat.SKIP;
+    return found || findNext();
+  }
+
+  private boolean findNext() {
+    while (passed < timeline.position()) {
+      window = timeline.eventsAfterPosition(passed);
+      next = window.lastUpTo(passed) + 1;
+      if (window.type(next) != HistoryFormat.SKIP) {
+        return true;
+      }
+      passed = window.position(next);
+    }
+    return false;
+  }
+
+  /** The next event's entry in {@link #window}, which this may replace. */
+  private long entry() {
+    if (next <= window.first()) {
+      findNext();
+    }
+    return next;
   }
 
   public void skip() {
-    if (++event % TOUCHED_TOGETHER == 1) {
-      touched = block.touchEvents(event, TOUCHED_TOGETHER);
-    }
+    long entry = entry();
+    passed = window.position(entry);
+    next = entry + 1;
   }
 
   /** Every event up to this time has been passed. */
   public long through() {
-    return hasNext() ? time() - 1 : timeline.known();
+    return hasNext() ? window.time(next) - 1 : timeline.known();
   }
 
   public long time() {
-    return loaded().time(event);
+    long entry = entry();
+    return window.time(entry);
   }
 
   public long wall() {
-    return loaded().wall(event);
+    long entry = entry();
+    return window.wall(entry);
   }
 
   /** {@link FlagNames#NONE} unless the event changes a flag. */
   public int flag() {
-    return loaded().flag(event);
+    long entry = entry();
+    return window.flag(entry);
   }
 
-  public String key() {
-    return loaded().key(event);
+  /** {@link Key#NONE} unless the event changes a keyed flag. */
+  public Key key() {
+    long entry = entry();
+    Key key = window.key(entry);
+    if (key != null) {
+      return key;
+    }
+    EventWindow old = timeline.blocks().after(passed).events;
+    return Objects.requireNonNull(old.key(old.lastUpTo(passed) + 1));
   }
 
-  /** Of a keyed flag: its key, or {@code HistoryDecoder.TEXT_KEY} if that was written as text. */
-  public long keyNumber() {
-    return loaded().keyNumber(event);
+  /** As {@link Key#route}, for a keyed flag, but without making the key. */
+  public int keyRoute() {
+    long entry = entry();
+    return window.route(entry);
+  }
+
+  private int type() {
+    long entry = entry();
+    return window.type(entry);
   }
 
   public boolean raises() {
-    return loaded().type(event) == HistoryFormat.RAISE;
+    return type() == HistoryFormat.RAISE;
   }
 
   /** Whether the event ends every interval: a restart, or either end of a gap. */
   public boolean splits() {
-    return clearsFlags() || loaded().type(event) == HistoryFormat.RESUME;
+    return clearsFlags() || type() == HistoryFormat.RESUME;
   }
 
   public boolean clearsFlags() {
-    return opensGap() || loaded().type(event) == HistoryFormat.RESTART;
+    return opensGap() || type() == HistoryFormat.RESTART;
   }
 
   public boolean opensGap() {
-    return loaded().type(event) == HistoryFormat.GAP;
-  }
-
-  private Block loaded() {
-    if (block.isEvicted()) {
-      block = timeline.blocks().get(block.number);
-    }
-    return block;
+    return type() == HistoryFormat.GAP;
   }
 
   public void save(Saver out) {
-    out.put(block.number).put(event);
+    out.put(passed);
   }
 
   public void load(Loader in) {
-    block = timeline.blocks().get(in.nextLong());
-    event = in.nextInt();
+    passed = in.nextLong();
+    next = -1;
   }
 }

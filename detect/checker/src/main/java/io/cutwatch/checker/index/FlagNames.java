@@ -35,7 +35,7 @@ public final class FlagNames {
     return names;
   }
 
-  int declare(String name) {
+  synchronized int declare(String name) {
     return numbers.computeIfAbsent(
         name,
         added -> {

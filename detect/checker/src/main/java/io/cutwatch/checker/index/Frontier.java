@@ -3,92 +3,124 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 
 /** For each history, how far it has been read and how far the others have heard from it. */
 public final class Frontier {
-  private static final int KNOWN = 0;
-  private static final int LAST_HEARD = 1;
-  private static final int LAST_HEARER = 2;
+  private static final long NOT_BEHIND = 0;
 
-  /**
-   * No record before some time refers to a history's unread part. This is how far that time is from
-   * {@link Long#MAX_VALUE}, so it is 0 unless the history is behind.
-   */
-  private static final int DANGLING = 3;
+  private final WindowBudget budget;
+  private long[] known = {};
+  private Hearers[] hearers = {};
 
-  private static final int WORDS = 4;
+  /** No record before this time refers to the history's unread part. */
+  private long[] firstDangling = {};
 
-  /** One array, since every receive that is read touches its sender's words. */
-  private long[] words = {};
+  /** The timelines that others have heard more from than has been read. */
+  private final IntArrayList behind = new IntArrayList();
 
-  void ensure(int timelines) {
-    if (WORDS * timelines > words.length) {
-      words = Arrays.copyOf(words, 2 * WORDS * timelines);
+  Frontier(WindowBudget budget) {
+    this.budget = budget;
+  }
+
+  void add(int timeline) {
+    if (timeline == known.length) {
+      int length = 2 * timeline + 2;
+      known = Arrays.copyOf(known, length);
+      hearers = Arrays.copyOf(hearers, length);
+      firstDangling = Arrays.copyOf(firstDangling, length);
     }
-  }
-
-  /** Takes in a block's receives, from this one on. */
-  void heard(Block block, int from, int receiver) {
-    for (int i = from; i < block.heardCount(); i++) {
-      heard(Heard.timeline(block.heard(i)), Heard.time(block.heard(i)), receiver, block.heardAt(i));
-    }
-  }
-
-  /** With masks for branches, since either comparison goes both ways at random. */
-  void heard(int sender, long sentAt, int receiver, long at) {
-    int row = WORDS * sender;
-    long dangling = (Long.MAX_VALUE - at) & exceeds(sentAt, words[row + KNOWN]);
-    replace(row + DANGLING, dangling, exceeds(dangling, words[row + DANGLING]));
-    long isLatest = exceeds(sentAt, words[row + LAST_HEARD]);
-    replace(row + LAST_HEARD, sentAt, isLatest);
-    replace(row + LAST_HEARER, Heard.of(receiver, at), isLatest);
-  }
-
-  private static long exceeds(long one, long other) {
-    return (other - one) >> (Long.SIZE - 1);
-  }
-
-  private void replace(int index, long value, long mask) {
-    words[index] ^= (words[index] ^ value) & mask;
+    hearers[timeline] = new Hearers(budget);
   }
 
   void readThrough(int timeline, long time) {
-    int row = WORDS * timeline;
-    words[row + KNOWN] = time;
-    words[row + DANGLING] =
-        isBehind(timeline) ? Math.min(words[row + DANGLING], Long.MAX_VALUE - time - 1) : 0;
+    known[timeline] = time;
+  }
+
+  /**
+   * Takes in receives: for each a {@link Heard} word of its receiver, then one of its sender. Call
+   * {@link #readThrough} first for all that was read with them, so that few seem to dangle.
+   */
+  void heard(long[] pairs, int words) {
+    for (int i = 0; i < words; i += 2) {
+      int sender = Heard.timeline(pairs[i + 1]);
+      long sentAt = Heard.time(pairs[i + 1]);
+      hearers[sender].add(sentAt, pairs[i]);
+      if (sentAt > known[sender]) {
+        dangle(sender, Heard.time(pairs[i]));
+      }
+    }
+  }
+
+  private void dangle(int sender, long at) {
+    if (firstDangling[sender] == NOT_BEHIND) {
+      behind.addInt(sender);
+      firstDangling[sender] = at;
+    }
+    firstDangling[sender] = Math.min(firstDangling[sender], at);
+  }
+
+  /** Forgets those that have caught up, and returns the least {@link #wholeThrough} of the rest. */
+  long review() {
+    long whole = Long.MAX_VALUE;
+    for (int i = behind.size() - 1; i >= 0; i--) {
+      int timeline = behind.getInt(i);
+      if (isBehind(timeline)) {
+        firstDangling[timeline] = Math.max(firstDangling[timeline], known[timeline] + 1);
+        whole = Math.min(whole, wholeThrough(timeline));
+      } else {
+        firstDangling[timeline] = NOT_BEHIND;
+        behind.fastUnorderedRemove(i);
+      }
+    }
+    return whole;
   }
 
   public long known(int timeline) {
-    return words[WORDS * timeline + KNOWN];
+    return known[timeline];
+  }
+
+  /** Indexed by timeline, and maybe longer than there are timelines. Do not change it. */
+  long[] allKnown() {
+    return known;
+  }
+
+  public Hearers hearers(int timeline) {
+    return hearers[timeline];
   }
 
   /** The latest time of this history that any record read so far refers to. */
   public long lastHeard(int timeline) {
-    return words[WORDS * timeline + LAST_HEARD];
+    return hearers[timeline].lastHeard();
   }
 
   /** A {@link Heard point} that has the {@link #lastHeard} time in its past. */
   public long lastHearer(int timeline) {
-    return words[WORDS * timeline + LAST_HEARER];
+    return hearers[timeline].lastHearer();
   }
 
   public boolean isBehind(int timeline) {
     return lastHeard(timeline) > known(timeline);
   }
 
-  /** No point up to this time has an unread part of this history in its past. */
+  IntArrayList behind() {
+    return behind;
+  }
+
+  /** For one that is behind: no point up to this time has its unread part in its past. */
   long wholeThrough(int timeline) {
-    return isBehind(timeline)
-        ? Long.MAX_VALUE - words[WORDS * timeline + DANGLING] - 1
-        : Long.MAX_VALUE;
+    return firstDangling[timeline] - 1;
   }
 
-  void save(Saver out) {
-    out.put(words, words.length);
+  void save(Saver out, int timeline) {
+    out.put(lastHeard(timeline)).put(lastHearer(timeline)).put(firstDangling[timeline]);
   }
 
-  void load(Loader in) {
-    words = in.nextLongs();
+  void load(Loader in, int timeline) {
+    hearers[timeline].restore(in.nextLong(), in.nextLong());
+    long dangling = in.nextLong();
+    if (dangling != NOT_BEHIND) {
+      dangle(timeline, dangling);
+    }
   }
 }

@@ -4,7 +4,7 @@ import io.cutwatch.history.HistoryDecoder;
 
 /** Packs a timeline's number and one of its times into a word. */
 public final class Heard {
-  static final int MAX_TIMELINES = 1 << (Long.SIZE - HistoryDecoder.TIME_BITS);
+  public static final int MAX_TIMELINES = 1 << (Long.SIZE - HistoryDecoder.TIME_BITS);
 
   private Heard() {}
 

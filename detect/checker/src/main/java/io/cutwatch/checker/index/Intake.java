@@ -1,86 +1,214 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.model.Pieces;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.Stream;
 
-/** Reads confirmed bytes into the index. */
+/**
+ * Chooses the confirmed bytes that each step reads. Mostly they come in pages, as their hosts
+ * shipped them. Any others are fetched from the store, all histories up to the same Lamport time,
+ * so that a backlog is read in much the same order as a live run.
+ */
 final class Intake {
-  private static final int CHUNK_BYTES = 4096;
-  private static final int TOUCHED_TOGETHER = 32;
+  /** A history that is no further behind than this is read to its end at once. */
+  static final int SHORT_READ_BYTES = 4096;
+
+  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
+
+  /** A step has a cost for each history, so it reads at least this much for each. */
+  private static final int STEP_BYTES_PER_HISTORY = 64;
+
+  private static final int MIN_STEP_BYTES = 128 << 10;
+
+  /** Less than this is not worth another thread: about half a millisecond. */
+  private static final int BYTES_PER_SKIMMER = 48 << 10;
+
+  private static final int PIECE_OVERHEAD_BYTES = 40;
+  private static final long MAX_SPAN = 1L << 46;
 
   private final RunIndex run;
-  private final byte[] chunk = new byte[CHUNK_BYTES];
-  private final BitSet unread = new BitSet();
-  private final List<Timeline> grown = new ArrayList<>();
+  private final long memoryBytes;
+  private final Watermark watermark;
+  private final List<Skimmer> skimmers = new ArrayList<>();
+  private final Queue<Skimmer.Page> pages = new ArrayDeque<>();
+  private final List<Timeline> backlog = new ArrayList<>();
+  private final List<Timeline> newlyBehind = new ArrayList<>();
+  private final BitSet fromStore = new BitSet();
+  private long queuedBytes;
+  private long queuedMemory;
 
-  /** Those with more than a chunk to read. The oldest goes first, so that they stay level. */
-  private final PriorityQueue<Timeline> backlog =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Timeline::known).thenComparingInt(Timeline::number));
+  /** How much Lamport time of the backlog one step reads. */
+  private long span = 64;
 
-  private long surveyedVersion = -1;
-  private final Ripeness ripeness;
+  private long records;
 
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
-
-  Intake(RunIndex run) {
+  /** It may hold so much in pages, and as much again in bytes that it has fetched. */
+  Intake(RunIndex run, long memoryBytes) {
     this.run = run;
-    ripeness = new Ripeness(run);
+    this.memoryBytes = memoryBytes;
+    watermark = new Watermark(run);
   }
 
-  void grew(long history, long confirmedLength, long aliveMicros) {
+  void grew(long history, long storedLength, long aliveMicros) {
     Timeline timeline = run.timeline(history);
-    if (timeline.supply().grew(confirmedLength, aliveMicros)) {
+    if (timeline.supply().grew(storedLength, aliveMicros)) {
       run.changed();
     }
-    if (timeline.supply().unreadBytes() > 0 && !unread.get(timeline.number())) {
-      unread.set(timeline.number());
-      grown.add(timeline);
+    if (timeline.supply().needsStore()) {
+      fetchLater(timeline);
     }
   }
 
-  /** Reads a chunk of each history that was up to date, and so many chunks of the others. */
-  void read(int backlogChunks, long nowNanos) {
-    for (int from = 0; from < grown.size(); from += TOUCHED_TOGETHER) {
-      int to = Math.min(grown.size(), from + TOUCHED_TOGETHER);
-      for (int i = from; i < to; i++) {
-        touched += grown.get(i).touch();
+  /** If too many pages wait, it keeps only the lengths, and reads the bytes from the store. */
+  void offer(Pieces pieces) {
+    boolean kept = pages.isEmpty() || queuedMemory < memoryBytes;
+    Timeline[] timelines = new Timeline[pieces.count()];
+    for (int i = 0; i < timelines.length; i++) {
+      timelines[i] = run.timeline(pieces.histories()[i]);
+    }
+    long bytes = 0;
+    for (int i = 0; i < timelines.length; i++) {
+      Supply supply = timelines[i].supply();
+      long end = pieces.offsets()[i] + pieces.lengths()[i];
+      bytes += pieces.lengths()[i];
+      supply.grew(end, pieces.aliveMicros()[i]);
+      if (kept && pieces.lengths()[i] > 0) {
+        supply.offered(end);
+      } else if (supply.needsStore()) {
+        fetchLater(timelines[i]);
       }
-      for (int i = from; i < to; i++) {
-        readChunk(grown.get(i));
-      }
     }
-    grown.clear();
-    for (int left = backlogChunks; left > 0 && !backlog.isEmpty(); left--) {
-      readChunk(backlog.remove());
+    if (kept) {
+      pages.add(new Skimmer.Page(pieces, timelines, bytes));
+      queuedBytes += bytes;
+      queuedMemory += memoryOf(pieces);
     }
-    if (surveyedVersion != run.version()) {
-      surveyedVersion = run.version();
-      run.updateWholeThrough();
-    }
-    ripeness.update(
-        backlog.isEmpty() ? Long.MAX_VALUE : backlog.element().known(), backlog.size(), nowNanos);
-  }
-
-  private void readChunk(Timeline timeline) {
-    timeline.readMore(chunk);
     run.changed();
-    if (timeline.supply().unreadBytes() > 0) {
-      backlog.add(timeline);
-    } else {
-      unread.clear(timeline.number());
+  }
+
+  private static long memoryOf(Pieces pieces) {
+    return pieces.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.count();
+  }
+
+  private void fetchLater(Timeline timeline) {
+    if (!fromStore.get(timeline.number())) {
+      fromStore.set(timeline.number());
+      newlyBehind.add(timeline);
     }
+  }
+
+  /** About how much one step reads, if there is that much. */
+  long stepBytes() {
+    return Math.max(MIN_STEP_BYTES, (long) STEP_BYTES_PER_HISTORY * run.liveCount());
+  }
+
+  void read(TaskRunner tasks) {
+    if (!hasBacklog()) {
+      return;
+    }
+    long stepBytes = stepBytes();
+    List<Skimmer.Page> taken = new ArrayList<>();
+    long bytes = 0;
+    while (!pages.isEmpty() && bytes < stepBytes) {
+      Skimmer.Page page = pages.remove();
+      taken.add(page);
+      bytes += page.bytes();
+      queuedMemory -= memoryOf(page.pieces());
+    }
+    queuedBytes -= bytes;
+    List<Timeline> slightlyBehind = new ArrayList<>();
+    for (Timeline timeline : newlyBehind) {
+      long unread = timeline.supply().unreadBytes();
+      // Thousands of short histories may appear at once, when a checker starts on an old run.
+      boolean atOnce = unread <= SHORT_READ_BYTES && bytes < 8 * stepBytes;
+      (atOnce ? slightlyBehind : backlog).add(timeline);
+      bytes += atOnce ? unread : 0;
+    }
+    newlyBehind.clear();
+    long planned = bytes + (backlog.isEmpty() ? 0 : stepBytes);
+    int count = (int) Math.max(1, Math.min(tasks.parallelism(), planned / BYTES_PER_SKIMMER));
+    long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
+    var work =
+        new Skimmer.Work(
+            taken, slightlyBehind, backlog, oldest + span, 4 * stepBytes / count, ahead(), count);
+    List<Skimmer> chosen = skimmers(count);
+    chosen.forEach(skimmer -> skimmer.assign(work));
+    tasks.runAll(chosen);
+
+    slightlyBehind.forEach(timeline -> fromStore.clear(timeline.number()));
+    backlog.removeIf(this::leaveIfLevel);
+    publish(chosen);
+    adjustSpan(chosen.stream().mapToLong(skimmer -> skimmer.bytesRead).sum() - bytes, stepBytes);
+  }
+
+  private int ahead() {
+    long fair = memoryBytes / Math.max(1, backlog.size());
+    return (int) Math.max(SHORT_READ_BYTES, Math.min(MAX_READ_AHEAD_BYTES, fair));
+  }
+
+  private List<Skimmer> skimmers(int count) {
+    while (skimmers.size() < count) {
+      skimmers.add(new Skimmer(run, skimmers.size()));
+    }
+    return skimmers.subList(0, count);
+  }
+
+  private boolean leaveIfLevel(Timeline timeline) {
+    boolean level = timeline.supply().unreadBytes() == 0;
+    if (level) {
+      fromStore.clear(timeline.number());
+      timeline.supply().readAhead = null;
+    }
+    return level;
+  }
+
+  private void publish(List<Skimmer> chosen) {
+    chosen.forEach(Skimmer::publishProgress);
+    long words = 0;
+    for (Skimmer skimmer : chosen) {
+      int receives = skimmer.publish();
+      records += receives + skimmer.eventsRead;
+      words += (long) (ReceiveWindow.WIDTH + Hearers.WIDTH) * receives;
+      words += EventWindow.WIDTH * skimmer.eventsRead;
+      skimmer.missed.stream().filter(t -> t.supply().unreadBytes() > 0).forEach(this::fetchLater);
+    }
+    run.skimmed(words);
+  }
+
+  private void adjustSpan(long backlogBytesRead, long stepBytes) {
+    if (backlogBytesRead > 2 * stepBytes) {
+      span = Math.max(1, span / 2);
+    } else if (!backlog.isEmpty() && backlogBytesRead < stepBytes * 2 / 3) {
+      span = Math.min(MAX_SPAN, span + span / 2 + 1);
+    }
+  }
+
+  void updateWatermark(long nowNanos) {
+    watermark.update(backlog, hasBacklog(), nowNanos);
   }
 
   boolean hasBacklog() {
-    return !unread.isEmpty();
+    return !pages.isEmpty() || !fromStore.isEmpty();
   }
 
-  Ripeness ripeness() {
-    return ripeness;
+  long unreadBytes() {
+    return queuedBytes
+        + Stream.concat(backlog.stream(), newlyBehind.stream())
+            .mapToLong(timeline -> timeline.supply().unreadBytes())
+            .sum();
+  }
+
+  /** How many receives and events have been read since this checker was made or restored. */
+  long records() {
+    return records;
+  }
+
+  Watermark watermark() {
+    return watermark;
   }
 }

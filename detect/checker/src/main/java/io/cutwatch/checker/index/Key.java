@@ -24,14 +24,6 @@ public record Key(long number, @Nullable String spelling) {
     return number < 0 ? new Key(HistoryDecoder.TEXT_KEY, text) : of(number);
   }
 
-  public static Key at(EventCursor event) {
-    if (!FlagNames.isKeyed(event.flag())) {
-      return NONE;
-    }
-    long number = event.keyNumber();
-    return number == HistoryDecoder.TEXT_KEY ? of(event.key()) : of(number);
-  }
-
   /** Negative unless the text is how {@link Long#toString} writes a number from 0 up. */
   private static long numberOf(String text) {
     int digits = text.length();
@@ -52,6 +44,11 @@ public record Key(long number, @Nullable String spelling) {
 
   public String text() {
     return spelling == null ? Long.toString(number) : spelling;
+  }
+
+  /** Decides which share of a watch has this key. */
+  public int route() {
+    return (int) (hash(0) >>> (Integer.SIZE + 1));
   }
 
   public long hash(long seed) {

@@ -2,11 +2,13 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.StoredLengths;
+import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,31 +17,32 @@ import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The timelines of one run, which all of its watches share. */
+/**
+ * The timelines of one run, which all of its watches share. It changes only while it is told of
+ * bytes or facts, and in {@link #read}. At other times any number of threads may use it.
+ */
 public final class RunIndex {
   /** When a process first raised a flag. */
   public record FirstRaise(Timeline timeline, int flag, long time) {}
-
-  private static final int BACKLOG_CHUNKS = 64;
-
-  /** Reading far ahead of a busy watch would push its blocks out of memory. */
-  private static final int BACKLOG_CHUNKS_WHILE_BUSY = 8;
 
   private static final int HISTORIES_PER_STRIDE = 640;
 
   private final Base base;
   private final HistorySource source;
   private final BlockCache cache;
-  private final Summaries summaries;
-  private final Intake intake = new Intake(this);
+  private final WindowBudget budget;
+  private final Intake intake;
   private final Scratch scratch;
-  private final Effort effort;
   private final FlagNames flagNames = new FlagNames();
-  private final Frontier frontier = new Frontier();
-
+  private final Frontier frontier;
+  private final Activity activity = new Activity();
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
   private final Long2ObjectHashMap<Timeline> byHistory = new Long2ObjectHashMap<>();
+
+  /** Timelines that are not yet in {@link #byHistory}, which skimmers read with no lock. */
+  private final Long2ObjectHashMap<Timeline> fresh = new Long2ObjectHashMap<>();
+
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
@@ -47,22 +50,30 @@ public final class RunIndex {
 
   private RunFacts facts = RunFacts.NONE;
   private StoredLengths stored = StoredLengths.NO_MORE;
+  private int endedCount;
+  private long reviewedVersion = -1;
   private long version;
   private long wholeThrough;
 
   /** It reads a prelude in place of each history's bytes before the base. */
-  public RunIndex(Base base, HistorySource source, Scratch scratch, long cacheBytes) {
+  public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
     this.base = base;
     this.source = base.over(source);
     this.scratch = scratch;
-    effort = new Effort(scratch);
-    cache = new BlockCache(cacheBytes);
-    summaries = new Summaries(scratch, effort);
+    budget = new WindowBudget(memoryBytes * 3 / 4);
+    cache = new BlockCache(memoryBytes / 8);
+    intake = new Intake(this, memoryBytes / 16);
+    frontier = new Frontier(budget);
   }
 
-  /** So many bytes of a history are confirmed. */
+  /** So many bytes of a history are confirmed. They are read from the source. */
   public void grew(long history, long confirmedLength, long aliveMicros) {
-    intake.grew(history, base.length(history, confirmedLength), aliveMicros);
+    intake.grew(history, confirmedLength, aliveMicros);
+  }
+
+  /** These bytes are confirmed. It reads from the source only any before them that it lacks. */
+  public void offer(Pieces pieces) {
+    intake.offer(pieces);
   }
 
   /** Call once, after any checkpoint has been loaded. */
@@ -70,19 +81,42 @@ public final class RunIndex {
     base.cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
   }
 
-  /**
-   * Takes in some of what has come, and returns whether more is at hand.
-   *
-   * @param busy whether a watch has yet to get through what was read before
-   */
-  public boolean read(boolean busy, long nowNanos) {
-    intake.read(stride() * (busy ? BACKLOG_CHUNKS_WHILE_BUSY : BACKLOG_CHUNKS), nowNanos);
-    return intake.hasBacklog();
+  /** Takes in some of what has come. */
+  public void read(TaskRunner tasks) {
+    intake.read(tasks);
+  }
+
+  /** Skimmers have added so many words to the windows. */
+  void skimmed(long words) {
+    budget.wrote(words);
+    changed();
+  }
+
+  /** Call before each step of the watches. */
+  public void review(long nowNanos) {
+    if (!fresh.isEmpty()) {
+      byHistory.putAll(fresh);
+      fresh.clear();
+      fresh.compact();
+    }
+    if (reviewedVersion != version) {
+      reviewedVersion = version;
+      wholeThrough = Math.min(firstHole, frontier.review());
+    }
+    intake.updateWatermark(nowNanos);
   }
 
   /** A step has a cost for each history, so in a large run it must do so many times the work. */
   public int stride() {
-    return Math.max(1, timelines.size() / HISTORIES_PER_STRIDE);
+    return Math.max(1, liveCount() / HISTORIES_PER_STRIDE);
+  }
+
+  int liveCount() {
+    return timelines.size() - endedCount;
+  }
+
+  synchronized void countEnded(int change) {
+    endedCount += change;
   }
 
   /** Whether some confirmed history has yet to be read. */
@@ -90,26 +124,45 @@ public final class RunIndex {
     return intake.hasBacklog();
   }
 
+  /** How many receives and events it has read since it was made. */
+  public long recordsRead() {
+    return intake.records();
+  }
+
+  /** How many bytes it has had to decode a second time, since they had left the windows. */
+  public long bytesReadAgain() {
+    return cache.decodedBytes();
+  }
+
   /** Which of the events that have been read are best taken now. */
-  public Ripeness ripeness() {
-    return intake.ripeness();
+  public Watermark watermark() {
+    return intake.watermark();
+  }
+
+  public Activity activity() {
+    return activity;
   }
 
   /** About how much confirmed history has yet to be read. */
   public long lagBytes() {
-    return timelines.stream().mapToLong(timeline -> timeline.supply().unreadBytes()).sum();
+    return intake.unreadBytes();
   }
 
   public Timeline timeline(long history) {
     Timeline timeline = byHistory.get(history);
+    return timeline != null ? timeline : freshTimeline(history);
+  }
+
+  private synchronized Timeline freshTimeline(long history) {
+    Timeline timeline = fresh.get(history);
     if (timeline == null) {
       if (timelines.size() == Heard.MAX_TIMELINES) {
         throw new IllegalStateException("a run can have " + Heard.MAX_TIMELINES + " histories");
       }
       timeline = new Timeline(this, history, timelines.size());
       timelines.add(timeline);
-      byHistory.put(history, timeline);
-      frontier.ensure(timelines.size());
+      fresh.put(history, timeline);
+      frontier.add(timeline.number());
     }
     return timeline;
   }
@@ -127,7 +180,7 @@ public final class RunIndex {
     return opened;
   }
 
-  void opened(Timeline timeline) {
+  synchronized void opened(Timeline timeline) {
     opened.add(timeline);
     byProcess.computeIfAbsent(timeline.process(), name -> new ArrayList<>(1)).add(timeline);
   }
@@ -141,7 +194,11 @@ public final class RunIndex {
     return firstRaises;
   }
 
-  void noteHole(long time) {
+  synchronized void raisedFirst(FirstRaise first) {
+    firstRaises.add(first);
+  }
+
+  synchronized void noteHole(long time) {
     firstHole = Math.min(firstHole, time);
   }
 
@@ -210,13 +267,6 @@ public final class RunIndex {
     return wholeThrough;
   }
 
-  void updateWholeThrough() {
-    wholeThrough = firstHole;
-    for (int number = 0; number < timelines.size(); number++) {
-      wholeThrough = Math.min(wholeThrough, frontier.wholeThrough(number));
-    }
-  }
-
   public FlagNames flagNames() {
     return flagNames;
   }
@@ -225,11 +275,8 @@ public final class RunIndex {
     return frontier;
   }
 
-  public Effort effort() {
-    return effort;
-  }
-
-  public Scratch scratch() {
+  /** Lock it for each use. */
+  Scratch scratch() {
     return scratch;
   }
 
@@ -238,8 +285,8 @@ public final class RunIndex {
     return base;
   }
 
-  Summaries summaries() {
-    return summaries;
+  WindowBudget budget() {
+    return budget;
   }
 
   HistorySource source() {
@@ -252,25 +299,22 @@ public final class RunIndex {
 
   public void save(Saver out) {
     flagNames.save(out);
-    out.put(timelines.size());
-    for (Timeline timeline : timelines) {
-      timeline.save(out.put(timeline.history()));
-    }
+    out.put(timelines.stream().mapToLong(Timeline::history).toArray(), timelines.size());
+    timelines.forEach(timeline -> timeline.save(out));
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
-    frontier.save(out);
     out.put(firstHole).put(firstRaises.size());
     firstRaises.forEach(first -> out.put(first.timeline.number()).put(first.flag).put(first.time));
   }
 
   public void load(Loader in) {
     flagNames.load(in);
-    for (int left = in.nextInt(); left > 0; left--) {
-      timeline(in.nextLong()).load(in);
+    for (long history : in.nextLongs()) {
+      timeline(history);
     }
+    timelines.forEach(timeline -> timeline.load(in));
     for (int number : in.nextInts()) {
       opened(numbered(number));
     }
-    frontier.load(in);
     firstHole = in.nextLong();
     for (int left = in.nextInt(); left > 0; left--) {
       firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));

@@ -1,52 +1,136 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.scratch.Lists;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.function.LongConsumer;
 
 /**
- * A <em>summary</em> holds, for each sender, the latest time that a history had heard from it by
- * some point: Fowler and Zwaenepoel's dependency vector. In scratch it is a count, then that many
- * {@link Heard} words.
+ * Copies of one history's dependency vector, taken every so often. A search never scans behind the
+ * nearest <em>summary</em>, however old the thing that it seeks. They are in the index's scratch,
+ * which is locked for each use.
+ *
+ * <pre>
+ * list:     time, address
+ * summary:  the time after which it has every receive, count, then that many {@link Heard} words
+ * </pre>
  */
-final class Summaries {
-  private final Scratch scratch;
-  private final Effort effort;
-  private final LatestHeard latest = new LatestHeard();
+public final class Summaries {
+  /** What {@link #read} returns if there is no summary. */
+  public static final long NONE = -1;
 
-  Summaries(Scratch scratch, Effort effort) {
+  /** Keeps summaries to about a tenth of the history's size. */
+  private static final int HISTORY_BYTES_PER_ENTRY = 96;
+
+  private final Scratch scratch;
+  private final Declarations declared;
+  private long list = NULL;
+  private long newestTime = NONE;
+  private long newestOffset;
+
+  /** A checkpoint has the peers but not their times, so those start again where it is loaded. */
+  private long vectorAfter;
+
+  /** The peers' timelines, as far as they have been copied for checkpoints. */
+  private long savedPeers = NULL;
+
+  private int savedPeerCount;
+
+  Summaries(Scratch scratch, Declarations declared) {
     this.scratch = scratch;
-    this.effort = effort;
+    this.declared = declared;
   }
 
-  void read(long summary, LongConsumer action) {
-    int count = (int) scratch.get(summary);
-    effort.spend(count);
-    for (int i = 1; i <= count; i++) {
-      action.accept(scratch.get(summary + i));
+  /** Call where a block starts. */
+  void addIfDue(long offset, long time) {
+    synchronized (scratch) {
+      savePeers();
+      int count = declared.peerCount;
+      if (offset - newestOffset >= (long) HISTORY_BYTES_PER_ENTRY * count && time > vectorAfter) {
+        long summary = scratch.allocate(Arena.SUMMARIES, 2L + count);
+        scratch.set(summary, vectorAfter);
+        scratch.set(summary + 1, count);
+        for (int i = 0; i < count; i++) {
+          scratch.set(summary + 2 + i, declared.peers[i]);
+        }
+        list = list == NULL ? lists(2).create() : list;
+        scratch.set(lists(2).append(list, time) + 1, summary);
+        newestTime = time;
+        newestOffset = offset;
+      }
     }
   }
 
-  /** Adds to the summary that is being made. */
-  void include(long heard) {
-    latest.add(heard);
+  private void savePeers() {
+    Lists peers = lists(1);
+    for (; savedPeerCount < declared.peerCount; savedPeerCount++) {
+      savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
+      peers.append(savedPeers, Heard.timeline(declared.peers[savedPeerCount]));
+    }
+  }
+
+  private Lists lists(int width) {
+    return new Lists(scratch, Arena.INDEX, width);
   }
 
   /**
-   * Whether it has so many senders, each with at least this time. No older record can add to it.
+   * Reads the latest summary that was taken between two times, both included. It gives the latest
+   * {@link Heard} word of each sender, and returns the time after which that left nothing out.
    */
-  boolean hasAllSince(int count, long time) {
-    return latest.size() == count && latest.earliest() >= time;
+  public long read(long least, long most, LongConsumer action) {
+    if (least > newestTime) {
+      return NONE;
+    }
+    long after;
+    long[] heard;
+    synchronized (scratch) {
+      long count = lists(2).countAtMost(list, 0, most);
+      long entry = count == 0 ? NULL : lists(2).entry(list, count - 1);
+      if (entry == NULL || scratch.get(entry) < least) {
+        return NONE;
+      }
+      long summary = scratch.get(entry + 1);
+      after = scratch.get(summary);
+      heard = new long[(int) scratch.get(summary + 1)];
+      for (int i = 0; i < heard.length; i++) {
+        heard[i] = scratch.get(summary + 2 + i);
+      }
+    }
+    for (long word : heard) {
+      action.accept(word);
+    }
+    return after;
   }
 
-  /** Returns its address, and starts the next. */
-  long write() {
-    int count = latest.size();
-    long summary = scratch.allocate(Arena.INDEX, 1L + count);
-    scratch.set(summary, count);
-    for (int i = count; i > 0; i--) {
-      scratch.set(summary + i, latest.remove());
+  void save(Saver out) {
+    out.put(list).put(newestTime).put(newestOffset).put(savedPeers).put(savedPeerCount);
+    out.put(declared.peerCount - savedPeerCount);
+    for (int i = savedPeerCount; i < declared.peerCount; i++) {
+      out.put(Heard.timeline(declared.peers[i]));
     }
-    return summary;
+    out.put(declared.flags, declared.flagCount);
+  }
+
+  /** No receive that has been read is later than {@code lastTime}. */
+  void load(Loader in, long lastTime) {
+    list = in.nextLong();
+    newestTime = in.nextLong();
+    newestOffset = in.nextLong();
+    savedPeers = in.nextLong();
+    savedPeerCount = in.nextInt();
+    for (int i = 0; i < savedPeerCount; i++) {
+      declared.addPeer((int) lists(1).get(savedPeers, i, 0));
+    }
+    for (int left = in.nextInt(); left > 0; left--) {
+      declared.addPeer(in.nextInt());
+    }
+    for (int flag : in.nextInts()) {
+      declared.addFlag(flag);
+    }
+    vectorAfter = lastTime;
   }
 }

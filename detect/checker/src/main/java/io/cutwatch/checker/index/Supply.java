@@ -12,7 +12,6 @@ public final class Supply {
   private long confirmed;
   private long read;
 
-  /** Bytes up to here have been tried; any beyond {@link #read} are part of one record. */
   private long tried;
 
   private long listed = UNLISTED;
@@ -23,8 +22,50 @@ public final class Supply {
   private long sighted = HistoryFormat.NO_WALL;
   private long alive = HistoryFormat.NO_WALL;
 
+  /** The length of the base's prelude, which is read in place of the bytes before the base. */
+  private final long prelude;
+
+  /** What to add to an offset in the store, to get one that counts the prelude instead. */
+  private final long shift;
+
+  /** The furthest end of a piece that has been handed over with its bytes. */
+  private long offered;
+
+  /** Bytes from the store that have yet to be read. Only a history in a backlog has any. */
+  @Nullable ReadAhead readAhead;
+
+  Supply(long preludeBytes, long baseOffset) {
+    prelude = preludeBytes;
+    shift = preludeBytes - baseOffset;
+  }
+
+  /** Where an offset in the store lies among the bytes that are read. */
+  long place(long storedOffset) {
+    return storedOffset + shift;
+  }
+
+  void offered(long storedLength) {
+    offered = Math.max(offered, place(storedLength));
+  }
+
+  /** Whether the next bytes to read are among a piece's, which starts at this {@link #place}. */
+  boolean canTakeFrom(long place) {
+    return read >= Math.max(place, prelude);
+  }
+
+  /** Whether some confirmed bytes will not come in any piece that has been handed over. */
+  boolean needsStore() {
+    return confirmed > offered && unreadBytes() > 0;
+  }
+
+  /** Bytes up to here have been tried. Any beyond {@link #readBytes} are part of one record. */
+  long triedBytes() {
+    return tried;
+  }
+
   /** Returns whether this is news. */
-  boolean grew(long length, long aliveMicros) {
+  boolean grew(long storedLength, long aliveMicros) {
+    long length = Math.max(prelude, place(storedLength));
     boolean news = length > confirmed;
     confirmed = Math.max(confirmed, length);
     return sight(length, aliveMicros) || news;
@@ -50,7 +91,7 @@ public final class Supply {
   }
 
   void advance(long readBytes, long triedBytes) {
-    tried = read + triedBytes;
+    tried = Math.max(tried, read + triedBytes);
     read += readBytes;
   }
 

@@ -7,6 +7,8 @@ import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
+import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.PEER;
@@ -20,12 +22,11 @@ import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
 
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +34,27 @@ import org.jspecify.annotations.Nullable;
  * process name once its first record has been read. Times are Lamport times.
  */
 public final class Timeline {
+  /** A long scan looks for a summary this often. */
+  private static final int RECEIVES_BETWEEN_SUMMARIES = 512;
+
   private final RunIndex run;
   private final long history;
   private final int number;
-  private final Supply supply = new Supply();
+  private final Supply supply;
   private final Breaks breaks;
-  private final HistoryDecoder record = new HistoryDecoder();
   private final Blocks blocks;
+  private final Summaries summaries;
+  final Declarations declared = new Declarations();
+
+  // Its latest records. Older ones are in its blocks.
+  private ReceiveWindow receives;
+  private EventWindow events;
+
+  /** The offset at which its last block is to end. */
+  private long blockDueAt = Long.MAX_VALUE;
+
+  /** A note has been read, but not yet its event. */
+  private boolean noted;
 
   private String process = "";
   private boolean opened;
@@ -61,104 +76,132 @@ public final class Timeline {
     this.run = run;
     this.history = history;
     this.number = number;
+    supply = new Supply(run.base().length(history, 0), run.base().cutoff(history).offset());
     breaks = new Breaks(run.scratch());
-    blocks = new Blocks(run, history, number);
+    blocks = new Blocks(run, this);
+    summaries = new Summaries(run.scratch(), declared);
+    receives = new ReceiveWindow(run.budget(), 0);
+    events = new EventWindow(run.budget(), 0, 0, NO_WALL);
   }
 
   /**
-   * Loads what {@link #readMore} will need into the processor's cache, which is cold again at each
-   * tick. In a short loop over many timelines, the misses overlap. The result means nothing.
+   * Loads what reading will need into the processor's cache, which is cold again at each tick. In a
+   * short loop over many timelines, the misses overlap. The result means nothing.
    */
   long touch() {
-    return known + changes.length + record.time() + record.offset() + blocks.touch();
+    return known + supply.readBytes() + declared.peers.length + receives.touch() + events.touch();
   }
 
-  /** Reads the next unread bytes, as many as fit the buffer. */
-  void readMore(byte[] buffer) {
-    int length = (int) Math.min(buffer.length, supply.unreadBytes());
-    blocks.prefetch(length);
-    run.source().read(history, supply.readBytes(), buffer, length);
-    record.feed(buffer, 0, length);
-    Frontier frontier = run.frontier();
-    int accepted = 0;
-    long wallBefore = record.wall();
-    try {
-      for (int type = record.next(); type != HistoryDecoder.INCOMPLETE; type = record.next()) {
-        if (type == HistoryDecoder.HEARD) {
-          frontier.heard(blocks.addHeard(record), record.sentAt(), number, record.heardAt());
-        } else {
-          take(type, blocks.add(type, record, wallBefore), wallBefore);
-          wallBefore = record.wall();
-        }
-        if (type != SKIP) {
-          blocks.addReceives(record, frontier);
-        }
-        accepted = record.offset();
-        known = record.time();
-        // Positions jump at a SKIP, and must be consecutive within a block.
-        if (blocks.tailIsFull() || type == SKIP) {
-          blocks.startBlock(supply.readBytes() + accepted, record);
-        }
-      }
-    } catch (CorruptHistoryException e) {
-      supply.corrupt(String.valueOf(e.getMessage()));
-      // A record that was refused is no sign of life.
-      record.resume(record.direct(), known, positionAt(known), wallBefore);
+  /** Has the decoder go on from the last record that was read. */
+  void resume(HistoryDecoder record) {
+    if (opened) {
+      record.resume(direct, known, position, wall);
+    } else {
+      record.reset();
     }
-    supply.advance(accepted, length);
+  }
+
+  /** Every record up to the decoder's has been taken. One that was refused is no sign of life. */
+  void reached(HistoryDecoder record) {
+    known = record.time();
     position = record.position();
     wall = record.wall();
-    frontier.readThrough(number, known);
   }
 
-  private void take(int type, int flag, long wallBefore) {
+  boolean isBlockDue(long offset) {
+    return offset >= blockDueAt;
+  }
+
+  /** A note stays with its event, and so do the entries of a vector clock. */
+  void startBlockIfWhole(long offset, HistoryDecoder record) {
+    if (!noted && receives.time(receives.end() - 1) <= known) {
+      startBlock(offset, record);
+      summaries.addIfDue(offset, known);
+    }
+  }
+
+  private void startBlock(long offset, HistoryDecoder record) {
+    blocks.start(offset, record);
+    blockDueAt = offset + Blocks.BYTES;
+  }
+
+  /** Takes any record but a receive. It ends at this offset. */
+  void take(int type, HistoryDecoder record, long endOffset) {
     switch (type) {
-      case OPEN -> {
-        process = record.text();
-        opened = true;
-        direct = record.direct();
-        scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-        blocks.open(record.offset(), record);
-        run.opened(this);
+      case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type, record);
+      case OPEN -> open(record, endOffset);
+      case PEER -> declared.addPeer(run.timeline(record.id()).number());
+      case FLAG -> declared.addFlag(run.flagNames().declare(record.text()));
+      case NOTE -> noted = true;
+      case DAMAGE -> {
+        addEvent(type, record);
+        breaks.damaged(record.time(), record.wall());
       }
-      case PEER -> blocks.addPeer(run.timeline(record.id()).number());
-      case FLAG -> blocks.addFlag(run.flagNames().declare(record.text()));
-      case RAISE, RAISE_KEY -> {
-        if (changeCount(flag, true) == 0) {
-          run.firstRaises().add(new RunIndex.FirstRaise(this, flag, record.time()));
-        }
-        count(flag, true);
-      }
-      case LOWER, LOWER_KEY -> count(flag, false);
-      case DAMAGE -> breaks.damaged(record.time(), record.wall());
       case TAINT -> breaks.taint(record.time());
-      case GAP, RESUME, RESTART -> {
-        if (type == RESTART) {
-          noteDeath(wallBefore);
-        }
-        breaks.split(record.time(), type);
-        run.noteHole(breaks.firstHole());
-        ended = false;
+      case GAP, RESUME, RESTART -> split(type, record);
+      case SKIP -> {
+        events.addSkip(record);
+        breaks.skippedTo(record.time());
       }
-      case SKIP -> breaks.skippedTo(record.time());
       case MARK -> {
         if (record.argument() != MARK_ALIVE) {
-          ended = true;
+          setEnded(true);
           deadBy = record.deadBy();
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
-      default -> {
-        // A note goes with its event.
-      }
+      default -> throw new IllegalArgumentException("no record has type " + type);
+    }
+  }
+
+  private void open(HistoryDecoder record, long endOffset) {
+    process = record.text();
+    opened = true;
+    direct = record.direct();
+    scripted = (record.argument() & OPEN_SCRIPTED) != 0;
+    events = new EventWindow(run.budget(), 0, 0, record.wall());
+    startBlock(endOffset, record);
+    run.opened(this);
+  }
+
+  private void change(int type, HistoryDecoder record) {
+    int flag = declared.flag(type, record.argument());
+    boolean raised = type == RAISE || type == RAISE_KEY;
+    events.addChange(type, flag, record, noted);
+    noted = false;
+    if (raised && changeCount(flag, true) == 0) {
+      run.raisedFirst(new RunIndex.FirstRaise(this, flag, record.time()));
+    }
+    count(flag, raised);
+  }
+
+  private void addEvent(int type, HistoryDecoder record) {
+    events.addEvent(type, record, noted, wall);
+    noted = false;
+  }
+
+  private void split(int type, HistoryDecoder record) {
+    addEvent(type, record);
+    if (type == RESTART) {
+      noteDeath(record);
+    }
+    breaks.split(record.time(), type);
+    run.noteHole(breaks.firstHole());
+    setEnded(false);
+  }
+
+  private void setEnded(boolean now) {
+    if (ended != now) {
+      ended = now;
+      run.countEnded(now ? 1 : -1);
     }
   }
 
   /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
-  private void noteDeath(long lastSeenWall) {
-    long foundWall = ended ? Math.min(deadBy, record.wall()) : record.wall();
-    if (!scripted && foundWall > lastSeenWall) {
-      breaks.died(record.time(), foundWall);
+  private void noteDeath(HistoryDecoder restart) {
+    long foundWall = ended ? Math.min(deadBy, restart.wall()) : restart.wall();
+    if (!scripted && foundWall > wall) {
+      breaks.died(restart.time(), foundWall);
     }
   }
 
@@ -177,7 +220,7 @@ public final class Timeline {
 
   /** Whether it has declared the name with this plain flag. */
   public boolean declares(int flag) {
-    return blocks.hasFlag(flag);
+    return declared.hasFlag(flag);
   }
 
   public long history() {
@@ -266,7 +309,11 @@ public final class Timeline {
     return supply;
   }
 
-  public Blocks blocks() {
+  public Summaries summaries() {
+    return summaries;
+  }
+
+  Blocks blocks() {
     return blocks;
   }
 
@@ -274,38 +321,92 @@ public final class Timeline {
     return breaks;
   }
 
+  /** Has the receives just up to this time, which must be above 0, and perhaps later ones. */
+  public ReceiveWindow receivesBy(long time) {
+    return time > receives.startTime() ? receives : blocks.at(time).receives;
+  }
+
+  /** The first time that the window {@link #receivesBy} this one lacks, or 0 if it is the last. */
+  public long nextWindowAfter(long time) {
+    long end = time > receives.startTime() ? known : blocks.at(time).extent.endTime();
+    return end >= known ? 0 : end + 1;
+  }
+
+  /** Gives at least the latest {@link Heard} word of each sender after one time, up to another. */
+  public void forEachReceive(long after, long through, LongConsumer action) {
+    for (long time = through; time > after; ) {
+      ReceiveWindow window = receivesBy(time);
+      long next = window.lastBy(time);
+      long stop = Math.max(window.first(), next - RECEIVES_BETWEEN_SUMMARIES);
+      for (; next > window.first() && window.time(next) > after; next--) {
+        if (next <= stop && window.time(next) < window.time(next + 1)) {
+          break;
+        }
+        action.accept(window.heard(next));
+      }
+      long rest = window.time(next);
+      long summarised = rest > after ? summaries.read(rest, time, action) : Summaries.NONE;
+      time = summarised == Summaries.NONE ? rest : Math.min(rest, summarised);
+    }
+  }
+
+  ReceiveWindow recentReceives() {
+    return receives;
+  }
+
+  EventWindow recentEvents() {
+    return events;
+  }
+
+  /** Has the last event at or before this time, or else starts with the state after that. */
+  private EventWindow eventsBy(long time) {
+    long start = events.time(events.first());
+    return time > start || start == 0 ? events : blocks.at(time).events;
+  }
+
+  /** Has the first event or SKIP that goes beyond this position, if there is one. */
+  EventWindow eventsAfterPosition(long passed) {
+    return passed >= events.position(events.first()) ? events : blocks.after(passed).events;
+  }
+
+  /** How many events have been read, or skipped in gaps. */
+  long position() {
+    return position;
+  }
+
   /** How many events there are up to this time; inside a gap, how many before the gap. */
   public long positionAt(long time) {
-    Block block = blocks.at(time + 1);
-    return block.start.position() + block.eventsThrough(time);
+    if (time >= known) {
+      return position;
+    }
+    EventWindow window = eventsBy(time);
+    return window.position(window.lastBy(time));
   }
 
   public long eventsAfter(long time) {
-    return time >= known ? 0 : position - positionAt(time);
+    return position - positionAt(time);
   }
 
   /** The time of the event after so many; if that is lost or unread, the least possible. */
   public long timeAfter(long passed) {
-    Block block = blocks.after(passed);
-    long event = passed - block.start.position();
-    if (event < block.eventCount()) {
-      return block.time((int) event);
+    if (passed >= position) {
+      return known + 1;
     }
-    return block.isLast() ? known + 1 : block.startTime() + 1;
+    EventWindow window = eventsAfterPosition(passed);
+    long last = window.lastUpTo(passed);
+    return window.type(last + 1) == SKIP ? window.time(last) + 1 : window.time(last + 1);
   }
 
   /** The wall time of the last event at or before this time, or a later one that it had reached. */
   public long wallAt(long time) {
-    Block block = blocks.at(time);
-    int count = block.eventsThrough(time);
-    return count == 0 ? block.start.wall() : block.wall(count - 1);
+    EventWindow window = eventsBy(time);
+    return window.wall(window.lastBy(time));
   }
 
   /** The last moment at which what the event at this time ends is known to have held. */
   public long lastAliveBefore(long eventTime) {
-    Block block = blocks.at(eventTime);
-    int count = block.eventsThrough(eventTime);
-    return count == 0 ? block.start.wall() : block.lastAlive(count - 1);
+    EventWindow window = eventsBy(eventTime);
+    return window.lastAlive(window.lastBy(eventTime));
   }
 
   /** The last moment at which what the event at this time ends may have held. */
@@ -322,12 +423,12 @@ public final class Timeline {
       return ended && deadBy > wall ? new Death(wall, deadBy) : null;
     }
     long foundWall = breaks.deadBy(time);
-    return foundWall == HistoryFormat.NO_WALL ? null : new Death(lastAliveBefore(time), foundWall);
+    return foundWall == NO_WALL ? null : new Death(lastAliveBefore(time), foundWall);
   }
 
   public @Nullable String noteAt(long eventTime) {
-    Block block = blocks.at(eventTime);
-    return block.note(block.eventsThrough(eventTime) - 1);
+    EventWindow window = eventsBy(eventTime);
+    return window.hasNote(window.lastBy(eventTime)) ? blocks.at(eventTime).noteAt(eventTime) : null;
   }
 
   void save(Saver out) {
@@ -336,14 +437,16 @@ public final class Timeline {
     out.put(changes, changes.length);
     supply.save(out);
     breaks.save(out);
-    blocks.save(out);
+    blocks.save(out.put(blockDueAt).put(noted));
+    summaries.save(out);
+    run.frontier().save(out, number);
   }
 
   void load(Loader in) {
     opened = in.nextBoolean();
     process = in.nextText();
     scripted = in.nextBoolean();
-    ended = in.nextBoolean();
+    setEnded(in.nextBoolean());
     known = in.nextLong();
     unstamped = in.nextLong();
     direct = in.nextBoolean();
@@ -353,9 +456,15 @@ public final class Timeline {
     changes = in.nextLongs();
     supply.load(in);
     breaks.load(in);
-    if (opened) {
-      record.resume(direct, known, position, wall);
-    }
-    blocks.load(in, supply.readBytes());
+    blockDueAt = in.nextLong();
+    noted = in.nextBoolean();
+    blocks.load(in);
+    // The entries of a vector clock are recorded before the event that they belong to.
+    long lastReceive = direct || !opened ? known : known + 1;
+    summaries.load(in, lastReceive);
+    run.frontier().load(in, number);
+    run.frontier().readThrough(number, known);
+    receives = new ReceiveWindow(run.budget(), lastReceive);
+    events = new EventWindow(run.budget(), known, position, opened ? wall : NO_WALL);
   }
 }

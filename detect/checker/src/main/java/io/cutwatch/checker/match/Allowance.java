@@ -18,7 +18,7 @@ final class Allowance {
     lastNanos = nowNanos;
   }
 
-  /** Every event counts, ripe or not. */
+  /** Every event counts, ready or not. */
   void spend(int events) {
     balanceNanos = Math.max(-WINDOW_NANOS, balanceNanos - events * NANOS_PER_EVENT);
   }

@@ -4,6 +4,10 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,18 @@ public record Assignment(Arming arming, int share, int shares) {
   /** What the checker and its findings call it. */
   public String key() {
     return arming.key();
+  }
+
+  /** One of so many parts of this share. */
+  public Assignment part(int part, int parts) {
+    return new Assignment(arming, share + shares * part, shares * parts);
+  }
+
+  /** Whether each of its parts would have only some of its flags' changes to take. */
+  public boolean dividesByKey() {
+    List<Term> terms = ConditionParser.parse(spec().condition()).terms();
+    // With two key variables, the bindings of one instance could fall into different parts.
+    return terms.stream().map(Term::key).filter(Variable.class::isInstance).distinct().count() == 1;
   }
 
   public void save(Saver out) {

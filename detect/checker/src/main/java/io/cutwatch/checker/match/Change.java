@@ -16,7 +16,7 @@ import io.cutwatch.checker.scratch.Saver;
 record Change(Timeline process, long time, long wall, int flag, Key key, boolean raises) {
   static Change at(Timeline process, EventCursor event) {
     return new Change(
-        process, event.time(), event.wall(), event.flag(), Key.at(event), event.raises());
+        process, event.time(), event.wall(), event.flag(), event.key(), event.raises());
   }
 
   boolean clearsFlags() {

@@ -1,8 +1,9 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Ripeness;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
@@ -17,20 +18,22 @@ final class ChangeQueue {
   private static final int DRAW_EFFORT = 10;
 
   private final RunIndex run;
+  private final Effort effort;
   private final MergedEvents events;
   private final Allowance allowance = new Allowance();
   private final List<Change> batch = new ArrayList<>();
   private int next;
   private long passed;
 
-  ChangeQueue(RunIndex run, MergedEvents events) {
-    this.run = run;
+  ChangeQueue(Shard shard, MergedEvents events) {
+    run = shard.run();
+    effort = shard.effort();
     this.events = events;
   }
 
   /** Notices what has been read since the last call. */
-  void poll(long nowNanos, Ripeness ripeness) {
-    events.poll(ripeness);
+  void poll(long nowNanos, Watermark watermark) {
+    events.poll(watermark);
     allowance.earn(nowNanos);
   }
 
@@ -39,19 +42,19 @@ final class ChangeQueue {
   }
 
   /** Once the last batch is taken, draws the next. Returns false if no event was due. */
-  boolean draw(Ripeness ripeness) {
+  boolean draw(Watermark watermark) {
     batch.clear();
     next = 0;
-    int unripe = ripeness.isOverdue() && !run.facts().finished() ? allowance.eventsLeft() : 0;
+    int early = watermark.isOverdue() && !run.facts().finished() ? allowance.eventsLeft() : 0;
     int drawn = 0;
-    for (; drawn < BATCH && (events.hasRipe() || (drawn < unripe && events.hasUnripe())); drawn++) {
-      Change change = events.take(ripeness);
+    for (; drawn < BATCH && (events.hasReady() || (drawn < early && events.hasEarly())); drawn++) {
+      Change change = events.take(watermark);
       if (change != null) {
         batch.add(change);
       }
     }
     allowance.spend(drawn);
-    run.effort().spend((long) DRAW_EFFORT * drawn);
+    effort.spend((long) DRAW_EFFORT * drawn);
     passed += drawn - batch.size();
     return drawn > 0;
   }

@@ -3,7 +3,6 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Heard;
-import io.cutwatch.checker.index.RunIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -44,11 +43,11 @@ final class Chase {
   private long sweepAt;
   private @Nullable StreamedIntervals starved;
 
-  Chase(RunIndex run, List<StreamedIntervals> parts, Elimination elimination) {
+  Chase(Shard shard, List<StreamedIntervals> parts, Elimination elimination) {
     this.parts = parts;
     this.elimination = elimination;
-    effort = run.effort();
-    partOn = new StreamedIntervals[run.all().size()];
+    effort = shard.effort();
+    partOn = new StreamedIntervals[shard.run().all().size()];
     leastEnds = new long[partOn.length];
     Arrays.fill(leastEnds, Long.MAX_VALUE);
     for (StreamedIntervals part : parts) {

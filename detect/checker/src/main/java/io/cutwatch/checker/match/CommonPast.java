@@ -49,7 +49,7 @@ final class CommonPast {
       return;
     }
     Timeline pivot = pivot(sources);
-    Cone past = new Cone(run);
+    Cone past = watch.handoffs().cones().create();
     Timeline slowest = pivot;
     long point = seenThrough.applyAsLong(pivot);
     for (Timeline source : sources) {

@@ -41,9 +41,9 @@ final class Decider {
     this.pattern = pattern;
     this.index = index;
     this.indexedThrough = indexedThrough;
-    effort = watch.run().effort();
-    prospects = new Prospects(watch.run(), pattern);
-    agenda = new Agenda(watch.run().scratch());
+    effort = watch.shard().effort();
+    prospects = new Prospects(watch.shard(), pattern);
+    agenda = new Agenda(watch.shard().scratch());
     elimination = new Elimination(watch);
   }
 

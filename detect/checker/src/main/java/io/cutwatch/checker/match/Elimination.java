@@ -47,7 +47,7 @@ final class Elimination {
 
   Elimination(WatchContext watch) {
     this.watch = watch;
-    effort = watch.run().effort();
+    effort = watch.shard().effort();
     limits = watch.limits();
     starts = new Starts(watch.handoffs().cones());
     hidden = new HiddenCauses(watch.run(), watch.handoffs().cones());

@@ -1,8 +1,8 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.Elimination.Outcome;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -36,17 +36,17 @@ final class FixedMatcher implements Matcher {
     List<List<Literal>> literals = instance.parts();
     drops = new Drops(literals.size());
     for (List<Literal> part : literals) {
-      parts.add(new StreamedIntervals(part, run.effort(), drops, parts.size()));
+      parts.add(new StreamedIntervals(part, watch.shard().effort(), drops, parts.size()));
     }
     elimination = new Elimination(watch);
-    chase = Chase.suits(parts) ? new Chase(run, parts, elimination) : null;
+    chase = Chase.suits(parts) ? new Chase(watch.shard(), parts, elimination) : null;
     keepUp = new KeepUp(instance.idHigh());
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
   }
 
   @Override
-  public boolean step(long nowNanos, Ripeness ripeness) {
+  public boolean step(long nowNanos, Watermark watermark) {
     if (isSettled() || !watch.hasRoom()) {
       return false;
     }
@@ -90,7 +90,7 @@ final class FixedMatcher implements Matcher {
   }
 
   private Outcome eliminate() {
-    if (run.effort().exhausted()) {
+    if (watch.shard().effort().exhausted()) {
       return Outcome.INTERRUPTED;
     }
     Outcome reached = elimination.resume(parts, keepUp.through());

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -21,11 +20,11 @@ final class Gate {
   private final Overlaps overlaps;
   private boolean newcomerOverlaps;
 
-  Gate(RunIndex run, Pattern pattern, KeyIndex index, List<Atom> atoms) {
+  Gate(Shard shard, Pattern pattern, KeyIndex index, List<Atom> atoms) {
     this.atoms = atoms;
     variables = atoms.stream().mapToLong(Gate::variablesOf).reduce(0, (a, b) -> a | b);
-    join = new Join(run, pattern, new JoinPlan(atoms), index, this::note);
-    overlaps = new Overlaps(run, BitSet.valueOf(new long[] {variables}).stream().toArray());
+    join = new Join(shard, pattern, new JoinPlan(atoms), index, this::note);
+    overlaps = new Overlaps(shard, BitSet.valueOf(new long[] {variables}).stream().toArray());
   }
 
   /** The atoms of each gate that the pattern should have. */

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.BitSet;
@@ -30,6 +31,7 @@ final class Join {
   }
 
   private final RunIndex run;
+  private final Effort effort;
   private final JoinPlan plan;
   private final KeyIndex index;
   private final Tracks tracks;
@@ -47,8 +49,9 @@ final class Join {
   private long doneCount;
   private boolean allDone;
 
-  Join(RunIndex run, Pattern pattern, JoinPlan plan, KeyIndex index, Proposals proposals) {
-    this.run = run;
+  Join(Shard shard, Pattern pattern, JoinPlan plan, KeyIndex index, Proposals proposals) {
+    run = shard.run();
+    effort = shard.effort();
     this.plan = plan;
     this.index = index;
     this.proposals = proposals;
@@ -92,7 +95,7 @@ final class Join {
    * Returns true if no later rise of this trigger on the newcomer's process need try this overlap.
    */
   private boolean extendOverlap(Gate gate, Atom trigger) {
-    run.effort().spend(LOOKUP_EFFORT);
+    effort.spend(LOOKUP_EFFORT);
     if (!gate.atoms().stream().allMatch(this::mayOverlap)) {
       return true;
     }
@@ -119,7 +122,7 @@ final class Join {
       Atom atom = order[at];
       Timeline process = binding.processOf(atom);
       String key = binding.keyOf(atom);
-      run.effort().spend(LOOKUP_EFFORT);
+      effort.spend(LOOKUP_EFFORT);
       if (process == null) {
         chooseProcess(order, at);
         return;
@@ -159,7 +162,7 @@ final class Join {
         key,
         done,
         track -> {
-          run.effort().spend(LOOKUP_EFFORT);
+          effort.spend(LOOKUP_EFFORT);
           Timeline holder = tracks.timeline(track);
           if (!binding.bind(atom, holder, key)) {
             if (!done.isEmpty()) {

@@ -3,7 +3,6 @@ package io.cutwatch.checker.match;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Key;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
@@ -32,14 +31,14 @@ final class KeyIndex {
 
   /** {@code gated}: a {@link Gate} needs to see every rise. */
   KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, boolean gated) {
-    RunIndex run = watch.run();
-    groups = new Groups(run.scratch());
-    prefetch = new Prefetch(run.scratch());
-    tracks = new Tracks(run, groups, plan.choosesKeys());
-    lastMiss = new LastMiss(run, groups);
+    Shard shard = watch.shard();
+    groups = new Groups(shard.scratch());
+    prefetch = new Prefetch(shard.scratch());
+    tracks = new Tracks(shard, groups, plan.choosesKeys());
+    lastMiss = new LastMiss(shard.run(), groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
-    succession = new Succession(run.scratch(), groups, tracks, newcomer);
-    turns = new Turns(run, tracks, succession, newcomer);
+    succession = new Succession(shard.scratch(), groups, tracks, newcomer);
+    turns = new Turns(shard, tracks, succession, newcomer);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
     if (watch.limits().withinMicros() == null && !plan.choosesKeys() && !gated) {
       contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));

@@ -81,7 +81,7 @@ final class LastMiss {
     var rise = new EventCursor(process, process.positionAt(riseTime) - 1);
     return List.of(
         literal(run.numbered(holder), false, groups.flag(group), groups.key(group)),
-        literal(process, false, rise.flag(), rise.key()));
+        literal(process, false, rise.flag(), rise.key().text()));
   }
 
   private Literal literal(Timeline process, boolean negated, int flag, String key) {

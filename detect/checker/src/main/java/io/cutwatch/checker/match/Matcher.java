@@ -1,6 +1,6 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Ripeness;
+import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Insight;
@@ -9,7 +9,7 @@ import java.util.List;
 /** Finds the earliest matches of one {@link Pattern}. */
 interface Matcher {
   /** Works until the run's effort is spent. Returns whether it has more to do at once. */
-  boolean step(long nowNanos, Ripeness ripeness);
+  boolean step(long nowNanos, Watermark watermark);
 
   /** Whether it has reported every match that the history read so far proves. */
   boolean isSettled();

@@ -1,16 +1,18 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
-import io.cutwatch.checker.index.Ripeness;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,38 +41,47 @@ final class MergedEvents {
   }
 
   private final RunIndex run;
+  private final Effort effort;
   private final BitSet flags;
   private final Share share;
   private final boolean byWall;
   private final List<Feed> feeds = new ArrayList<>();
   private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
-  private final RankHeap ripe = new RankHeap();
-  private final RankHeap unripe = new RankHeap();
+  private final RankHeap ready = new RankHeap();
+  private final RankHeap early = new RankHeap();
+  private final IntConsumer waking = timeline -> wake(byTimeline.get(timeline));
+  private long activitySeen = -1;
   private long polledVersion = -1;
   private int firstRaisesSeen;
 
-  MergedEvents(RunIndex run, BitSet flags, Share share, boolean byWall) {
+  MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
     this.share = share;
     this.byWall = byWall;
-    this.run = run;
+    run = shard.run();
+    effort = shard.effort();
     this.flags = flags;
   }
 
   /** Notices what has been read since the last call. */
-  void poll(Ripeness ripeness) {
+  void poll(Watermark watermark) {
     if (polledVersion != run.version()) {
       polledVersion = run.version();
       addFeeds(run.firstRaises().size());
-      for (Feed feed : feeds) {
-        if (!feed.queued && seek(feed)) {
-          unripe.add(feed.number, feed.rank);
-        }
+      if (activitySeen < 0 || !run.activity().since(activitySeen, waking)) {
+        feeds.forEach(this::wake);
+      }
+      activitySeen = run.activity().now();
+    }
+    if (!early.isEmpty()) {
+      for (int waiting : early.removeAll()) {
+        queue(feeds.get(waiting), watermark);
       }
     }
-    if (!unripe.isEmpty()) {
-      for (int waiting : unripe.removeAll()) {
-        queue(feeds.get(waiting), ripeness);
-      }
+  }
+
+  private void wake(@Nullable Feed feed) {
+    if (feed != null && !feed.queued && seek(feed)) {
+      early.add(feed.number, feed.rank);
     }
   }
 
@@ -85,22 +96,22 @@ final class MergedEvents {
     }
   }
 
-  boolean hasRipe() {
-    return !ripe.isEmpty();
+  boolean hasReady() {
+    return !ready.isEmpty();
   }
 
-  boolean hasUnripe() {
-    return !unripe.isEmpty();
+  boolean hasEarly() {
+    return !early.isEmpty();
   }
 
-  /** Passes the oldest event, a ripe one if there is any. Null if it is of no interest. */
-  @Nullable Change take(Ripeness ripeness) {
-    Feed feed = feeds.get((ripe.isEmpty() ? unripe : ripe).removeTop());
+  /** Passes the oldest event, a ready one if there is any. Null if it is of no interest. */
+  @Nullable Change take(Watermark watermark) {
+    Feed feed = feeds.get((ready.isEmpty() ? early : ready).removeTop());
     EventCursor cursor = feed.cursor;
     Change change = isOfInterest(cursor) ? Change.at(feed.timeline, cursor) : null;
     cursor.skip();
     if (seek(feed)) {
-      queue(feed, ripeness);
+      queue(feed, watermark);
     }
     return change;
   }
@@ -112,7 +123,7 @@ final class MergedEvents {
     for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor); skips++) {
       cursor.skip();
     }
-    run.effort().spend(skips);
+    effort.spend(skips);
     feed.queued = cursor.hasNext();
     if (feed.queued) {
       feed.nextTime = cursor.time();
@@ -121,13 +132,13 @@ final class MergedEvents {
     return feed.queued;
   }
 
-  private void queue(Feed feed, Ripeness ripeness) {
+  private void queue(Feed feed, Watermark watermark) {
     // A backlog is read in Lamport order, so only its end settles the wall clock's.
-    boolean isRipe =
+    boolean isReady =
         (byWall && run.facts().finished())
-            ? ripeness.isAllRipe()
-            : ripeness.isRipe(feed.timeline, feed.nextTime);
-    (isRipe ? ripe : unripe).add(feed.number, feed.rank);
+            ? watermark.isAllReady()
+            : watermark.isReady(feed.timeline, feed.nextTime);
+    (isReady ? ready : early).add(feed.number, feed.rank);
   }
 
   private boolean isOfInterest(EventCursor event) {
@@ -141,7 +152,7 @@ final class MergedEvents {
   }
 
   boolean isDrained() {
-    return ripe.isEmpty() && unripe.isEmpty() && polledVersion == run.version();
+    return ready.isEmpty() && early.isEmpty() && polledVersion == run.version();
   }
 
   long eventsBehind() {

@@ -8,9 +8,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a checker's watches what history they still need, one watch between two of its steps. */
@@ -25,7 +28,11 @@ public final class NeedsSurvey {
   private final long goneBeforeMicros;
   private final Queue<WatchChecker> unasked;
   private final Map<Long, Long> through = new HashMap<>();
-  private final List<Standing> standings = new ArrayList<>();
+  private final Map<String, Standing> standings = new LinkedHashMap<>();
+
+  /** The watches of which some share could not say. */
+  private final Set<String> unsure = new HashSet<>();
+
   private final List<Needs.Hold> holds = new ArrayList<>();
   private int tries;
 
@@ -41,16 +48,18 @@ public final class NeedsSurvey {
   public @Nullable Needs step() {
     WatchChecker watch = unasked.peek();
     if (watch == null) {
-      return new Needs(through, standings, holds);
+      standings.keySet().removeAll(unsure);
+      return new Needs(
+          through, List.copyOf(standings.values()), holds.stream().distinct().toList());
     }
     var spare = new Spare(run, watch.assignment().spec().name(), goneBeforeMicros);
-    run.effort().allow(EFFORT_PER_WATCH);
-    Standing standing = hasReadPreludes() ? watch.need(spare) : null;
+    Standing standing = hasReadPreludes() ? watch.need(spare, EFFORT_PER_WATCH) : null;
     if (standing != null) {
-      standings.add(standing);
+      standings.merge(watch.assignment().key(), standing, Standing::and);
     } else if (++tries < TRIES_PER_WATCH) {
       return null;
     } else {
+      unsure.add(watch.assignment().key());
       spare.keepAll("too much of it waits for history or for the ledger");
     }
     through.replaceAll((history, time) -> Math.min(time, spare.through(run.timeline(history))));

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -36,9 +35,9 @@ final class Overlaps {
   /** For each visitor, a stamp up to which it is done with every entry. */
   private final Long2LongHashMap doneThrough = new Long2LongHashMap(0);
 
-  Overlaps(RunIndex run, int[] variables) {
-    scratch = run.scratch();
-    bindings = new StoredBindings(run, variables);
+  Overlaps(Shard shard, int[] variables) {
+    scratch = shard.scratch();
+    bindings = new StoredBindings(shard, variables);
     index = new HashIndex(scratch);
   }
 

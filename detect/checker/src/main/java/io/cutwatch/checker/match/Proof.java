@@ -3,6 +3,7 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
@@ -26,15 +27,17 @@ public final class Proof {
   private record Member(Intervals head, String label, long until) {}
 
   private final RunIndex run;
+  private final Effort effort;
   private final Cones cones;
   private final List<? extends Intervals> heads;
   private final List<Member> members = new ArrayList<>();
   private final List<CutEntry> cut = new ArrayList<>();
   private boolean bound;
 
-  Proof(RunIndex run, Cones cones, List<? extends Intervals> heads) {
-    this.cones = cones;
-    this.run = run;
+  Proof(Shard shard, List<? extends Intervals> heads) {
+    cones = shard.handoffs().cones();
+    run = shard.run();
+    effort = shard.effort();
     this.heads = heads;
     List<Intervals> sorted = new ArrayList<>(heads);
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
@@ -81,7 +84,7 @@ public final class Proof {
   boolean prepare() {
     while (hasClocksLeft()) {
       addClocks();
-      if (run.effort().exhausted()) {
+      if (effort.exhausted()) {
         return hasClocksLeft();
       }
     }

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -30,10 +29,10 @@ final class Prospects {
   private final Pattern pattern;
   private final HashIndex index;
 
-  Prospects(RunIndex run, Pattern pattern) {
-    bindings = new StoredBindings(run, IntStream.range(0, pattern.variables().size()).toArray());
+  Prospects(Shard shard, Pattern pattern) {
+    bindings = new StoredBindings(shard, IntStream.range(0, pattern.variables().size()).toArray());
     this.pattern = pattern;
-    scratch = run.scratch();
+    scratch = shard.scratch();
     index = new HashIndex(scratch);
   }
 

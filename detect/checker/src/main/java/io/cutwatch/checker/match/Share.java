@@ -36,7 +36,7 @@ final class Share {
 
   /** False for a change of another share's key. */
   boolean needs(EventCursor change) {
-    return sharedOut.isEmpty() || !sharedOut.get(change.flag()) || owns(Key.at(change));
+    return sharedOut.isEmpty() || !sharedOut.get(change.flag()) || watch.owns(change.keyRoute());
   }
 
   boolean owns(Instance instance, Binding binding) {
@@ -46,6 +46,6 @@ final class Share {
   }
 
   private boolean owns(Key key) {
-    return watch.ownsAll() || watch.owns(key.hash(0));
+    return watch.owns(key.route());
   }
 }

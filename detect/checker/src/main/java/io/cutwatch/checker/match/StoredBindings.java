@@ -14,10 +14,10 @@ final class StoredBindings {
   private final Scratch scratch;
   private final int[] variables;
 
-  StoredBindings(RunIndex run, int[] variables) {
-    this.run = run;
+  StoredBindings(Shard shard, int[] variables) {
+    run = shard.run();
     this.variables = variables;
-    scratch = run.scratch();
+    scratch = shard.scratch();
   }
 
   long wordsFor(Binding binding) {

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -16,6 +17,7 @@ final class StreamedIntervals implements Intervals {
 
   private final Timeline timeline;
   private final Literal[] literals;
+  private final Key[] keys;
   private final EventCursor cursor;
   private final Effort effort;
   private final Drops drops;
@@ -32,6 +34,7 @@ final class StreamedIntervals implements Intervals {
     this.index = index;
     this.effort = effort;
     literals = part.toArray(Literal[]::new);
+    keys = part.stream().map(literal -> Key.of(literal.key())).toArray(Key[]::new);
     timeline = literals[0].process();
     cursor = new EventCursor(timeline, 0);
     raised = new boolean[literals.length];
@@ -73,7 +76,7 @@ final class StreamedIntervals implements Intervals {
     for (int i = 0; i < literals.length; i++) {
       if (literals[i].flag() == flag
           && raised[i] != cursor.raises()
-          && literals[i].key().equals(cursor.key())) {
+          && keys[i].equals(cursor.key())) {
         raised[i] = !raised[i];
         changed = true;
       }

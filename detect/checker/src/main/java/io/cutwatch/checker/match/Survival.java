@@ -3,7 +3,6 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
-import io.cutwatch.checker.index.Block;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
@@ -47,19 +46,17 @@ record Survival(long aliveMicros, Answer mayBeLater) {
 
   /** With vector stamps, the entries that a seal records are in the past of no event. */
   private static long heardAfterLastEvent(Timeline dead, Timeline sender) {
-    long latest = 0;
-    Block block = dead.blocks().at(dead.known() + 1);
-    while (!dead.isDirect()) {
-      for (int i = 0; i < block.heardCount(); i++) {
-        if (Heard.timeline(block.heard(i)) == sender.number()) {
-          latest = Math.max(latest, Heard.time(block.heard(i)));
-        }
-      }
-      if (block.number() == 0 || block.startTime() < dead.known()) {
-        break;
-      }
-      block = dead.blocks().get(block.number() - 1);
+    long[] latest = {0};
+    if (!dead.isDirect()) {
+      dead.forEachReceive(
+          Math.max(0, dead.known() - 1),
+          dead.known() + 1,
+          heard -> {
+            if (Heard.timeline(heard) == sender.number()) {
+              latest[0] = Math.max(latest[0], Heard.time(heard));
+            }
+          });
     }
-    return latest;
+    return latest[0];
   }
 }

@@ -1,7 +1,9 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts how often one term came to hold. Only a term with a literal key needs its own scan. */
 final class Tally {
   private final RunIndex run;
+  private final Effort effort;
   private final Term term;
   private final List<Timeline> processes = new ArrayList<>();
   private final List<EventCursor> cursors = new ArrayList<>();
@@ -26,8 +29,9 @@ final class Tally {
   private int firstRaisesSeen;
   private long keyChanges;
 
-  Tally(RunIndex run, Term term) {
-    this.run = run;
+  Tally(Shard shard, Term term) {
+    run = shard.run();
+    effort = shard.effort();
     this.term = term;
   }
 
@@ -36,17 +40,18 @@ final class Tally {
     if (!(term.key() instanceof Name key)) {
       return false;
     }
+    Key wanted = Key.of(key.text());
     follow(run.firstRaises().size());
     for (EventCursor cursor : cursors) {
       int flag = cursor.hasNext() ? flag() : FlagNames.NONE;
       for (; cursor.hasNext(); cursor.skip()) {
-        if (run.effort().exhausted()) {
+        if (effort.exhausted()) {
           return true;
         }
-        run.effort().spend(1);
+        effort.spend(1);
         if (cursor.flag() == flag
             && cursor.raises() != term.negated()
-            && cursor.key().equals(key.text())) {
+            && cursor.key().equals(wanted)) {
           keyChanges++;
         }
       }

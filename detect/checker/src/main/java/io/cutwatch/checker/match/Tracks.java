@@ -44,11 +44,11 @@ final class Tracks {
   private final HashIndex shelves;
   private final boolean shelveLowered;
 
-  Tracks(RunIndex run, Groups groups, boolean shelveLowered) {
-    this.run = run;
+  Tracks(Shard shard, Groups groups, boolean shelveLowered) {
+    run = shard.run();
     this.groups = groups;
     this.shelveLowered = shelveLowered;
-    scratch = run.scratch();
+    scratch = shard.scratch();
     times = new Lists(scratch, Arena.TRACKS, 1);
     shelves = new HashIndex(scratch);
   }

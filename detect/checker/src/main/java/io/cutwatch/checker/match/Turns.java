@@ -56,12 +56,12 @@ final class Turns {
   /** The groups whose last turn is open, since a restart must find them. */
   private final LongHashSet open = new LongHashSet();
 
-  Turns(RunIndex run, Tracks tracks, Succession succession, Newcomer newcomer) {
-    this.run = run;
+  Turns(Shard shard, Tracks tracks, Succession succession, Newcomer newcomer) {
+    run = shard.run();
     this.tracks = tracks;
     this.succession = succession;
     this.newcomer = newcomer;
-    scratch = run.scratch();
+    scratch = shard.scratch();
   }
 
   /**

@@ -2,9 +2,10 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.Ripeness;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class VariableMatcher implements Matcher {
 
   private final WatchContext watch;
   private final RunIndex run;
+  private final Effort effort;
   private final Pattern pattern;
   private final BitSet flags = new BitSet();
   private final Share share;
@@ -44,6 +46,8 @@ final class VariableMatcher implements Matcher {
     this.watch = watch;
     this.pattern = pattern;
     run = watch.run();
+    Shard shard = watch.shard();
+    effort = shard.effort();
     JoinPlan plan = new JoinPlan(pattern.triggers());
     share = new Share(watch, pattern);
     pattern.atoms().forEach(atom -> flags.set(atom.flag()));
@@ -51,19 +55,19 @@ final class VariableMatcher implements Matcher {
       triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
     }
     boolean byWall = watch.limits().withinMicros() != null;
-    changes = new ChangeQueue(run, new MergedEvents(run, flags, share, byWall));
+    changes = new ChangeQueue(shard, new MergedEvents(shard, flags, share, byWall));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
 
     decider = new Decider(watch, pattern, index, changes::through);
     fell = decider.agenda()::fell;
-    join = new Join(run, pattern, plan, index, this::propose);
-    gates = gated.stream().map(atoms -> new Gate(run, pattern, index, atoms)).toList();
+    join = new Join(shard, pattern, plan, index, this::propose);
+    gates = gated.stream().map(atoms -> new Gate(shard, pattern, index, atoms)).toList();
   }
 
   @Override
-  public boolean step(long nowNanos, Ripeness ripeness) {
-    changes.poll(nowNanos, ripeness);
+  public boolean step(long nowNanos, Watermark watermark) {
+    changes.poll(nowNanos, watermark);
     dormantVersion = mayRest() ? run.version() : -1;
     if (isDormant()) {
       return false;
@@ -77,9 +81,9 @@ final class VariableMatcher implements Matcher {
     if (decider.retry()) {
       return true;
     }
-    takeChanges(ripeness);
+    takeChanges(watermark);
     boolean finished = run.facts().finished();
-    boolean allSeen = ripeness.isAllRipe() && changes.isDrained();
+    boolean allSeen = watermark.isAllReady() && changes.isDrained();
     if (!finished || allSeen) {
       decider.agenda().startRounds(version(), finished);
     }
@@ -106,11 +110,11 @@ final class VariableMatcher implements Matcher {
     return passed.get(process.number()) || seen == process.known();
   }
 
-  private void takeChanges(Ripeness ripeness) {
-    while (!run.effort().exhausted() && watch.hasRoom()) {
+  private void takeChanges(Watermark watermark) {
+    while (!effort.exhausted() && watch.hasRoom()) {
       if (changes.hasDrawn()) {
         take(changes.take());
-      } else if (changes.draw(ripeness)) {
+      } else if (changes.draw(watermark)) {
         index.prefetch(changes.batch());
       } else {
         return;
@@ -119,7 +123,7 @@ final class VariableMatcher implements Matcher {
   }
 
   private void take(Change change) {
-    run.effort().spend(CHANGE_EFFORT);
+    effort.spend(CHANGE_EFFORT);
     if (change.clearsFlags()) {
       flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
     } else if (change.raises()) {

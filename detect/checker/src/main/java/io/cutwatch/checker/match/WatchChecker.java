@@ -2,8 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Standing;
-import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.Ripeness;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -28,36 +27,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one watch, from the start of the run to its conclusion. */
 public final class WatchChecker {
-  /** About a millisecond. */
-  private static final long EFFORT_PER_STEP = 200_000;
-
   /** An event with the receives around it, as a guess for the lag. */
   private static final int BYTES_PER_EVENT = 32;
 
   private final RunIndex run;
   private final Assignment assignment;
   private final Condition condition;
-  private final Findings findings;
+  private final Effort effort;
   private final Origin origin;
   private final WatchContext context;
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
   private @Nullable Casting casting;
+  private long steppedVersion = -1;
   private boolean counting;
-  private @Nullable Conclusion conclusion;
 
-  public WatchChecker(RunIndex run, Handoffs handoffs, Assignment assignment, Findings findings) {
-    this.run = run;
+  public WatchChecker(Shard shard, Assignment assignment, Findings findings) {
+    run = shard.run();
+    effort = shard.effort();
     this.assignment = assignment;
-    this.findings = findings;
     condition = ConditionParser.parse(assignment.spec().condition());
-    origin = new Origin(run, handoffs.cones(), assignment, condition);
+    origin = new Origin(run, shard.handoffs().cones(), assignment, condition);
     Long since = origin.since(assignment.spec().sinceMicros());
     WallLimits limits = new WallLimits(condition.withinMicros(), since, origin);
-    context = new WatchContext(run, handoffs, assignment, limits, findings);
+    context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming does for all.
     List<Term> counted = assignment.arming().untilMicros() == null ? condition.terms() : List.of();
-    tallies = counted.stream().map(term -> new Tally(run, term)).toList();
+    tallies = counted.stream().map(term -> new Tally(shard, term)).toList();
   }
 
   public Assignment assignment() {
@@ -65,14 +61,16 @@ public final class WatchChecker {
   }
 
   /** Does a slice of work, and returns whether it has more to do at once. */
-  public boolean step(long nowNanos, Ripeness ripeness) {
+  public boolean step(long nowNanos, long allowedEffort) {
     recast();
+    context.beginTurn();
+    steppedVersion = run.version();
     boolean busy = false;
     for (Matcher matcher : matchers.values()) {
-      run.effort().allow(EFFORT_PER_STEP * run.stride());
-      busy |= matcher.step(nowNanos, ripeness);
+      effort.allow(allowedEffort);
+      busy |= matcher.step(nowNanos, run.watermark());
     }
-    run.effort().allow(EFFORT_PER_STEP * run.stride());
+    effort.allow(allowedEffort);
     counting = false;
     for (Tally tally : tallies) {
       counting |= tally.step();
@@ -102,23 +100,20 @@ public final class WatchChecker {
   }
 
   public boolean isSettled() {
-    return !counting && matchers.values().stream().allMatch(Matcher::isSettled);
+    return steppedVersion == run.version()
+        && !counting
+        && matchers.values().stream().allMatch(Matcher::isSettled);
   }
 
   /** Call when it is settled, and all that a finished run has was read. */
-  public void conclude(List<Gap> runGaps) {
+  public Conclusion conclusion(List<Gap> runGaps) {
     List<Gap> gaps = gaps(runGaps);
     if (gaps.isEmpty()
         && (context.hasSkipped() || (matchers.isEmpty() && !run.opened().isEmpty()))) {
       gaps.add(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
     }
-    Conclusion latest =
-        new Conclusion(
-            name(), run.facts().version(), gaps, counts(), assignment.share(), assignment.shares());
-    if (!latest.equals(conclusion)) {
-      conclusion = latest;
-      findings.concluded(latest);
-    }
+    return new Conclusion(
+        name(), run.facts().version(), gaps, counts(), assignment.share(), assignment.shares());
   }
 
   public WatchProgress progress(long unreadBytes, List<Gap> runGaps) {
@@ -133,7 +128,8 @@ public final class WatchChecker {
   }
 
   /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
-  @Nullable Standing need(Spare spare) {
+  @Nullable Standing need(Spare spare, long allowedEffort) {
+    effort.allow(allowedEffort);
     String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
     if (!awaited.isEmpty()) {
       spare.keepAll("it waits for " + awaited);

@@ -21,6 +21,7 @@ final class WatchContext {
   static final int MAX_GAPS_NAMED = 16;
   private static final int DETECTION_EFFORT = 500;
 
+  private final Shard shard;
   private final RunIndex run;
   private final Assignment assignment;
   private final WallLimits limits;
@@ -28,24 +29,25 @@ final class WatchContext {
   private final Handoffs handoffs;
   private final HashIndex detected;
   private final Deaths deaths;
+  private boolean room;
   private boolean skipped;
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
 
-  WatchContext(
-      RunIndex run,
-      Handoffs handoffs,
-      Assignment assignment,
-      WallLimits limits,
-      Findings findings) {
-    this.run = run;
+  WatchContext(Shard shard, Assignment assignment, WallLimits limits, Findings findings) {
+    this.shard = shard;
+    run = shard.run();
     this.assignment = assignment;
     this.limits = limits;
     this.findings = findings;
-    this.handoffs = handoffs;
-    detected = new HashIndex(run.scratch());
+    handoffs = shard.handoffs();
+    detected = new HashIndex(shard.scratch());
     deaths = new Deaths(run, handoffs.cones(), limits);
     skipped = origin().hadSkipped();
+  }
+
+  Shard shard() {
+    return shard;
   }
 
   RunIndex run() {
@@ -105,8 +107,13 @@ final class WatchContext {
     return detected.find(instance.idHigh(), low -> low == instance.idLow()) != Scratch.NULL;
   }
 
+  /** Asks the receiver of findings again. That takes a lock, so a turn does it once. */
+  void beginTurn() {
+    room = findings.hasRoom(assignment.key());
+  }
+
   boolean hasRoom() {
-    return findings.hasRoom(assignment.key());
+    return room;
   }
 
   /** An interval was passed over because lost history hides whether it matches. */
@@ -131,11 +138,11 @@ final class WatchContext {
 
   /** The heads must stay as they are until it is reported. */
   Proof startProof(List<? extends Intervals> heads) {
-    return new Proof(run, handoffs.cones(), heads);
+    return new Proof(shard, heads);
   }
 
   void report(Instance instance, Map<String, String> bindings, Proof proof) {
-    run.effort().spend(DETECTION_EFFORT);
+    shard.effort().spend(DETECTION_EFFORT);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     detected.add(instance.idHigh(), instance.idLow());
@@ -149,6 +156,7 @@ final class WatchContext {
             Proof.overlapOnWallClock(run, cut),
             gapsBefore(proof.heads()));
     findings.detected(assignment.key(), origin().amend(found, instance));
+    beginTurn();
   }
 
   private List<Gap> gapsBefore(List<? extends Intervals> heads) {

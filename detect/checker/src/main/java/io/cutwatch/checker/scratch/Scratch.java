@@ -13,6 +13,7 @@ public final class Scratch {
   /** Records of one kind share pages, so that the hot kinds stay in memory. */
   public enum Arena {
     INDEX,
+    SUMMARIES,
     GROUPS,
     HOLDERS,
     TRACKS,
@@ -23,6 +24,7 @@ public final class Scratch {
 
   private static final int PAGE_SHIFT = 9;
   static final int PAGE_WORDS = 1 << PAGE_SHIFT;
+  static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
   private static final int MIN_FRAMES = 4;
   private static final int CHARS_PER_WORD = 4;
 
@@ -41,6 +43,8 @@ public final class Scratch {
   private static final int MARKS = PAGE_WORDS - 1;
 
   private final ShadowedFile file;
+  private final SpareMemory spare;
+  private final int ownFrames;
   private final long[][] slabs;
   private final int[] pageIn;
   private int frameCount;
@@ -56,9 +60,12 @@ public final class Scratch {
   private long[] arenaNext = new long[Arena.values().length];
   private long misses;
 
-  public Scratch(PageFile file, long memoryBytes) {
+  /** It may use {@code memoryBytes}, and whatever it can get of the spare. */
+  public Scratch(PageFile file, long memoryBytes, SpareMemory spare) {
+    this.spare = spare;
     this.file = new ShadowedFile(file);
-    int frames = (int) Math.max(MIN_FRAMES, memoryBytes / (PAGE_WORDS * Long.BYTES));
+    ownFrames = (int) Math.max(MIN_FRAMES, memoryBytes / PAGE_BYTES);
+    int frames = (int) (ownFrames + spare.bytes() / PAGE_BYTES);
     slabs = new long[(frames >> (SLAB_SHIFT - PAGE_SHIFT)) + 1][0];
     pageIn = new int[frames];
   }
@@ -151,13 +158,13 @@ public final class Scratch {
   }
 
   /** Keeps the words as they are now, for {@link #saveFrozen}, however they are changed later. */
-  void freeze(Saver heap) {
+  Saver freeze() {
     for (int frame = 0; frame < frameCount; frame++) {
       places[pageIn[frame]] |= (places[pageIn[frame]] & DIRTY) == 0 ? 0 : OWED;
     }
     nextOwing = 0;
     file.freeze();
-    heap.put(pageCount).put(arenaNext, arenaNext.length);
+    return new Saver().put(pageCount).put(arenaNext, arenaNext.length);
   }
 
   /** Writes up to so many frozen pages, and returns whether there may be more. */
@@ -169,12 +176,7 @@ public final class Scratch {
   }
 
   void saveFrozen(Saver out) {
-    writeFrozen(Integer.MAX_VALUE);
     file.saveFrozen(out);
-  }
-
-  void sync() {
-    file.sync();
   }
 
   public void load(Loader in) {
@@ -219,7 +221,7 @@ public final class Scratch {
 
   private int bringIn(int page) {
     misses++;
-    int frame = frameCount < pageIn.length ? addFrame() : evict();
+    int frame = frameCount < ownFrames || spare.take(PAGE_BYTES) ? addFrame() : evict();
     int place = frame << PAGE_SHIFT;
     file.read(page, slabs[place >>> SLAB_SHIFT], inSlab(place, 0));
     pageIn[frame] = page;
@@ -240,7 +242,7 @@ public final class Scratch {
   /** The clock algorithm: takes the first frame not used since the hand last passed it. */
   private int evict() {
     while (true) {
-      hand = (hand + 1) % pageIn.length;
+      hand = (hand + 1) % frameCount;
       int page = pageIn[hand];
       if ((places[page] & USED) == 0) {
         writeBack(page);

@@ -1,11 +1,14 @@
 package io.cutwatch.checker.scratch;
 
+import static io.cutwatch.checker.scratch.Scratch.PAGE_BYTES;
+
 import io.cutwatch.checker.PageFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -13,8 +16,6 @@ import java.util.zip.CRC32C;
  * moment leaves the last stored checkpoint whole. Every page is checked as it is read.
  */
 final class ShadowedFile {
-  private static final int PAGE_BYTES = Scratch.PAGE_WORDS * Long.BYTES;
-
   /** Slots count from 1, so that a zeroed table means "never written". */
   private static final int NO_SLOT = 0;
 
@@ -74,10 +75,6 @@ final class ShadowedFile {
     }
   }
 
-  void sync() {
-    file.sync();
-  }
-
   /** Starts a checkpoint with every page as it was last written. */
   void freeze() {
     frozenSlots = slots.clone();
@@ -108,6 +105,11 @@ final class ShadowedFile {
     checksums = in.nextInts();
     latestCheckpoint = setOf(slots);
     checkpointStored();
+    // A file that is not this checkpoint's is best found out before any work is done on it.
+    IntStream.range(0, slots.length)
+        .filter(page -> slots[page] != NO_SLOT)
+        .limit(1)
+        .forEach(page -> read(page, new long[Scratch.PAGE_WORDS], 0));
   }
 
   /** Frees the slots that only older checkpoints needed. */

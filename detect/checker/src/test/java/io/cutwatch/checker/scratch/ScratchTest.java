@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class ScratchTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final MemoryPageFile file = new MemoryPageFile();
-  private final Scratch scratch = new Scratch(file, 0);
+  private final Regions regions = new Regions(file);
+  private final Scratch scratch = new Scratch(regions.add(), 0, new SpareMemory(0));
 
   @Test
   void allocationsAreZeroedAndNeverOverlap() {
@@ -64,8 +65,7 @@ class ScratchTest {
       checkpoint();
       scribble(first, words);
 
-      Scratch restored = new Scratch(file, 0);
-      restored.load(new Loader(stored));
+      Scratch restored = restore(new Loader(stored));
       for (int i = 0; i < expected.length; i++) {
         assertThat(restored.get(first + i)).isEqualTo(expected[i]);
       }
@@ -74,20 +74,19 @@ class ScratchTest {
 
   @Test
   void aSnapshotKeepsItsMomentWhileWordsChangeAndTablesAreReplaced() {
-    Scratch roomy = new Scratch(file, 12L * Scratch.PAGE_WORDS * Long.BYTES);
+    Regions own = new Regions(file);
+    Scratch roomy = new Scratch(own.add(), 0, new SpareMemory(8L * Scratch.PAGE_BYTES));
     HashIndex index = new HashIndex(roomy);
     for (long size = 100; size < 10_000; size *= 2) {
       long kept = size;
       LongStream.rangeClosed(1, kept).forEach(value -> put(index, value));
-      Snapshot snapshot = new Snapshot(roomy, index::save);
+      Snapshot snapshot = new Snapshot(own, List.of(roomy), index::save);
       LongStream.rangeClosed(kept + 1, 2 * kept).forEach(value -> put(index, value));
       Loader stored = new Loader(snapshot.finishAndSync());
       roomy.checkpointStored();
       LongStream.rangeClosed(1, 2 * kept).forEach(value -> assertThat(has(index, value)).isTrue());
 
-      Scratch restored = new Scratch(file, 0);
-      HashIndex then = new HashIndex(restored);
-      restored.load(stored);
+      HashIndex then = new HashIndex(restore(stored));
       then.load(stored);
       for (long value = 1; value <= 2 * kept; value++) {
         assertThat(has(then, value)).isEqualTo(value <= kept);
@@ -113,16 +112,24 @@ class ScratchTest {
     }
   }
 
+  private Scratch restore(Loader in) {
+    assertThat(in.nextInt()).as("scratches").isOne();
+    Regions loaded = new Regions(file);
+    Scratch restored = new Scratch(loaded.add(), 0, new SpareMemory(0));
+    loaded.load(in);
+    restored.load(in);
+    return restored;
+  }
+
   private byte[] checkpoint() {
-    return new Snapshot(scratch, rest -> {}).finishAndSync();
+    return new Snapshot(regions, List.of(scratch), rest -> {}).finishAndSync();
   }
 
   @Test
   void aDamagedPageIsNeverRead() {
     long address = scratch.allocate(Arena.INDEX, 1);
     scratch.set(address, 17);
-    Scratch restored = new Scratch(file, 0);
-    restored.load(new Loader(checkpoint()));
+    Scratch restored = restore(new Loader(checkpoint()));
     file.write(0, ByteBuffer.allocate(Scratch.PAGE_WORDS * Long.BYTES));
     assertThatIllegalStateException()
         .isThrownBy(() -> restored.get(address))

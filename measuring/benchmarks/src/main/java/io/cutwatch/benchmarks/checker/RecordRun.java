@@ -121,7 +121,8 @@ public final class RecordRun {
             .sum();
     Map<String, String> watches = new TreeMap<>();
     cluster.watches(run).forEach(watch -> watches.put(watch.name(), watch.condition()));
-    RunInfo info = cluster.runs().stream().filter(r -> r.name().equals(run)).findAny().orElseThrow();
+    RunInfo info =
+        cluster.runs().stream().filter(r -> r.name().equals(run)).findAny().orElseThrow();
     new Recording(
             Arrays.asList(histories),
             new ArrayList<>(Objects.requireNonNull(info.roster())),

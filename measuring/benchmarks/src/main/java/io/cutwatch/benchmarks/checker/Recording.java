@@ -39,11 +39,16 @@ record Recording(
 
   /** Of a simulation, in which process {@code i} has history id {@code i + 1}. */
   static Recording simulated(
-      int processes, long messages, Map<String, String> watches, List<int[]> lengths, List<String> expected) {
+      int processes,
+      long messages,
+      Map<String, String> watches,
+      List<int[]> lengths,
+      List<String> expected) {
     List<History> histories =
         IntStream.range(0, processes).mapToObj(i -> new History(i + 1L, name(i))).toList();
     List<String> roster = histories.stream().map(History::process).toList();
-    return new Recording(histories, roster, SHIPMENT_MICROS, messages, watches, lengths, expected, true);
+    return new Recording(
+        histories, roster, SHIPMENT_MICROS, messages, watches, lengths, expected, true);
   }
 
   static String name(int process) {

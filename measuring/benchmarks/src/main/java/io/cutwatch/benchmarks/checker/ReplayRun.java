@@ -2,11 +2,15 @@ package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.ThreadedRunner;
 import io.cutwatch.node.checkpoints.DiskPageFile;
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -14,102 +18,162 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import org.HdrHistogram.Histogram;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Times one checker on a {@link SimulateRun recorded run}, and checks its answers. Arguments: the
- * directory, and {@code live} (shipment by shipment) or {@code backlog} (all at once).
+ * Times one checker on a recorded run, and checks its answers. Arguments: the directory; {@code
+ * live} (page by page) or {@code backlog} (all at once); threads; memory in MiB; and a pattern for
+ * the names of the watches to check.
  */
 public final class ReplayRun implements Findings {
-  private static final long MEMORY_BYTES = 256 << 20;
-
   private final Recording recording;
+  private final Pattern watches;
   private final List<ByteBuffer> histories = new ArrayList<>();
   private final Long2LongHashMap places = new Long2LongHashMap(-1);
   private final List<String> found = new ArrayList<>();
+  private final Histogram shipmentMicros = new Histogram(2);
   private int concluded;
-  private long slowestShipmentNanos;
+  private long stepNanos;
 
-  private ReplayRun(Path directory) throws IOException, ClassNotFoundException {
+  /** The CPU time that making the pages took, which is no part of checking. */
+  private long pagingNanos;
+
+  private ReplayRun(Path directory, Pattern watches) throws IOException, ClassNotFoundException {
+    this.watches = watches;
     recording = Recording.read(directory);
-    for (int process = 0; process < recording.processes(); process++) {
-      try (FileChannel file = FileChannel.open(Recording.history(directory, process))) {
-        places.put(recording.histories().get(process).id(), process);
-        histories.add(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size()));
+    for (int place = 0; place < recording.processes(); place++) {
+      try (FileChannel file = FileChannel.open(Recording.history(directory, place))) {
+        places.put(recording.histories().get(place).id(), place);
+        histories.add(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size()).load());
       }
     }
   }
 
   public static void main(String[] args) throws IOException, ClassNotFoundException {
-    Path directory = Path.of(args[0]);
-    ReplayRun replay = new ReplayRun(directory);
-    Path scratch = directory.resolve("scratch");
+    ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
+    var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
+    var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]));
+    long memoryBytes = Long.parseLong(args[3]) << 20;
+    Path scratch = Files.createTempFile("cutwatch-replay", "");
     long before = cpuNanos();
     try (DiskPageFile file = new DiskPageFile(scratch)) {
-      Checker checker = new Checker(replay::read, file, MEMORY_BYTES, replay);
+      var resources = new Checker.Resources(replay::read, file, memoryBytes, runner);
+      Checker checker = Checker.at(Base.START, resources, replay);
       replay.play(checker, args[1].equals("live"));
-      replay.print(cpuNanos() - before, scratch.toFile().length());
-      // Keeps the checker in the heap that was just measured.
-      checker.watchNames();
+      replay.print(checker, cpuNanos() - before - replay.pagingNanos, scratch.toFile().length());
+      replay.checkAnswers();
     } finally {
       Files.deleteIfExists(scratch);
     }
   }
 
-  private void read(long history, long offset, byte[] into, int length) {
-    histories.get((int) places.get(history)).get((int) offset, into, 0, length);
+  private ByteBuffer bytesOf(long history) {
+    return histories.get((int) places.get(history));
   }
 
-  private long lengthOf(long history) {
-    return histories.get((int) places.get(history)).limit();
+  private void read(long history, long offset, byte[] into, int length) {
+    bytesOf(history).get((int) offset, into, 0, length);
   }
 
   private void play(Checker checker, boolean live) {
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
-    recording.watches().forEach((name, text) -> checker.addWatch(new WatchSpec(name, text, null)));
+    recording.watches().entrySet().stream()
+        .filter(watch -> watches.matcher(watch.getKey()).matches())
+        .forEach(watch -> checker.addWatch(new WatchSpec(watch.getKey(), watch.getValue(), null)));
     List<int[]> shipments = recording.lengths();
-    for (int i = live ? 0 : shipments.size() - 1; i < shipments.size(); i++) {
-      for (int place = 0; place < shipments.get(i).length; place++) {
-        checker.historyGrew(recording.histories().get(place).id(), shipments.get(i)[place], 0);
-      }
-      work(checker, i * recording.shipmentMicros() * 1000);
+    for (int i = 0; live && i < shipments.size(); i++) {
+      Pieces page = page(i == 0 ? new int[0] : shipments.get(i - 1), shipments.get(i));
+      work(checker, () -> checker.offer(page), i);
     }
+    Runnable tellAll =
+        () -> places.forEachLong((id, place) -> checker.historyGrew(id, bytesOf(id).limit(), 0));
+    work(checker, tellAll, shipments.size());
     List<RunFacts.Listed> listed =
         recording.histories().stream()
-            .map(h -> new RunFacts.Listed(h.id(), h.process(), lengthOf(h.id()), 0))
+            .map(h -> new RunFacts.Listed(h.id(), h.process(), bytesOf(h.id()).limit(), 0))
             .toList();
-    checker.factsChanged(new RunFacts(2, roster, true, List.of(), listed, List.of()));
-    work(checker, shipments.size() * recording.shipmentMicros() * 1000);
-    boolean right =
-        found.stream().sorted().toList().equals(recording.expected().stream().sorted().toList());
-    if (!right || concluded != recording.watches().size()) {
-      throw new AssertionError(
-          "wrong answers: " + found.size() + " found, " + concluded + " ended");
-    }
+    var finished = new RunFacts(2, roster, true, List.of(), listed, List.of());
+    work(checker, () -> checker.factsChanged(finished), shipments.size() + 1);
   }
 
-  private void work(Checker checker, long nowNanos) {
+  private Pieces page(int[] before, int[] after) {
+    long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    int[] from = Arrays.copyOf(before, after.length);
+    long[] ids = new long[after.length];
+    long[] offsets = new long[after.length];
+    int[] starts = new int[after.length];
+    int[] lengths = new int[after.length];
+    byte[] bytes = new byte[(int) (sum(after) - sum(from))];
+    int count = 0;
+    for (int place = 0, start = 0; place < after.length; place++) {
+      if (after[place] > from[place]) {
+        ids[count] = recording.histories().get(place).id();
+        offsets[count] = from[place];
+        starts[count] = start;
+        lengths[count] = after[place] - from[place];
+        histories.get(place).get(from[place], bytes, start, lengths[count]);
+        start += lengths[count++];
+      }
+    }
+    pagingNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - began;
+    return new Pieces(count, ids, offsets, starts, lengths, new long[count], bytes);
+  }
+
+  private static long sum(int[] lengths) {
+    return Arrays.stream(lengths).asLongStream().sum();
+  }
+
+  private void work(Checker checker, Runnable input, int shipment) {
+    long nowNanos = shipment * recording.shipmentMicros() * 1000;
     long began = System.nanoTime();
+    input.run();
     while (checker.step(nowNanos + System.nanoTime() - began)) {
       Thread.onSpinWait();
     }
-    slowestShipmentNanos = Math.max(slowestShipmentNanos, System.nanoTime() - began);
+    stepNanos += System.nanoTime() - began;
+    // The first half has the compiler's work in it.
+    if (2 * shipment > recording.lengths().size() && shipment < recording.lengths().size() - 1) {
+      shipmentMicros.recordValue((System.nanoTime() - began) / 1000);
+    }
   }
 
-  private void print(long cpuNanos, long scratchBytes) {
+  private void checkAnswers() {
+    List<String> expected =
+        recording.expected().stream()
+            .filter(answer -> watches.matcher(answer.substring(0, answer.indexOf(' '))).matches())
+            .sorted()
+            .toList();
+    long asked = recording.watches().keySet().stream().filter(watches.asMatchPredicate()).count();
+    if (!found.stream().sorted().toList().equals(expected) || concluded != asked) {
+      throw new AssertionError(
+          "wrong answers: %d found of %d, and %d watches ended of %d"
+              .formatted(found.size(), expected.size(), concluded, asked));
+    }
+  }
+
+  private void print(Checker checker, long cpuNanos, long scratchBytes) {
     System.gc();
     long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    double seconds = recording.lengths().size() * recording.shipmentMicros() / 1e6;
+    double messages = recording.messages();
     System.out.printf(
-        "%d messages, %d right detections: %.2f s of CPU, %.1f times live,"
-            + " slowest shipment %d ms, heap %d MiB, scratch %d MiB%n",
-        recording.messages(),
+        "%.1fM messages, %d detections: %.0f ns of CPU and %.0f ns elapsed a message, effort %.1f;"
+            + " a shipment takes %.2f ms, p99 %.1f, at most %.0f; %d MB read again;"
+            + " heap %d MiB, scratch %d MiB%n",
+        messages / 1e6,
         found.size(),
-        cpuNanos / 1e9,
-        seconds / (cpuNanos / 1e9),
-        slowestShipmentNanos / 1_000_000,
+        cpuNanos / messages,
+        stepNanos / messages,
+        checker.effort() / messages,
+        shipmentMicros.getMean() / 1e3,
+        shipmentMicros.getValueAtPercentile(99) / 1e3,
+        shipmentMicros.getMaxValue() / 1e3,
+        checker.bytesReadAgain() / 1_000_000,
         heap >> 20,
         scratchBytes >> 20);
   }

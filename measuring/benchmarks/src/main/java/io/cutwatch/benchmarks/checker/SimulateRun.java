@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
-/** Simulates and records a run for {@link ReplayRun}. Arguments: directory, shape, seconds, seed. */
+/**
+ * Simulates and records a run for {@link ReplayRun}. Arguments: directory, shape, seconds, seed.
+ */
 public final class SimulateRun {
   private static final int PILE_INTERVALS_PER_TICK = 250;
 
@@ -34,11 +36,7 @@ public final class SimulateRun {
     service.run(seconds);
     world.finish(directory);
     Recording.simulated(
-            shape.processes,
-            world.messages,
-            Service.WATCHES,
-            world.lengths,
-            service.expected)
+            shape.processes, world.messages, Service.WATCHES, world.lengths, service.expected)
         .write(directory);
   }
 

@@ -1,0 +1,103 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.TaskRunner;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one checker's tasks on its own thread, and on a pool's as well once they take long enough to
+ * pay for waking those. For that checker's thread alone.
+ */
+public final class ThreadedRunner implements TaskRunner {
+  /** Waking a thread whose caches are cold costs about a tenth of this. */
+  private static final long NANOS_PER_THREAD = 700_000;
+
+  /** The last task mostly ends within this time of the others, so sleeping would cost more. */
+  private static final long SPIN_NANOS = 20_000;
+
+  private final Executor pool;
+  private final int threads;
+
+  /** For each kind of task, which is its class, how long one has lately taken. */
+  private final Map<Class<?>, Long> meanNanos = new HashMap<>();
+
+  /** {@code threads} counts the caller's. */
+  public ThreadedRunner(Executor pool, int threads) {
+    this.pool = pool;
+    this.threads = threads;
+  }
+
+  @Override
+  public int parallelism() {
+    return threads;
+  }
+
+  @Override
+  public void runAll(List<? extends Runnable> tasks) {
+    Class<?> kind = tasks.get(0).getClass();
+    long expected = meanNanos.getOrDefault(kind, 0L);
+    var batch = new Batch(tasks);
+    long wanted =
+        Math.min(Math.min(threads, tasks.size()), expected * tasks.size() / NANOS_PER_THREAD);
+    for (int helper = 1; helper < wanted; helper++) {
+      pool.execute(batch::work);
+    }
+    batch.work();
+    batch.await();
+    meanNanos.put(kind, (3 * expected + batch.nanos.get() / tasks.size()) / 4);
+  }
+
+  private static final class Batch {
+    private final List<? extends Runnable> tasks;
+    private final Thread caller = Thread.currentThread();
+    private final AtomicInteger taken = new AtomicInteger();
+    private final AtomicInteger done = new AtomicInteger();
+    private final AtomicLong nanos = new AtomicLong();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+    Batch(List<? extends Runnable> tasks) {
+      this.tasks = List.copyOf(tasks);
+    }
+
+    void work() {
+      for (int next = taken.getAndIncrement();
+          next < tasks.size();
+          next = taken.getAndIncrement()) {
+        long startNanos = System.nanoTime();
+        try {
+          tasks.get(next).run();
+        } catch (RuntimeException | Error e) {
+          failure.compareAndSet(null, e);
+        }
+        nanos.addAndGet(System.nanoTime() - startNanos);
+        if (done.incrementAndGet() == tasks.size() && !caller.equals(Thread.currentThread())) {
+          LockSupport.unpark(caller);
+        }
+      }
+    }
+
+    void await() {
+      for (long startNanos = System.nanoTime(); done.get() < tasks.size(); ) {
+        if (System.nanoTime() - startNanos < SPIN_NANOS) {
+          Thread.onSpinWait();
+        } else {
+          LockSupport.park(this);
+        }
+      }
+      Throwable thrown = failure.get();
+      if (thrown instanceof Error error) {
+        throw error;
+      }
+      if (thrown instanceof RuntimeException exception) {
+        throw exception;
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.cutwatch.checker;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+
+/** Lets one shard at a time through to a receiver that is not thread-safe. */
+record SerialFindings(Findings receiver) implements Findings {
+  @Override
+  public synchronized boolean hasRoom() {
+    return receiver.hasRoom();
+  }
+
+  @Override
+  public synchronized boolean hasRoom(String watch) {
+    return receiver.hasRoom(watch);
+  }
+
+  @Override
+  public synchronized boolean isCommitted(String watch, String instance) {
+    return receiver.isCommitted(watch, instance);
+  }
+
+  @Override
+  public synchronized void detected(Detection detection) {
+    receiver.detected(detection);
+  }
+
+  @Override
+  public synchronized void detected(String arming, Detection detection) {
+    receiver.detected(arming, detection);
+  }
+
+  @Override
+  public synchronized void concluded(Conclusion conclusion) {
+    receiver.concluded(conclusion);
+  }
+}

@@ -1,0 +1,109 @@
+package io.cutwatch.checker;
+
+import io.cutwatch.checker.match.Shard;
+import io.cutwatch.checker.match.WatchChecker;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gives the shares of one {@link Shard} their turns, for one step. */
+final class ShardTask implements Runnable {
+  /** About a millisecond, for each share and each stride of the run. */
+  private static final long TURN_EFFORT = 200_000;
+
+  /** However many shares are busy, a step ends after so many full turns. */
+  private static final int TURNS_PER_STEP = 3;
+
+  /** Reading waits for a share that is so many records behind, for each stride of the run. */
+  private static final long MAX_RECORDS_BEHIND = 100_000;
+
+  /** It does not wait for one that spends more than this on each: about half a microsecond. */
+  private static final long MAX_EFFORT_PER_RECORD = 100;
+
+  private static final class Turn {
+    final WatchChecker share;
+    boolean busy = true;
+    long levelAtRecords;
+    long effortSinceLevel;
+
+    Turn(WatchChecker share) {
+      this.share = share;
+    }
+  }
+
+  final Shard shard;
+  private final List<Turn> turns = new ArrayList<>();
+  private int next;
+  private long nowNanos;
+  private boolean busy;
+  private boolean holdsReading;
+
+  ShardTask(Shard shard) {
+    this.shard = shard;
+  }
+
+  void add(WatchChecker share) {
+    turns.add(new Turn(share));
+  }
+
+  void remove(WatchChecker share) {
+    turns.removeIf(turn -> turn.share == share);
+  }
+
+  int size() {
+    return turns.size();
+  }
+
+  void setTime(long nanos) {
+    nowNanos = nanos;
+  }
+
+  @Override
+  public void run() {
+    int stride = shard.run().stride();
+    long stop = shard.effort().total() + TURNS_PER_STEP * TURN_EFFORT * stride;
+    int left = turns.size();
+    for (; left > 0 && shard.effort().total() < stop; left--) {
+      next = (next + 1) % turns.size();
+      take(turns.get(next), TURN_EFFORT * stride);
+    }
+    busy = false;
+    holdsReading = false;
+    for (int i = 1; i <= turns.size(); i++) {
+      Turn turn = turns.get((next + i) % turns.size());
+      turn.busy |= i <= left;
+      busy |= turn.busy;
+      holdsReading |= turn.busy && isWorthWaitingFor(turn, stride);
+    }
+  }
+
+  private void take(Turn turn, long effort) {
+    long before = shard.effort().total();
+    turn.busy = turn.share.step(nowNanos, effort);
+    turn.effortSinceLevel += shard.effort().total() - before;
+    if (!turn.busy) {
+      turn.levelAtRecords = shard.run().recordsRead();
+      turn.effortSinceLevel = 0;
+    }
+  }
+
+  /**
+   * A share that falls out of the index's windows gets several times slower. But one that is slow
+   * anyway, or that was added late, must not hold up the others.
+   */
+  private boolean isWorthWaitingFor(Turn turn, int stride) {
+    long behind = shard.run().recordsRead() - turn.levelAtRecords;
+    return behind > MAX_RECORDS_BEHIND * stride
+        && behind < 8 * MAX_RECORDS_BEHIND * stride
+        && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * behind;
+  }
+
+  /** Whether a share has more to do at once. */
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Whether the next step should read nothing new. */
+  boolean holdsReading() {
+    return holdsReading;
+  }
+}

@@ -1,0 +1,77 @@
+package io.cutwatch.checker;
+
+import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.WatchProgress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a checker has of one watch, divided further into one share for each of some shards. */
+final class SharedWatch {
+  final Assignment assignment;
+  final List<ShardTask> tasks;
+  final List<WatchChecker> shares = new ArrayList<>();
+  private long concludedVersion = -1;
+  private @Nullable Conclusion conclusion;
+
+  SharedWatch(Assignment assignment, List<ShardTask> tasks, Findings findings) {
+    this.assignment = assignment;
+    this.tasks = tasks;
+    for (ShardTask task : tasks) {
+      Assignment part = assignment.part(shares.size(), tasks.size());
+      shares.add(new WatchChecker(task.shard, part, findings));
+    }
+    for (int i = 0; i < shares.size(); i++) {
+      tasks.get(i).add(shares.get(i));
+    }
+  }
+
+  void close() {
+    for (int i = 0; i < shares.size(); i++) {
+      tasks.get(i).remove(shares.get(i));
+    }
+  }
+
+  /** Whether it is settled, and has yet to conclude on this version of the index. */
+  boolean isDue(long version) {
+    return concludedVersion != version && shares.stream().allMatch(WatchChecker::isSettled);
+  }
+
+  boolean hasConcluded() {
+    return conclusion != null;
+  }
+
+  /** Call when it is due, and all that a finished run has was read. */
+  void conclude(long version, List<Gap> runGaps, Findings findings) {
+    concludedVersion = version;
+    Conclusion all = Conclusion.merge(shares.stream().map(s -> s.conclusion(runGaps)).toList());
+    var latest =
+        new Conclusion(
+            all.watch(),
+            all.factsVersion(),
+            all.gaps(),
+            all.terms(),
+            assignment.share(),
+            assignment.shares());
+    if (!latest.equals(conclusion)) {
+      conclusion = latest;
+      findings.concluded(latest);
+    }
+  }
+
+  WatchProgress progress(long unreadBytes, List<Gap> runGaps) {
+    List<WatchProgress> each = shares.stream().map(s -> s.progress(unreadBytes, runGaps)).toList();
+    return WatchProgress.ofParts(each, assignment.share(), assignment.shares());
+  }
+
+  /** The share whose near miss has the most to show. */
+  WatchChecker nearestMiss() {
+    return shares.stream()
+        .max(Comparator.comparingInt(share -> share.recentIntervals().size()))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,158 @@
+package io.cutwatch.checker.index;
+
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+
+import io.cutwatch.history.HistoryDecoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of a process, in order. An entry of type SKIP is no event: it gives the time, position
+ * and wall time from which the history goes on.
+ *
+ * <pre>
+ * entry:   time, position, wall time, kind, detail
+ * kind:    the key's {@link Key#route route}, flag, has a note, the key is text, type
+ * detail:  a numeric key; the place of a text key; or when a restart's predecessor was last seen
+ * </pre>
+ */
+final class EventWindow extends Window {
+  static final int WIDTH = 5;
+  private static final int TIME = 0;
+  private static final int POSITION = 1;
+  private static final int WALL = 2;
+  private static final int KIND = 3;
+  private static final int DETAIL = 4;
+
+  private static final int TYPE_MASK = 15;
+  private static final int TEXT_KEY = 16;
+  private static final int HAS_NOTE = 32;
+  private static final int FLAG_SHIFT = 6;
+
+  private final WindowBudget budget;
+  private @Nullable KeyTexts texts;
+
+  /** It is to hold every event after this point. */
+  EventWindow(WindowBudget budget, long time, long position, long wall) {
+    super(WIDTH, budget);
+    this.budget = budget;
+    put(time, position, wall, SKIP, 0);
+  }
+
+  /** Adds the change of a flag that was just read. */
+  void addChange(int type, int flag, HistoryDecoder record, boolean noted) {
+    long kind = kind(type == RAISE || type == RAISE_KEY ? RAISE : LOWER, flag, noted);
+    long detail = 0;
+    if (FlagNames.isKeyed(flag)) {
+      long number = record.keyNumber();
+      Key key = number == HistoryDecoder.TEXT_KEY ? Key.of(record.text()) : Key.of(number);
+      kind |= (long) key.route() << Integer.SIZE;
+      detail = key.number();
+      if (key.spelling() != null) {
+        texts = texts == null ? new KeyTexts(budget) : texts;
+        detail = texts.add(key.spelling());
+        kind |= TEXT_KEY;
+      }
+    }
+    add(record, kind, detail);
+  }
+
+  /** Adds any other event that was just read. */
+  void addEvent(int type, HistoryDecoder record, boolean noted, long wallBefore) {
+    add(record, kind(type, FlagNames.NONE, noted), wallBefore);
+  }
+
+  /** Adds the SKIP that was just read, unless it would hide an event at the same time. */
+  void addSkip(HistoryDecoder record) {
+    if (record.time() > time(end - 1) || record.position() > position(end - 1)) {
+      add(record, SKIP, 0);
+    }
+  }
+
+  private static long kind(int type, int flag, boolean noted) {
+    return (long) flag << FLAG_SHIFT | (noted ? HAS_NOTE : 0) | type;
+  }
+
+  private void add(HistoryDecoder record, long kind, long detail) {
+    reserve(1);
+    put(record.time(), record.position(), record.wall(), kind, detail);
+  }
+
+  private void put(long time, long position, long wall, long kind, long detail) {
+    int slot = slot(end++);
+    words[slot + TIME] = time;
+    words[slot + POSITION] = position;
+    words[slot + WALL] = wall;
+    words[slot + KIND] = kind;
+    words[slot + DETAIL] = detail;
+  }
+
+  private int slot(long index) {
+    return WIDTH * ((int) index & mask);
+  }
+
+  /** The last entry by this time, or {@code first() - 1}. */
+  long lastBy(long time) {
+    return lastAtMost(TIME, time);
+  }
+
+  /** The last entry up to this position, or {@code first() - 1}. */
+  long lastUpTo(long position) {
+    return lastAtMost(POSITION, position);
+  }
+
+  long time(long index) {
+    return words[slot(index) + TIME];
+  }
+
+  long position(long index) {
+    return words[slot(index) + POSITION];
+  }
+
+  long wall(long index) {
+    return words[slot(index) + WALL];
+  }
+
+  int type(long index) {
+    return (int) words[slot(index) + KIND] & TYPE_MASK;
+  }
+
+  int flag(long index) {
+    return (int) words[slot(index) + KIND] >>> FLAG_SHIFT;
+  }
+
+  int route(long index) {
+    return (int) (words[slot(index) + KIND] >>> Integer.SIZE);
+  }
+
+  boolean hasNote(long index) {
+    return (words[slot(index) + KIND] & HAS_NOTE) != 0;
+  }
+
+  /** Null if it is a text that has been overwritten. */
+  @Nullable Key key(long index) {
+    long detail = words[slot(index) + DETAIL];
+    if (texts != null && (words[slot(index) + KIND] & TEXT_KEY) != 0) {
+      String text = texts.get(detail);
+      return text == null ? null : new Key(HistoryDecoder.TEXT_KEY, text);
+    }
+    return FlagNames.isKeyed(flag(index)) ? Key.of(detail) : Key.NONE;
+  }
+
+  /** The event's wall time, except that what a restart ends had ended with the old process. */
+  long lastAlive(long index) {
+    return words[slot(index) + (type(index) == RESTART ? DETAIL : WALL)];
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * (words.length + (texts == null ? 0 : texts.words.length));
+  }
+
+  /** Loads the place of the next entry into the processor's cache. The result means nothing. */
+  long touch() {
+    return time(end);
+  }
+}

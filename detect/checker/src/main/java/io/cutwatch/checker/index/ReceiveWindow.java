@@ -1,0 +1,49 @@
+package io.cutwatch.checker.index;
+
+/** What a process heard, in order: its own time, and the {@link Heard sender with its time}. */
+public final class ReceiveWindow extends Window {
+  static final int WIDTH = 2;
+
+  /** It is to hold every receive after this time. */
+  ReceiveWindow(WindowBudget budget, long afterTime) {
+    super(WIDTH, budget);
+    words[0] = afterTime;
+    end = 1;
+  }
+
+  /** Adds the pairs of words between two indexes. */
+  void add(long[] pairs, int from, int to) {
+    reserve((to - from) / WIDTH);
+    for (int next = from; next < to; ) {
+      int slot = WIDTH * ((int) end & mask);
+      int count = Math.min(to - next, words.length - slot);
+      System.arraycopy(pairs, next, words, slot, count);
+      next += count;
+      end += count / WIDTH;
+    }
+  }
+
+  /** The least own time that has this receive in its past. */
+  public long time(long index) {
+    return words[WIDTH * ((int) index & mask)];
+  }
+
+  public long heard(long index) {
+    return words[WIDTH * ((int) index & mask) + 1];
+  }
+
+  /** The last receive by this time. At most {@link #first} if the window has none. */
+  public long lastBy(long time) {
+    return lastAtMost(0, time);
+  }
+
+  /** The window has every receive after this time, as far as it reaches. */
+  public long startTime() {
+    return time(first());
+  }
+
+  /** Loads the place of the next entry into the processor's cache. The result means nothing. */
+  long touch() {
+    return time(end) + time(end + 4);
+  }
+}

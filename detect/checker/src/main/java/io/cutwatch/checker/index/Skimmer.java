@@ -1,0 +1,244 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.Pieces;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decodes one step's new bytes of some histories into their windows. No two skimmers have the same
+ * history, so they can run at once. What concerns the senders waits for {@link #publish}.
+ */
+final class Skimmer implements Runnable {
+  /** Between two looks at the time and the block's size. */
+  private static final int RECEIVES_AT_ONCE = 64;
+
+  private static final int TOUCHED_TOGETHER = 16;
+
+  /** Pieces with the timeline of each. */
+  record Page(Pieces pieces, Timeline[] timelines, long bytes) {}
+
+  /**
+   * What all skimmers are to do in one step.
+   *
+   * @param slightlyBehind histories to read to their ends from the store
+   * @param backlog histories to read from the store as far as {@code untilTime}
+   * @param backlogBytes how much of the backlog one skimmer may read
+   */
+  record Work(
+      List<Page> pages,
+      List<Timeline> slightlyBehind,
+      List<Timeline> backlog,
+      long untilTime,
+      long backlogBytes,
+      int readAheadBytes,
+      int skimmers) {
+    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 0, 0, 1);
+  }
+
+  private final RunIndex run;
+  private final int number;
+  private final HistoryDecoder record = new HistoryDecoder();
+  private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
+  private Work work = Work.NONE;
+
+  // The receives of this step. Those from `unresolved` on still have the history's own numbers.
+  private int[] peers = new int[2 * RECEIVES_AT_ONCE];
+  private long[] pairs = new long[2 * peers.length];
+  private int count;
+  private int unresolved;
+
+  private final List<Timeline> grown = new ArrayList<>();
+  private final List<Timeline> withEvents = new ArrayList<>();
+
+  /** Those for which a piece came before the bytes that it follows. */
+  final List<Timeline> missed = new ArrayList<>();
+
+  long bytesRead;
+  long eventsRead;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
+  Skimmer(RunIndex run, int number) {
+    this.run = run;
+    this.number = number;
+  }
+
+  void assign(Work next) {
+    work = next;
+    bytesRead = 0;
+    eventsRead = 0;
+    missed.clear();
+  }
+
+  @Override
+  public void run() {
+    work.pages().forEach(this::readPage);
+    for (Timeline timeline : work.slightlyBehind()) {
+      if (isOwn(timeline) && timeline.supply().unreadBytes() > 0) {
+        readShort(timeline);
+      }
+    }
+    long mostBytes = bytesRead + work.backlogBytes();
+    for (Timeline timeline : work.backlog()) {
+      while (isOwn(timeline) && isDue(timeline) && bytesRead < mostBytes) {
+        readBacklog(timeline);
+      }
+    }
+    work = Work.NONE;
+  }
+
+  private boolean isOwn(Timeline timeline) {
+    return work.skimmers() == 1 || timeline.number() / TOUCHED_TOGETHER % work.skimmers() == number;
+  }
+
+  private boolean isDue(Timeline timeline) {
+    return timeline.known() < work.untilTime() && timeline.supply().unreadBytes() > 0;
+  }
+
+  private void readPage(Page page) {
+    Timeline[] timelines = page.timelines();
+    for (int from = 0; from < timelines.length; from += TOUCHED_TOGETHER) {
+      int to = Math.min(timelines.length, from + TOUCHED_TOGETHER);
+      for (int i = from; i < to; i++) {
+        touched += isOwn(timelines[i]) ? timelines[i].touch() : 0;
+      }
+      for (int i = from; i < to; i++) {
+        if (isOwn(timelines[i])) {
+          readPiece(timelines[i], page.pieces(), i);
+        }
+      }
+    }
+  }
+
+  private void readPiece(Timeline timeline, Pieces pieces, int index) {
+    Supply supply = timeline.supply();
+    long place = supply.place(pieces.offsets()[index]);
+    int length = pieces.lengths()[index];
+    if (place + length <= supply.triedBytes() || supply.unreadBytes() == 0) {
+      return;
+    }
+    if (supply.canTakeFrom(place)) {
+      int start = pieces.starts()[index];
+      int from = start + (int) (supply.readBytes() - place);
+      read(timeline, pieces.bytes(), from, start + length, Long.MAX_VALUE);
+    } else if (supply.unreadBytes() <= Intake.SHORT_READ_BYTES) {
+      readShort(timeline);
+    } else {
+      missed.add(timeline);
+    }
+  }
+
+  private void readShort(Timeline timeline) {
+    shortRead.fetch(run.source(), timeline);
+    read(timeline, shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
+  }
+
+  private void readBacklog(Timeline timeline) {
+    Supply supply = timeline.supply();
+    ReadAhead ahead = supply.readAhead;
+    if (ahead == null) {
+      ahead = new ReadAhead(work.readAheadBytes());
+      supply.readAhead = ahead;
+    }
+    int from = ahead.fill(run.source(), timeline);
+    read(timeline, ahead.bytes, from, ahead.length(), work.untilTime());
+  }
+
+  /** Reads the history's next records from some bytes, until they or the time run out. */
+  private void read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
+    Supply supply = timeline.supply();
+    long offsetOfIndex0 = supply.readBytes() - from;
+    long positionBefore = timeline.position();
+    timeline.resume(record);
+    record.feed(bytes, from, to);
+    int accepted = from;
+    int tried = to;
+    try {
+      while (true) {
+        makeRoom();
+        int peerCount = timeline.declared.peerCount;
+        count = record.nextReceives(peerCount, peers, pairs, count, count + RECEIVES_AT_ONCE);
+        timeline.reached(record);
+        accepted = record.offset();
+        if (timeline.isBlockDue(offsetOfIndex0 + accepted)) {
+          resolve(timeline);
+          timeline.startBlockIfWhole(offsetOfIndex0 + accepted, record);
+        }
+        if (record.time() >= untilTime) {
+          tried = accepted;
+          break;
+        }
+        if (accepted == to || !readOne(timeline, offsetOfIndex0)) {
+          break;
+        }
+      }
+    } catch (CorruptHistoryException e) {
+      supply.corrupt(String.valueOf(e.getMessage()));
+    }
+    resolve(timeline);
+    supply.advance(accepted - from, tried - from);
+    bytesRead += accepted - from;
+    grown.add(timeline);
+    if (timeline.position() > positionBefore) {
+      eventsRead += Math.min(timeline.position() - positionBefore, accepted - from);
+      withEvents.add(timeline);
+    }
+  }
+
+  /** Returns false if the bytes end within the record. */
+  private boolean readOne(Timeline timeline, long offsetOfIndex0) {
+    int type = record.next();
+    if (type == HistoryDecoder.HEARD) {
+      peers[count] = timeline.declared.peer(record.argument());
+      pairs[2 * count] = record.heardAt();
+      pairs[2 * count++ + 1] = record.sentAt();
+    } else if (type != HistoryDecoder.INCOMPLETE) {
+      timeline.take(type, record, offsetOfIndex0 + record.offset());
+    }
+    return type != HistoryDecoder.INCOMPLETE;
+  }
+
+  private void makeRoom() {
+    if (count + RECEIVES_AT_ONCE >= peers.length) {
+      peers = Arrays.copyOf(peers, 2 * peers.length);
+      pairs = Arrays.copyOf(pairs, 2 * peers.length);
+    }
+  }
+
+  /** Finds the senders of the latest receives. In a loop of its own, the cache misses overlap. */
+  private void resolve(Timeline timeline) {
+    Declarations declared = timeline.declared;
+    for (int i = unresolved; i < count; i++) {
+      pairs[2 * i + 1] = declared.hear(peers[i], pairs[2 * i + 1]);
+    }
+    if (unresolved < count) {
+      timeline.recentReceives().add(pairs, 2 * unresolved, 2 * count);
+    }
+    long receiver = Heard.of(timeline.number(), 0);
+    for (int i = unresolved; i < count; i++) {
+      pairs[2 * i] |= receiver;
+    }
+    unresolved = count;
+  }
+
+  /** Call for every skimmer before {@link #publish}, on one thread. */
+  void publishProgress() {
+    grown.forEach(timeline -> run.frontier().readThrough(timeline.number(), timeline.known()));
+    grown.clear();
+    withEvents.forEach(run.activity()::add);
+    withEvents.clear();
+  }
+
+  /** Tells the senders who heard from them, and returns how many receives there were. */
+  int publish() {
+    int receives = count;
+    run.frontier().heard(pairs, 2 * count);
+    count = 0;
+    unresolved = 0;
+    return receives;
+  }
+}
