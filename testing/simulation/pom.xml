@@ -38,6 +38,11 @@
     </dependency>
     <dependency>
       <groupId>io.cutwatch</groupId>
+      <artifactId>cutwatch-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-oracle</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -10,9 +10,11 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Checkpoints;
 import io.cutwatch.node.checking.Insights;
-import io.cutwatch.node.checking.MemoryBudget;
-import io.cutwatch.node.checking.Worker;
+import io.cutwatch.node.checking.MemoryAccount;
+import io.cutwatch.node.checking.Setting;
+import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.histories.StoredHistories;
@@ -29,7 +31,6 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -122,19 +123,21 @@ public final class EmbeddedNode extends LocalDebugger {
       Histories histories,
       Checkers checkers,
       Predicate<Run> ready) {
+    var saved =
+        new Checkpoints(
+            new Checkpoints.Setting(
+                ledger.view(), histories, data.checkers(), (job, workspace) -> {}, false));
     var setting =
-        new Worker.Setting(
+        new Setting(
+            resources.add(new ThreadScheduler()),
             ledger,
             histories,
-            data.checkers(),
-            new MemoryBudget(),
-            job -> Duration.ZERO,
-            (job, workspace) -> {},
-            false,
-            null);
+            saved,
+            MemoryAccount.ofGuest(),
+            Setting::noCensus);
     Function<Run, Set<Job>> jobs =
         run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();
-    resources.add(new CheckerHost(checkers, setting, jobs)).start();
+    resources.add(new CheckerHost(checkers, setting, jobs, job -> true)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var local =
@@ -142,7 +145,8 @@ public final class EmbeddedNode extends LocalDebugger {
             data,
             histories,
             checkers,
-            new Insights(ledger, checkers, data.checkers()),
+            saved,
+            new Insights(ledger, checkers, saved),
             ledger.view(),
             run -> List.of(),
             () -> new NodeHealth.Quorum(true, true, ""));

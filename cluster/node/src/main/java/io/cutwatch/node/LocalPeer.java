@@ -5,8 +5,9 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.CheckpointResumption;
+import io.cutwatch.node.checking.Checkpoints;
 import io.cutwatch.node.checking.Insights;
-import io.cutwatch.node.checking.RunChecker;
 import io.cutwatch.node.checkpoints.Loan;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
@@ -23,6 +24,7 @@ public final class LocalPeer implements Peer {
   private final DataDirectory data;
   private final Histories histories;
   private final Checkers checkers;
+  private final Checkpoints checkpoints;
   private final Insights insights;
   private final ProcessNames names;
   private final Function<String, List<Needs.Hold>> holds;
@@ -32,11 +34,13 @@ public final class LocalPeer implements Peer {
       DataDirectory data,
       Histories histories,
       Checkers checkers,
+      Checkpoints checkpoints,
       Insights insights,
       LedgerView ledger,
       Function<String, List<Needs.Hold>> holds,
       Supplier<NodeHealth.Quorum> quorum) {
     this.holds = holds;
+    this.checkpoints = checkpoints;
     this.insights = insights;
     this.data = data;
     this.histories = histories;
@@ -50,6 +54,7 @@ public final class LocalPeer implements Peer {
     Runtime jvm = Runtime.getRuntime();
     return new NodeHealth(
         quorum.get(),
+        jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
         NodeHealth.Store.of(histories.status()),
@@ -73,13 +78,13 @@ public final class LocalPeer implements Peer {
 
   @Override
   public Loan offer(Job job) {
-    RunChecker checker = checkers.find(job);
+    CheckpointResumption checker = checkpoints.find(job);
     return checker == null ? Loan.NONE : checker.lender().offer();
   }
 
   @Override
   public byte[] pages(Job job, long edition, long offset) {
-    RunChecker checker = checkers.find(job);
+    CheckpointResumption checker = checkpoints.find(job);
     return checker == null ? new byte[0] : checker.lender().pages(edition, offset);
   }
 

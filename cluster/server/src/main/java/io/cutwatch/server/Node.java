@@ -9,12 +9,15 @@ import io.cutwatch.node.Resources;
 import io.cutwatch.node.checking.Borrower;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Checkpoints;
 import io.cutwatch.node.checking.Holders;
 import io.cutwatch.node.checking.Insights;
-import io.cutwatch.node.checking.MemoryBudget;
-import io.cutwatch.node.checking.Oversight;
+import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.Plans;
-import io.cutwatch.node.checking.Worker;
+import io.cutwatch.node.checking.Setting;
+import io.cutwatch.node.checking.Standby;
+import io.cutwatch.node.checking.StoreCensus;
+import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
@@ -62,7 +65,8 @@ public final class Node implements AutoCloseable {
   private final Holders holders = new Holders();
   private final CheckerHost host;
   private final Retainer retainer;
-  private final Oversight oversight;
+  private final Standby standby;
+  private final Peers peers;
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private final AtomicBoolean serving = new AtomicBoolean();
   private boolean entered;
@@ -83,35 +87,38 @@ public final class Node implements AutoCloseable {
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
 
-    var insights = new Insights(ledger, checkers, data.checkers());
+    var plans = new Plans(self, ledger.view(), cluster::members);
+    var saved =
+        new Checkpoints(
+            new Checkpoints.Setting(
+                ledger.view(),
+                store,
+                data.checkers(),
+                (job, into) -> new Borrower(plans::likelyLenders, peers()).accept(job, into),
+                true));
     var local =
         new LocalPeer(
             data,
             store,
             checkers,
-            insights,
+            saved,
+            new Insights(ledger, checkers, saved),
             ledger.view(),
             this::holds,
             () -> quorum(ledger.status()));
-    Peers peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
+    peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
-    var plans = new Plans(self, ledger.view(), cluster::members);
-    oversight = new Oversight(ledger, plans, checkers, store, peers);
+    standby = new Standby(ledger.view(), plans);
     var setting =
-        new Worker.Setting(
+        new Setting(
+            resources.add(new ThreadScheduler()),
             ledger,
             store,
-            data.checkers(),
-            new MemoryBudget(),
-            plans::holdBack,
-            new Borrower(plans::likelyLenders, peers),
-            true,
-            new Worker.Cluster(peers, holders));
-    host = resources.add(new CheckerHost(checkers, setting, oversight::jobs));
-
-    retainer =
-        resources.add(
-            new Retainer(ledger, store, checkers, peers, job -> plans.holdBack(job).isZero()));
+            saved,
+            MemoryAccount.ofNode(),
+            run -> StoreCensus.take(peers, holders, run));
+    host = resources.add(new CheckerHost(checkers, setting, standby::jobs, plans::isFirst));
+    retainer = resources.add(new Retainer(ledger, store, saved, peers, plans::isFirst));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     BiConsumer<UUID, Address> removal =
@@ -164,6 +171,10 @@ public final class Node implements AutoCloseable {
         .toList();
   }
 
+  private Peers peers() {
+    return peers;
+  }
+
   private List<Needs.Hold> holds(String run) {
     return retainer.holds(run);
   }
@@ -211,7 +222,7 @@ public final class Node implements AutoCloseable {
       }
       if (!membership.wasRemoved()) {
         updateHolders();
-        oversight.review(System.nanoTime());
+        standby.review(peers, System.nanoTime());
         host.clusterChanged();
       } else {
         LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.self());

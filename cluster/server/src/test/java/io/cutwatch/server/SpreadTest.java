@@ -47,7 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Spread runs on four real nodes, so that each lane must mirror some histories. */
+/** Spread runs on four real nodes, so that each share must mirror some histories. */
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Isolated
@@ -81,7 +81,7 @@ class SpreadTest {
   void answersStayRightWhileNodesStopLoseADiskJoinAndLeave(@TempDir Path root) throws Exception {
     try (var app = new App("faults", 3)) {
       app.playRound();
-      assertALaneIsLent(app.run, root);
+      assertAShareIsLent(app.run, root);
       cluster.stop(0);
       app.playRound();
       Directories.deleteTree(cluster.directory(0));
@@ -100,7 +100,7 @@ class SpreadTest {
       try (Node fifth = Node.start(config)) {
         app.playRound();
         eventually(
-            "the new node has lanes",
+            "the new node has shares",
             () -> parts(app.run).stream().filter(parts -> !parts.isEmpty()).count() > NODES);
         awaitLevel(app.run);
         app.playRound();
@@ -114,20 +114,9 @@ class SpreadTest {
   }
 
   @Test
-  void lanesTakeOverAsTheSpreadIsRaisedAndExplainWhatWasFoundBefore() throws Exception {
-    try (var app = new App("raised", 1)) {
+  void sharesExplainWhatTheyFoundAfterTheyHaveEnded() throws Exception {
+    try (var app = new App("explained", 4)) {
       app.playRound();
-      for (int spread : new int[] {2, 4}) {
-        cluster.raiseSpread(app.run, spread);
-        app.playRound();
-        eventually(
-            "only the new split is left",
-            () ->
-                parts(app.run).stream()
-                    .flatMap(List::stream)
-                    .allMatch(part -> part.endsWith("/" + spread)));
-        app.playRound();
-      }
       Status.Run status = client.status().runs().get(0);
       assertThat(status.spread()).isEqualTo(4);
       assertThat(status.processes()).hasSameSizeAs(ROSTER);
@@ -136,7 +125,7 @@ class SpreadTest {
           .singleElement()
           .satisfies(watch -> assertThat(watch.checkers()).hasSizeBetween(2, 3));
       app.finish();
-      eventually("the lanes have ended", () -> parts(app.run).stream().allMatch(List::isEmpty));
+      eventually("the shares have ended", () -> parts(app.run).stream().allMatch(List::isEmpty));
       assertThat(client.explainDetection(app.run, 1, List.of()).excerpt().lanes())
           .hasSizeGreaterThanOrEqualTo(2);
       assertThat(client.explainWatch(app.run, "handed-over").excerpt().lanes())
@@ -154,15 +143,15 @@ class SpreadTest {
         .hasMessageContaining("cannot be trimmed");
   }
 
-  private void assertALaneIsLent(String run, Path root) {
-    var lane = new Job(run, 3, 1);
-    Workspace workspace = lane.workspace(root);
+  private void assertAShareIsLent(String run, Path root) {
+    var share = new Job(run, 3, 1);
+    Workspace workspace = share.workspace(root);
     Address first = cluster.addresses.get(0);
     try (var peers = new Peers(first, new RemotePeer(new HttpNode(first, null)), List::of, null)) {
       eventually(
           "a racer lends its checkpoint",
           () -> {
-            new Borrower(job -> cluster.addresses, peers).accept(lane, workspace);
+            new Borrower(job -> cluster.addresses, peers).accept(share, workspace);
             return workspace.hasCheckpoint();
           });
     }

@@ -58,11 +58,6 @@ public final class TestCluster implements AutoCloseable {
     Objects.requireNonNull(nodes.remove(node)).close();
   }
 
-  /** As a racer does when the run outgrows its spread. */
-  void raiseSpread(String run, int spread) {
-    nodes.values().iterator().next().ledger().submit(new Command.RaiseSpread(run, spread)).join();
-  }
-
   /** As a node does when it joins. */
   void enrol(Address node) {
     var member = new Command.PutMember(new Member(node.toString(), Map.of()));

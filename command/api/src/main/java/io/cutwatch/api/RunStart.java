@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param hosts hosts that take part, besides those whose shippers the cluster knows
  * @param onlyTheseHosts the run waits for no other host, whatever shippers the cluster knows
  * @param retainMillis history older than this is trimmed once no watch needs it; null to trim none
- * @param spread above 1, the run is checked in so many lanes from its start. A cluster spreads a
- *     run by itself when it must
+ * @param spread into how many shares its checking is divided; 0 to leave that to the cluster
  */
 public record RunStart(
     @Nullable List<String> roster,
@@ -37,11 +36,11 @@ public record RunStart(
       List<String> hosts,
       List<WatchSpec> watches,
       boolean onlyTheseHosts) {
-    this(roster, hosts, watches, onlyTheseHosts, null, 1);
+    this(roster, hosts, watches, onlyTheseHosts, null, 0);
   }
 
-  public RunStart withSpread(int lanes) {
-    return new RunStart(roster, hosts, watches, onlyTheseHosts, retainMillis, lanes);
+  public RunStart withSpread(int shares) {
+    return new RunStart(roster, hosts, watches, onlyTheseHosts, retainMillis, shares);
   }
 
   /** The same with this retention, or with none. */

@@ -26,9 +26,9 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       List<String> problems) {}
 
   /**
-   * What one thread of a node does for a run.
+   * What a node does for a run.
    *
-   * @param part {@code whole}, or for a spread run a lane, such as {@code lane-2/8}
+   * @param part {@code whole}, or for a spread run a share, such as {@code share-2/8}
    * @param behind it has not been through all of its input for some seconds
    */
   public record Job(String run, String part, boolean behind) {}
@@ -43,7 +43,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
   /**
    * A run that is being checked.
    *
-   * @param spread 1 if each of its checkers has all of it; else its number of lanes
+   * @param spread 1 if each of its checkers has all of it; else its number of shares
    * @param offRoster processes that have a history, though the roster lacks them
    * @param retention null if the run is never trimmed
    */

@@ -42,9 +42,9 @@ final class StartCommand implements Callable<Integer> {
       names = "--spread",
       paramLabel = "N",
       description =
-          "Share its watches and keys out over N lanes from the start."
-              + " A cluster does so by itself for a run that needs it.")
-  int spread = 1;
+          "Divide its watches and keys into N shares, each checked on two nodes."
+              + " By default the cluster decides, from its cores and the roster.")
+  int spread;
 
   @Option(
       names = "--retain",

@@ -21,7 +21,7 @@ public final class StatusText {
     for (Status.Run run : status.runs()) {
       text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
           .append(watches(run.watches()))
-          .append(run.spread() > 1 ? lanes(run, status.nodes()) : "")
+          .append(run.spread() > 1 ? shares(run, status.nodes()) : "")
           .append(retention(run.retention()))
           .append(processes(run.processes()))
           .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
@@ -88,15 +88,15 @@ public final class StatusText {
     return table.text("  ");
   }
 
-  private static String lanes(Status.Run run, List<Status.Node> nodes) {
-    Table table = new Table("node", "lanes (spread " + run.spread() + ")", "behind");
+  private static String shares(Status.Run run, List<Status.Node> nodes) {
+    Table table = new Table("node", "shares (spread " + run.spread() + ")", "behind");
     for (Status.Node node : nodes) {
       List<Status.Job> jobs =
           node.jobs().stream().filter(job -> job.run().equals(run.name())).toList();
-      String lanes = parts(jobs.stream());
+      String shares = parts(jobs.stream());
       String behind = parts(jobs.stream().filter(Status.Job::behind));
-      if (!lanes.isEmpty() || !behind.isEmpty()) {
-        table.add(node.address(), lanes, behind);
+      if (!shares.isEmpty() || !behind.isEmpty()) {
+        table.add(node.address(), shares, behind);
       }
     }
     return "\n" + table.text("  ");

@@ -52,6 +52,7 @@ public final class Checker {
   private final List<ShardTask> shards = new ArrayList<>();
   private final Findings findings;
   private final Map<String, SharedWatch> watches = new LinkedHashMap<>();
+  private long memoryBytes;
   private boolean busy;
   private List<Gap> gaps = List.of();
   private long gapsVersion = -1;
@@ -73,7 +74,8 @@ public final class Checker {
     this.findings = new SerialFindings(findings);
     runner = resources.runner();
     file = new Regions(resources.file());
-    long sixteenth = resources.memoryBytes() / 16;
+    memoryBytes = resources.memoryBytes();
+    long sixteenth = memoryBytes / 16;
     var spare = new SpareMemory(5 * sixteenth);
     run =
         new RunIndex(
@@ -121,6 +123,24 @@ public final class Checker {
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
       assign(assignment, tasks).shares.forEach(share -> share.load(in));
     }
+  }
+
+  /** Changes {@link Resources#memoryBytes}. What no longer fits is let go at once. */
+  public void resize(long bytes) {
+    double kept = Math.min(1, (double) bytes / memoryBytes);
+    memoryBytes = bytes;
+    long sixteenth = bytes / 16;
+    var spare = new SpareMemory(5 * sixteenth);
+    run.resize(8 * sixteenth);
+    scratches.get(0).resize(sixteenth, new SpareMemory(0), kept);
+    for (Scratch scratch : scratches.subList(1, scratches.size())) {
+      scratch.resize(2 * sixteenth / shards.size(), spare, kept);
+    }
+  }
+
+  /** How many histories it has heard of. */
+  public int histories() {
+    return run.all().size();
   }
 
   /** These bytes are confirmed. It reads from the source only those before them that it lacks. */

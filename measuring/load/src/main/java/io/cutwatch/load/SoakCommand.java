@@ -68,8 +68,8 @@ public final class SoakCommand implements Callable<Integer> {
   @Option(
       names = "--spread",
       paramLabel = "N",
-      description = "As for start: check the run in lanes from its start.")
-  private int spread = 1;
+      description = "As for start: divide the checking into N shares.")
+  private int spread;
 
   @Option(
       names = "--retain",

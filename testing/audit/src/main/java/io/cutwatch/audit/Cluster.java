@@ -85,7 +85,7 @@ final class Cluster {
     return found.get(0);
   }
 
-  /** The members that check the run, or a lane of it. */
+  /** The members that check the run, or a share of it. */
   List<Server> checkers() throws Exception {
     return membersThat(status(), node -> !node.findValues("part").isEmpty());
   }

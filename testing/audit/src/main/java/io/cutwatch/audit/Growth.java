@@ -2,7 +2,6 @@ package io.cutwatch.audit;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.cutwatch.audit.Expectations.Stretch;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
@@ -10,14 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Scenarios in which a run or its cluster grows, so that work and copies move. */
+/** Scenarios in which a cluster grows, so that work and copies move. */
 final class Growth {
-  /** A slow machine, for the checker alone: it is interpreted, so a modest din outgrows it. */
-  private static final String SLOW_CHECKER =
-      "-XX:CompileCommand=quiet -XX:CompileCommand=exclude,io.cutwatch.checker.*::*";
-
-  private static final int DIN_PER_MILLISECOND = 800;
-
   /** A surplus copy is dropped after two minutes. */
   private static final int SURPLUS_SECONDS = 135;
 
@@ -27,35 +20,6 @@ final class Growth {
   Growth(Stage stage) {
     this.stage = stage;
     cluster = stage.cluster;
-  }
-
-  /**
-   * While the new lanes are catching up, each node is killed in turn, and returns at full speed.
-   */
-  void raiseSpread() throws Exception {
-    cluster.members().forEach(node -> node.javaOptions(SLOW_CHECKER));
-    long from = stage.act("the checkers are slow");
-    stage.begin();
-    Process din = Din.start(stage, "din", DIN_PER_MILLISECOND, "");
-    cluster.awaitRun("the run is spread", run -> run.path("spread").asInt() > 1);
-    stage.act("it is spread");
-    Din.stop(din);
-    for (Server node : cluster.members()) {
-      node.kill();
-      node.javaOptions("");
-      cluster.start(node, "--restart");
-      cluster.awaitCopies();
-    }
-    long due = NodeFaults.caughtUpBy(from);
-    cluster.await(
-        "the lanes have taken over",
-        "status",
-        status ->
-            !status.findValuesAsText("part").contains("whole")
-                && !status.findValuesAsText("behind").contains("true"));
-    long level = Math.min(due, stage.act("the lanes are level"));
-    stage.expected.delayed.add(Stretch.of(from, level, Set.of()));
-    stage.pass(8);
   }
 
   /** Once the surplus is gone, one founder is lost for good, and then the others' disks. */

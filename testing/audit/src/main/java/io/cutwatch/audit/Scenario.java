@@ -74,8 +74,6 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("medley", Scenario::medley),
           plain("surplus-dropped", s -> new Growth(s).loseNodesAfterJoin()),
           new Scenario(
-              "spread-rises", Kind.PLAIN, Shape.whole(4), s -> new Growth(s).raiseSpread()),
-          new Scenario(
               "trimmed-long-pause",
               Kind.PLAIN,
               Shape.TRIMMED_CLOSELY,

@@ -99,7 +99,7 @@ final class Stage {
     life("app-a").order("baton");
     pass(2);
     if (shape.spread() > 1) {
-      cluster.await("a lane is checked", "status", s -> s.toString().contains("\"lane-"));
+      cluster.await("a share is checked", "status", s -> s.toString().contains("\"share-"));
     }
   }
 

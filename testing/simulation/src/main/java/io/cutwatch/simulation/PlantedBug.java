@@ -10,7 +10,7 @@ enum PlantedBug {
   /** A directory's sync does nothing, so new files may vanish. */
   UNSYNCED_DIRECTORY,
 
-  /** A checkpoint is stored while detections that it covers are not yet in the ledger. */
+  /** The ledger confirms detections before they are safe, so a checkpoint gets ahead of them. */
   CHECKPOINT_AHEAD_OF_DETECTION,
 
   /** The spool of a dead process looks alive, so it is sighted after its death. */

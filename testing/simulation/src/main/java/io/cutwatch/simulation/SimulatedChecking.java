@@ -1,189 +1,89 @@
 package io.cutwatch.simulation;
 
-import io.cutwatch.checker.Checker;
-import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.HistorySource;
-import io.cutwatch.checker.PageFile;
-import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Needs;
-import io.cutwatch.checker.match.Assignment;
-import io.cutwatch.checker.match.NeedsSurvey;
-import io.cutwatch.ledger.Command;
-import io.cutwatch.ledger.Run;
-import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.Detection;
-import io.cutwatch.properties.ShuffledRunner;
+import io.cutwatch.node.checking.CheckerHost;
+import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.MemoryAccount;
+import io.cutwatch.node.checking.Resumption;
+import io.cutwatch.node.checking.Setting;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.Store;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import io.cutwatch.store.StoreStatus;
+import java.util.Set;
 
-/**
- * One life of the real checker on a node: its input, its checkpoints, and its way to the ledger.
- */
-final class SimulatedChecking implements Findings {
-  /** What a checker leaves on its node's disk. */
-  static final class Workspace implements PageFile {
-    FakeFile pages = new FakeFile();
-    byte @Nullable [] checkpoint;
-    Base base = Base.START;
+/** Gives a node's real checking and committing its simulated surroundings. */
+final class SimulatedChecking {
+  private SimulatedChecking() {}
+
+  /** The world says which nodes check, and draws which of them take themselves for the first. */
+  static CheckerHost start(
+      World world, SimulatedNode node, Store store, SimulatedReplica ledger, Checkers checkers) {
+    Histories histories = new StoreHistories(store);
+    var setting =
+        new Setting(
+            new SimulatedScheduler(world, node.life),
+            ledger,
+            histories,
+            new Keeper(world, node, histories),
+            new MemoryAccount(4L << 20),
+            Setting::noCensus);
+    var host =
+        new CheckerHost(
+            checkers,
+            setting,
+            run -> node.checks ? Set.of(Job.whole(run.name())) : Set.of(),
+            job -> world.random.nextBoolean());
+    host.start();
+    return host;
+  }
+
+  private record Keeper(World world, SimulatedNode node, Histories histories)
+      implements Resumption.Keeper {
+    @Override
+    public Resumption of(Job job, Runnable wake) {
+      return new SimulatedResumption(world, node, histories, wake);
+    }
 
     @Override
-    public void read(long offset, ByteBuffer into) {
-      into.put(pages.visible, (int) offset, into.remaining());
+    public boolean saves() {
+      return true;
     }
 
     @Override
-    public void write(long offset, ByteBuffer from) {
-      byte[] bytes = new byte[from.remaining()];
-      from.get(bytes);
-      pages.write((int) offset, bytes);
+    public boolean hasSaved(Job job) {
+      return node.workspace.checkpoint != null;
     }
 
     @Override
-    public void sync() {
-      pages.sync();
-    }
+    public void release(Job job) {}
+
+    @Override
+    public void erase(String run) {}
   }
 
-  private static final int MAX_STEPS_PER_TICK = 20;
-
-  private final World world;
-  private final SimulatedNode node;
-  private final Base base;
-  private final HistorySource source;
-  private final Checker checker;
-  private final Map<Long, Long> lengths = new HashMap<>();
-  private final Map<String, Long> watchIds = new HashMap<>();
-  private final Queue<Runnable> outbox = new ArrayDeque<>();
-  private final int outboxLimit;
-  private @Nullable CompletableFuture<Void> inFlight;
-  private byte @Nullable [] unstoredCheckpoint;
-  private int findingsBeforeCheckpoint;
-  private @Nullable NeedsSurvey survey;
-  private int sent;
-  private long factsVersion = -1;
-
-  SimulatedChecking(World world, SimulatedNode node, Store store, Base base) {
-    this.base = base;
-    this.world = world;
-    this.node = node;
-    outboxLimit = 1 << world.random.nextInt(8);
-    source =
-        (history, offset, into, length) -> store.read(World.RUN, history, offset, into, length);
-    Workspace workspace = node.workspace;
-    if (workspace.base != base) {
-      workspace.base = base;
-      workspace.checkpoint = null;
+  private record StoreHistories(Store store) implements Histories {
+    @Override
+    public void mirror(String run, boolean wanted) {
+      store.mirror(run, wanted);
     }
-    var runner = new ShuffledRunner(world.random.nextLong());
-    var resources = new Checker.Resources(source, workspace, 1L << 20, runner);
-    checker =
-        workspace.checkpoint == null
-            ? Checker.at(base, resources, this)
-            : Checker.restore(workspace.checkpoint, base, resources, this);
-    store.histories(
-        World.RUN, (run, history, length, alive) -> historyGrew(history, length, alive));
-  }
 
-  void historyGrew(long history, long length, long aliveMicros) {
-    lengths.put(history, length);
-    checker.historyGrew(history, length, aliveMicros);
-  }
+    @Override
+    public void list(String run, GrowthListener into) {
+      store.histories(run, into);
+    }
 
-  void tick(Run run) {
-    if (run.facts().version() != factsVersion) {
-      factsVersion = run.facts().version();
-      checker.factsChanged(run.facts());
+    @Override
+    public void read(String run, long history, long offset, byte[] into, int length) {
+      store.read(run, history, offset, into, length);
     }
-    for (var watch : run.watches()) {
-      if (watchIds.put(watch.name(), watch.id()) == null) {
-        checker.addWatch(new Assignment(watch.spec(), watch.id(), 0, 1));
-      }
-    }
-    int steps = 1 + world.random.nextInt(MAX_STEPS_PER_TICK);
-    while (steps > 0 && checker.step(world.time.millis() * 1_000_000)) {
-      steps--;
-    }
-    survey(run, steps > 0);
-    commit();
-    checkpoint();
-  }
 
-  /** The base goes to the ledger behind the findings that it rests on. */
-  private void survey(Run run, boolean caughtUp) {
-    if (survey == null && caughtUp && world.trimming.isDue(run, lengths)) {
-      survey = checker.survey(Long.MIN_VALUE);
+    @Override
+    public StoreStatus status() {
+      return store.status();
     }
-    Needs needs = survey == null ? null : survey.step();
-    if (needs != null) {
-      survey = null;
-      outbox.add(world.trimming.make(run, base, source, lengths, needs));
-    }
-  }
 
-  private void commit() {
-    if (inFlight != null && inFlight.isDone()) {
-      for (int i = 0; i < sent && !inFlight.isCompletedExceptionally(); i++) {
-        outbox.remove();
-        findingsBeforeCheckpoint--;
-      }
-      inFlight = null;
-    }
-    if (inFlight == null && !outbox.isEmpty()) {
-      var batch = List.copyOf(outbox);
-      sent = batch.size();
-      inFlight = world.ledger.commit(node, () -> batch.forEach(Runnable::run));
-    }
-  }
-
-  private void checkpoint() {
-    int odds = outbox.isEmpty() ? world.ticksPerCheckpoint : 2;
-    if (unstoredCheckpoint == null && world.random.nextInt(odds) == 0) {
-      unstoredCheckpoint = checker.checkpoint();
-      findingsBeforeCheckpoint =
-          world.bug == PlantedBug.CHECKPOINT_AHEAD_OF_DETECTION ? 0 : outbox.size();
-    } else if (unstoredCheckpoint != null && findingsBeforeCheckpoint <= 0) {
-      node.workspace.checkpoint = unstoredCheckpoint;
-      unstoredCheckpoint = null;
-      if (world.faulty && world.random.nextInt(100) < (outbox.isEmpty() ? 1 : 25)) {
-        // The worst moment to die is with a new checkpoint and findings still on their way.
-        throw new Life.Death();
-      }
-      checker.checkpointStored();
-    }
-  }
-
-  @Override
-  public boolean hasRoom() {
-    return outbox.size() < outboxLimit;
-  }
-
-  @Override
-  public boolean isCommitted(String watch, String instance) {
-    return world.ledger.detections().stream()
-        .anyMatch(found -> found.watch().equals(watch) && found.instance().equals(instance));
-  }
-
-  @Override
-  public void detected(Detection detection) {
-    // After a base, an instance that was detected before it may be found again, with a later match.
-    if (base.isEmpty() || !isCommitted(detection.watch(), detection.instance())) {
-      world.promises.checkDetection(detection);
-    }
-    long watchId = Objects.requireNonNull(watchIds.get(detection.watch()));
-    outbox.add(() -> world.ledger.record(watchId, detection));
-  }
-
-  @Override
-  public void concluded(Conclusion conclusion) {
-    long watchId = Objects.requireNonNull(watchIds.get(conclusion.watch()));
-    outbox.add(() -> world.ledger.apply(new Command.Conclude(World.RUN, watchId, conclusion)));
+    @Override
+    public void close() {}
   }
 }

@@ -16,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
  * with a majority gets a change committed after a delay, and its answer may still be lost.
  */
 final class SimulatedLedger {
+  record Entry(UUID request, Command command) {}
+
   private final World world;
+  private final List<Entry> log = new ArrayList<>();
   private final LocalLedger ledger = LocalLedger.inMemory();
   private final List<SimulatedNode> memberNodes = new ArrayList<>();
   private final int maxDelayMillis;
@@ -79,12 +82,18 @@ final class SimulatedLedger {
   }
 
   void apply(Command command) {
-    ledger.submit(new UUID(1, ++version), command).join();
+    var entry = new Entry(new UUID(1, ++version), command);
+    ledger.submit(entry.request(), command).join();
+    log.add(entry);
     world.promises.checkVerdicts();
   }
 
-  void record(long watchId, Detection detection) {
-    ledger.record(World.RUN, watchId, List.of(detection)).join();
+  List<Entry> log() {
+    return log;
+  }
+
+  boolean isSettled(long watchId, Detection detection) {
+    return ledger.view().isSettled(World.RUN, watchId, detection.instance());
   }
 
   /**

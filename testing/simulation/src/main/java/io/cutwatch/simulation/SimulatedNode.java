@@ -2,33 +2,33 @@ package io.cutwatch.simulation;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.DataPath;
-import io.cutwatch.ledger.Run;
+import io.cutwatch.node.checking.CheckerHost;
+import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node: the real store on a fake disk and, if it is one of those that check, the real checker.
+ * A node: the real store on a fake disk and, if it is one of those that check, the real checking.
  */
 final class SimulatedNode {
-  private static final long CHECK_MILLIS = 20;
+  private static final long FOLLOW_MILLIS = 20;
 
   final String name;
   final Address address;
   String id;
   Life life;
   FakeDisk disk;
-  SimulatedChecking.Workspace workspace = new SimulatedChecking.Workspace();
+  SimulatedResumption.Workspace workspace = new SimulatedResumption.Workspace();
+  Base base = Base.START;
   boolean checks;
   boolean slowDisk;
 
   private final World world;
   private @Nullable Store store;
-  private @Nullable SimulatedChecking checking;
-  private @Nullable Run run;
-  private Base base = Base.START;
+  private Checkers checkers = new Checkers();
+  private @Nullable CheckerHost host;
   private long seenVersion;
 
   SimulatedNode(String name, World world) {
@@ -52,8 +52,8 @@ final class SimulatedNode {
     }
     life = new Life(name, world.time, this::dieAndRestart);
     store = null;
-    checking = null;
-    run = null;
+    checkers = new Checkers();
+    host = null;
     base = Base.START;
     seenVersion = -1;
     life.runNow(this::open);
@@ -81,7 +81,8 @@ final class SimulatedNode {
       store = opened;
       world.network.listen(address, current, opened::accept);
       current.every(Store.TICK_MILLIS, opened::tick);
-      current.every(CHECK_MILLIS, () -> tick(opened));
+      var replica = new SimulatedReplica(world, this);
+      current.every(FOLLOW_MILLIS, () -> followLedger(opened, replica));
     } catch (IOException diskIsFull) {
       throw new Life.Death();
     }
@@ -96,37 +97,23 @@ final class SimulatedNode {
       return;
     }
     world.promises.checkGrowth(history, length, aliveMicros);
-    SimulatedChecking current = checking;
-    if (current != null) {
-      current.historyGrew(history, length, aliveMicros);
-    }
+    checkers.historyGrew(runName, history, length, aliveMicros);
   }
 
-  private void tick(Store opened) {
+  private void followLedger(Store opened, SimulatedReplica replica) {
     if ((seenVersion != world.ledger.version() || base != world.trimming.base)
         && world.random.nextBoolean()
         && world.ledger.isReachableFrom(this)) {
       seenVersion = world.ledger.version();
       opened.viewChanged(world.ledger.view());
-      run = world.ledger.hasRun() ? world.ledger.run() : null;
+      replica.catchUp();
       if (base != world.trimming.base) {
         base = world.trimming.base;
         opened.trim(World.RUN, base.offsets());
-        checking = null;
       }
-    }
-    opened.mirror(World.RUN, checks);
-    if (!checks || run == null) {
-      checking = null;
-      return;
-    }
-    try {
-      if (checking == null) {
-        checking = new SimulatedChecking(world, this, opened, base);
+      if (host == null) {
+        host = SimulatedChecking.start(world, this, opened, replica, checkers);
       }
-      checking.tick(run);
-    } catch (UncheckedIOException storeLacksBytes) {
-      checking = null;
     }
   }
 
@@ -144,7 +131,7 @@ final class SimulatedNode {
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
     disk = replacement;
-    workspace = new SimulatedChecking.Workspace();
+    workspace = new SimulatedResumption.Workspace();
   }
 
   private void dieAndRestart() {

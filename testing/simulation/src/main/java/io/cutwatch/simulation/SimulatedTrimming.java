@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The ledger's base, in the runs that have a retention. All that is before it goes at once. */
@@ -37,14 +38,18 @@ final class SimulatedTrimming {
    * for every process to declare its flags: a latecomer may rightly lead to a gap, which the oracle
    * does not have.
    */
-  boolean isDue(Run run, Map<Long, Long> lengths) {
+  boolean isDue(Run run, Supplier<Map<Long, Long>> lengths) {
     return enabled
         && !run.facts().finished()
         && run.watches().size() == world.scenario.watches().size()
         && random.nextInt(4) == 0
-        && world.recording.histories().stream()
-            .allMatch(
-                h -> lengths.getOrDefault(h.id(), 0L) >= declaredBy.getOrDefault(h.process(), 0L));
+        && haveAllDeclared(lengths.get());
+  }
+
+  private boolean haveAllDeclared(Map<Long, Long> lengths) {
+    return world.recording.histories().stream()
+        .allMatch(
+            h -> lengths.getOrDefault(h.id(), 0L) >= declaredBy.getOrDefault(h.process(), 0L));
   }
 
   /** Makes a base now, and returns what commits it unless the ledger has moved on. */

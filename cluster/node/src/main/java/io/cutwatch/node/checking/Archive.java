@@ -32,14 +32,14 @@ final class Archive implements AutoCloseable {
 
   private record Volume(Checker index, DiskPageFile pages) {}
 
-  private final Worker.Setting setting;
+  private final Checkpoints.Setting setting;
   private final Workspace workspace;
   private final Findings unused;
   private final Map<Long, Volume> byBase = new TreeMap<>();
   private long askedNanos;
 
   /** Its indexes have no watches, so they tell {@code unused} nothing. */
-  Archive(Worker.Setting setting, Workspace workspace, Findings unused) {
+  Archive(Checkpoints.Setting setting, Workspace workspace, Findings unused) {
     this.setting = setting;
     this.workspace = workspace;
     this.unused = unused;
@@ -54,11 +54,10 @@ final class Archive implements AutoCloseable {
   @Nullable Checker indexFor(Run run, Retention retention, StoredBase own, Detection detection) {
     Map<Long, Long> firstNeeded =
         firstNeeded(
-            HistoryUnreadable.base(setting.ledger().view(), run.name(), retention.oldest()),
-            detection);
+            HistoryUnreadable.base(setting.ledger(), run.name(), retention.oldest()), detection);
     StoredBase chosen = retention.oldest();
     for (StoredBase stored : retention.bases()) {
-      Base base = HistoryUnreadable.base(setting.ledger().view(), run.name(), stored);
+      Base base = HistoryUnreadable.base(setting.ledger(), run.name(), stored);
       if (firstNeeded.entrySet().stream()
           .allMatch(at -> base.cutoff(at.getKey()).position() < at.getValue())) {
         if (stored.equals(own)) {
@@ -99,7 +98,7 @@ final class Archive implements AutoCloseable {
 
   private Volume open(Run run, StoredBase stored) {
     DiskPageFile pages = workspace.sidePages(stored.number());
-    Base base = HistoryUnreadable.base(setting.ledger().view(), run.name(), stored);
+    Base base = HistoryUnreadable.base(setting.ledger(), run.name(), stored);
     var source = HistoryUnreadable.thrownBy(setting.histories(), run.name());
     return new Volume(
         Checker.at(base, new Checker.Resources(source, pages, MEMORY_BYTES), unused), pages);

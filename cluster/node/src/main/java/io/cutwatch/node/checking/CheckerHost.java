@@ -4,110 +4,132 @@ import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Starts and stops this node's workers, to match the ledger and the placement. */
-public final class CheckerHost implements LedgerListener, AutoCloseable {
+/** Starts and stops this node's checkers, to match the ledger and the placement. */
+public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(CheckerHost.class.getName());
-  private static final long RECONCILE_MILLIS = 500;
+  private static final long RECONCILE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** One question mostly leads to another. */
+  private static final long KEEP_OPEN_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final Checkers checkers;
-  private final Worker.Setting setting;
+  private final Setting setting;
   private final Function<Run, Set<Job>> placedHere;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(Daemons.named("checker-host"));
-  private final AtomicBoolean reconcileQueued = new AtomicBoolean();
+  private final Predicate<Job> isFirst;
+  private final Runnable wake;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-  /** Stopped, but perhaps still writing a checkpoint. A workspace has one user at a time. */
-  private final Map<Job, Worker> ending = new HashMap<>();
+  /** Stopped, but perhaps still saving. A job's saved state has one user at a time. */
+  private final Map<Job, CompletableFuture<Void>> ending = new HashMap<>();
 
+  private final Map<Job, Long> askedNanos = new HashMap<>();
   private final Set<String> erased = new HashSet<>();
   private long newestVersion;
+  private volatile boolean closing;
 
+  /** {@code isFirst} says whether this node is the first of those that do a job. */
   public CheckerHost(
-      Checkers checkers, Worker.Setting setting, Function<Run, Set<Job>> placedHere) {
+      Checkers checkers,
+      Setting setting,
+      Function<Run, Set<Job>> placedHere,
+      Predicate<Job> isFirst) {
     this.checkers = checkers;
     this.setting = setting;
     this.placedHere = placedHere;
+    this.isFirst = isFirst;
+    wake = setting.scheduler().wakerOf("checker-host", this);
   }
 
-  /**
-   * Call it once the ledger has caught up: a checkpoint may be newer than a ledger that has not.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // reconcile() logs its own failures.
+  /** Call it once the ledger has caught up: saved state may be newer than a ledger that has not. */
   public void start() {
     setting.ledger().addListener(this);
-    checkers.whenAsked(this::clusterChanged);
-
-    thread.scheduleWithFixedDelay(this::reconcile, 0, RECONCILE_MILLIS, TimeUnit.MILLISECONDS);
+    checkers.whenAsked(wake);
+    wake.run();
   }
 
   @Override
   public void runChanged(String run) {
-    clusterChanged();
+    wake.run();
   }
 
   @Override
-  public synchronized void clusterChanged() {
-    if (!thread.isShutdown() && !reconcileQueued.getAndSet(true)) {
-      thread.execute(this::reconcile);
-    }
+  public void clusterChanged() {
+    wake.run();
   }
 
-  private void reconcile() {
-    reconcileQueued.set(false);
+  @Override
+  public long step(long nowNanos) {
+    if (closing) {
+      checkers.jobs().forEach(this::stop);
+      if (ending.values().stream().allMatch(CompletableFuture::isDone)) {
+        closed.complete(null);
+      }
+      return UNTIL_WOKEN;
+    }
     try {
-      LedgerView view = setting.ledger().view();
-      List<Run> runs = view.runs();
-      long version = view.version();
-      if (version < newestVersion) {
-        // The ledger is refilling after a failure of its disk. Checkers must not go back with it.
-        return;
-      }
-      newestVersion = version;
-      Set<Job> wanted = wanted(runs);
-      setting.memory().expectLanes((int) wanted.stream().filter(Job::isLane).count());
-      checkers.jobs().stream().filter(job -> !wanted.contains(job)).forEach(this::stop);
-      forgetEnded(view);
-      wanted.removeAll(checkers.jobs());
-      wanted.removeAll(ending.keySet());
-      wanted.forEach(this::begin);
-      runs.forEach(checkers::runIsNow);
-      Set<String> inUse =
-          Stream.concat(ending.keySet().stream(), checkers.jobs().stream())
-              .map(Job::run)
-              .collect(Collectors.toSet());
-      for (String run : view.deletedRuns()) {
-        if (!inUse.contains(run) && erased.add(run)) {
-          Job.eraseWorkspaces(setting.directory(), run);
-        }
-      }
+      reconcile(nowNanos);
     } catch (IOException | RuntimeException e) {
-      LOG.log(Level.ERROR, "Cannot start or stop a checker", e);
+      failed(e, nowNanos);
+    }
+    return RECONCILE_NANOS;
+  }
+
+  @Override
+  public void failed(Throwable cause, long nowNanos) {
+    LOG.log(Level.ERROR, "Cannot start or stop a checker", cause);
+  }
+
+  private void reconcile(long nowNanos) throws IOException {
+    LedgerView view = setting.ledger().view();
+    List<Run> runs = view.runs();
+    long version = view.version();
+    if (version < newestVersion) {
+      // The ledger is refilling after a failure of its disk. Checkers must not go back with it.
+      return;
+    }
+    newestVersion = version;
+    Set<Job> wanted = wanted(runs, nowNanos);
+    checkers.jobs().stream().filter(job -> !wanted.contains(job)).forEach(this::stop);
+    releaseEnded();
+    wanted.removeAll(checkers.jobs());
+    wanted.removeAll(ending.keySet());
+    wanted.forEach(this::begin);
+    for (Run run : runs) {
+      checkers.of(run.name()).forEach(each -> each.runIsNow(run, isFirst.test(each.job)));
+    }
+    Set<String> inUse =
+        Stream.concat(ending.keySet().stream(), checkers.jobs().stream())
+            .map(Job::run)
+            .collect(Collectors.toSet());
+    for (String run : view.deletedRuns()) {
+      if (!inUse.contains(run) && erased.add(run)) {
+        setting.saved().erase(run);
+      }
     }
   }
 
-  private Set<Job> wanted(List<Run> runs) {
-    Set<Job> wanted = new HashSet<>(checkers.keptOpen());
-    if (!setting.checkpoints()) {
-      // With no checkpoint to open again, explaining the run later would mean reading all of it.
+  private Set<Job> wanted(List<Run> runs, long nowNanos) {
+    checkers.takeAsked().forEach(job -> askedNanos.put(job, nowNanos));
+    askedNanos.values().removeIf(asked -> nowNanos - asked > KEEP_OPEN_NANOS);
+    Set<Job> wanted = new HashSet<>(askedNanos.keySet());
+    if (!setting.saved().saves()) {
+      // With nothing saved to open again, explaining the run later would mean reading all of it.
       wanted.addAll(checkers.jobs());
     }
-
     for (Run run : runs.stream().filter(Placement::needsChecking).toList()) {
       wanted.addAll(placedHere.apply(run));
     }
@@ -121,39 +143,31 @@ public final class CheckerHost implements LedgerListener, AutoCloseable {
     checkers.add(new RunChecker(job, setting));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
   private void stop(Job job) {
-    Worker worker = checkers.remove(job);
-    worker.stop();
-    ending.put(job, worker);
-    if (checkers.jobs().stream().map(Job::run).noneMatch(job.run()::equals)) {
+    CompletableFuture<Void> ended = checkers.remove(job).stop();
+    ending.put(job, ended);
+    ended.thenRun(wake);
+    if (checkers.of(job.run()).isEmpty()) {
       setting.histories().mirror(job.run(), false);
     }
   }
 
-  private void forgetEnded(LedgerView view) {
-    for (Worker worker : ending.values().stream().filter(Worker::hasEnded).toList()) {
-      ending.remove(worker.job);
-      if (view.findRun(worker.job.run()).filter(worker::isOutdated).isPresent()) {
-        worker.eraseWorkspace();
+  private void releaseEnded() {
+    for (Job job : List.copyOf(ending.keySet())) {
+      if (ending.get(job).isDone()) {
+        ending.remove(job);
+        setting.saved().release(job);
       }
     }
   }
 
+  /** Returns once every checker has been saved. */
   @Override
   public void close() {
     setting.ledger().removeListener(this);
-    synchronized (this) {
-      thread.shutdown();
-    }
-    try {
-      if (thread.awaitTermination(1, TimeUnit.MINUTES)) {
-        checkers.jobs().forEach(this::stop);
-        for (Worker worker : ending.values()) {
-          worker.awaitEnd();
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    closing = true;
+    wake.run();
+    closed.join();
   }
 }

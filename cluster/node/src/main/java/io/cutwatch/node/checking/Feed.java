@@ -1,68 +1,82 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.checker.Checker;
-import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.HistorySource;
-import io.cutwatch.checker.PageFile;
-import io.cutwatch.checker.base.Base;
-import io.cutwatch.node.histories.Histories;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** Feeds a checker from this node's store, which mirrors the run. For its thread alone. */
+/**
+ * Decides when a checker is given what its inbox holds. The first racer gets it at once. Any other
+ * trails by a round or two, and so finds the first's detections committed: it neither proves nor
+ * sends them, and its longer rounds cost less. A failure of the first adds only that to the delay.
+ */
 final class Feed {
-  /** Input comes in many small pieces, and each round has a fixed cost. */
-  private static final long MIN_ROUND_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long TRAIL_ROUND_NANOS = Duration.ofMillis(15).toNanos();
 
-  /** The store tells of a sync history by history. The first news wakes us, and the rest follow. */
-  private static final long GATHER_NANOS = 300_000;
+  /** A checker puts some work off, so it needs steps with no input: fewer, the longer none came. */
+  private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** Much of a round's cost is for each history, however little it has grown. */
-  private static final Duration UNDERSTUDY_ROUND = Duration.ofMillis(100);
+  private static final long MAX_IDLE_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
-
-  private final Base base;
-  private final HistorySource source;
   private final Inbox inbox;
-  private long roundNanos = System.nanoTime();
+  private final Runnable wake;
 
-  Feed(String run, Base base, Histories histories, Inbox inbox) {
-    this.base = base;
+  /** While true, the next round will take the inbox, so history need wake nobody. */
+  private volatile boolean roundIsDue;
+
+  private Inbox.@Nullable Batch held;
+  private long inputNanos;
+
+  Feed(Inbox inbox, Runnable wake) {
     this.inbox = inbox;
-    source = HistoryUnreadable.thrownBy(histories, run);
-    histories.list(run, inbox);
+    this.wake = wake;
   }
 
-  Checker start(PageFile pages, long memoryBytes, Findings findings) {
-    return Checker.at(base, new Checker.Resources(source, pages, memoryBytes), findings);
-  }
-
-  Checker restore(byte[] checkpoint, PageFile pages, long memoryBytes, Findings findings) {
-    return Checker.restore(
-        checkpoint, base, new Checker.Resources(source, pages, memoryBytes), findings);
-  }
-
-  /** Tells the checker what has come since the last call. */
-  void drainInto(Checker checker) {
-    inbox.drainInto(checker::historyGrew);
-  }
-
-  /** Waits until the next step is due, which for an understudy is less soon. */
-  void await(boolean understudy) throws InterruptedException {
-    if (understudy) {
-      inbox.doze(UNDERSTUDY_ROUND);
-    }
-    LockSupport.parkNanos(roundNanos + MIN_ROUND_NANOS - System.nanoTime());
-    inbox.await(Worker.IDLE_STEP.toMillis());
-    if (inbox.hasInput()) {
-      roundNanos = System.nanoTime();
-      LockSupport.parkNanos(GATHER_NANOS);
+  /** Any thread calls this, after it has put history into the inbox. */
+  void historyCame() {
+    if (!roundIsDue) {
+      wake.run();
     }
   }
 
-  /** Nothing has come for long, and the checker would be woken if something did. */
-  boolean isLongQuiet() {
-    return inbox.quietNanos() > REST_NANOS;
+  void deliver(CheckSession session, boolean mayTrail, long nowNanos) {
+    // The run's facts must not overtake the history that came before them.
+    boolean trail = mayTrail && !inbox.hasRun();
+    if (held != null) {
+      if (trail && nowNanos - inputNanos < TRAIL_ROUND_NANOS) {
+        return;
+      }
+      session.take(held);
+    }
+    roundIsDue = false;
+    Inbox.Batch batch = inbox.take();
+    held = trail ? batch : null;
+    roundIsDue = held != null;
+    if (batch != null) {
+      inputNanos = nowNanos;
+      if (!trail) {
+        session.take(batch);
+      }
+    }
+  }
+
+  /** How long a checker with nothing to do may wait, unless it is woken. */
+  long waitNanos(long nowNanos) {
+    long quietNanos = quietNanos(nowNanos);
+    return held != null
+        ? Math.max(0, TRAIL_ROUND_NANOS - quietNanos)
+        : Math.max(MIN_IDLE_NANOS, Math.min(MAX_IDLE_NANOS, quietNanos / 4));
+  }
+
+  long quietNanos(long nowNanos) {
+    return nowNanos - inputNanos;
+  }
+
+  boolean holdsInput() {
+    return held != null;
+  }
+
+  /** For a checker that has been closed. */
+  void reset() {
+    held = null;
+    roundIsDue = false;
   }
 }

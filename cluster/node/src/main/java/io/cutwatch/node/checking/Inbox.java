@@ -1,126 +1,115 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.Checker;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.store.GrowthListener;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import io.cutwatch.model.Pieces;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What other threads leave for a checker's thread. Offering never waits for the checker. */
-final class Inbox implements GrowthListener {
-  private Growth filling = new Growth();
-  private Growth spare = new Growth();
-  private boolean woken;
+/** What other threads leave for a checker's thread. Leaving it never waits for the checker. */
+final class Inbox {
+  private static final int PIECE_OVERHEAD_BYTES = 40;
 
-  /** Woken by something other than growth. */
-  private boolean called;
+  /** All that came between two takes. */
+  static final class Batch {
+    final List<Arrival> pages = new ArrayList<>();
+    private final Long2LongHashMap lengths = new Long2LongHashMap(-1);
+    private final Long2LongHashMap aliveMicros = new Long2LongHashMap(-1);
+    private long pageBytes;
 
-  private long lastInputNanos = System.nanoTime();
+    /** The run as the ledger has it; null if it has not changed. */
+    @Nullable Run run;
+
+    private void grew(long history, long length, long alive) {
+      lengths.put(history, Math.max(length, lengths.get(history)));
+      aliveMicros.put(history, Math.max(Math.max(alive, 0), aliveMicros.get(history)));
+    }
+
+    /** Pages go first, so that the checker does not fetch from the store what they hold. */
+    void giveHistoryTo(Checker checker) {
+      pages.forEach(page -> checker.offer(page.pieces()));
+      lengths.forEachLong(
+          (history, length) -> checker.historyGrew(history, length, aliveMicros.get(history)));
+    }
+  }
+
+  /** A page, and the wall time at which the store confirmed it. */
+  record Arrival(Pieces pieces, long confirmedMicros) {}
+
+  private @Nullable Batch filling;
   private @Nullable Run run;
-  private boolean runChanged;
 
-  /** Takes the news of a history. */
-  interface Reader {
-    void historyGrew(long history, long length, long aliveMicros);
+  /** Negative while no checker is open. One that opens asks the store for all lengths. */
+  private long limitBytes = -1;
+
+  /** From now on it keeps history. Of pages beyond the limit, it keeps only the lengths. */
+  synchronized void open(long pageLimitBytes) {
+    limitBytes = pageLimitBytes;
+    batch().run = run;
   }
 
-  /** The latest state of each history that has grown. */
-  private static final class Growth {
-    final Long2LongHashMap lengths = new Long2LongHashMap(-1);
-    final Long2LongHashMap aliveMicros = new Long2LongHashMap(-1);
+  synchronized void limit(long pageLimitBytes) {
+    limitBytes = pageLimitBytes;
   }
 
-  @Override
-  public synchronized void historyGrew(String run, long history, long length, long aliveMicros) {
-    filling.lengths.put(history, Math.max(length, filling.lengths.get(history)));
-    filling.aliveMicros.put(
-        history, Math.max(Math.max(aliveMicros, 0), filling.aliveMicros.get(history)));
-    rouse();
+  /** What has come and was not taken still counts as input. */
+  synchronized void close() {
+    limitBytes = -1;
+    filling = filling == null ? null : new Batch();
   }
 
-  synchronized void runIsNow(Run latest) {
-    if (!latest.equals(run)) {
-      run = latest;
-      repeatRun();
-    }
-  }
-
-  /** For a checker that starts again. */
-  synchronized void repeatRun() {
-    runChanged = true;
-    lastInputNanos = System.nanoTime();
-    wake();
-  }
-
-  synchronized void wake() {
-    if (!called) {
-      called = true;
-      ring();
-    }
-  }
-
-  private void rouse() {
-    if (!woken) {
-      ring();
-    }
-  }
-
-  private void ring() {
-    woken = true;
-    notifyAll();
-  }
-
-  /** Passes on the growth since the last call. */
-  void drainInto(Reader reader) {
-    Growth taken;
-    synchronized (this) {
-      woken = false;
-      called = false;
-      if (filling.lengths.isEmpty()) {
-        return;
+  synchronized void offer(Arrival page) {
+    Batch batch = batch();
+    Pieces pieces = page.pieces();
+    if (batch.pageBytes < limitBytes) {
+      batch.pages.add(page);
+      batch.pageBytes += pieces.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.count();
+    } else if (limitBytes >= 0) {
+      for (int i = 0; i < pieces.count(); i++) {
+        long length = pieces.offsets()[i] + pieces.lengths()[i];
+        batch.grew(pieces.histories()[i], length, pieces.aliveMicros()[i]);
       }
-      taken = filling;
-      filling = spare;
-      spare = taken;
-      lastInputNanos = System.nanoTime();
-    }
-    try {
-      taken.lengths.forEachLong(
-          (history, length) -> reader.historyGrew(history, length, taken.aliveMicros.get(history)));
-    } finally {
-      taken.lengths.clear();
-      taken.aliveMicros.clear();
     }
   }
 
-  /** The run as the ledger has it, or null if it has not changed since the last call. */
-  synchronized @Nullable Run takeRun() {
-    Run changed = runChanged ? run : null;
-    runChanged = false;
-    return changed;
+  synchronized void historyGrew(long history, long length, long aliveMicros) {
+    Batch batch = batch();
+    if (limitBytes >= 0) {
+      batch.grew(history, length, aliveMicros);
+    }
+  }
+
+  /** Returns whether that is news. */
+  synchronized boolean runIsNow(Run latest) {
+    if (latest.equals(run)) {
+      return false;
+    }
+    run = latest;
+    batch().run = latest;
+    return true;
   }
 
   synchronized boolean hasInput() {
-    return runChanged || !filling.lengths.isEmpty();
+    return filling != null;
   }
 
-  synchronized long quietNanos() {
-    return System.nanoTime() - lastInputNanos;
+  synchronized boolean hasRun() {
+    return filling != null && filling.run != null;
   }
 
-  /** Waits so long, however much the histories grow, unless it is woken for anything else. */
-  synchronized void doze(Duration time) throws InterruptedException {
-    long endNanos = System.nanoTime() + time.toNanos();
-    for (long left = time.toNanos(); !called && left > 0; left = endNanos - System.nanoTime()) {
-      TimeUnit.NANOSECONDS.timedWait(this, left);
+  /** Null if nothing has come. */
+  synchronized @Nullable Batch take() {
+    Batch taken = filling;
+    filling = null;
+    return taken;
+  }
+
+  private Batch batch() {
+    if (filling == null) {
+      filling = new Batch();
     }
-  }
-
-  @SuppressWarnings("WaitNotInLoop") // The caller loops, and an early return does no harm.
-  synchronized void await(long timeoutMillis) throws InterruptedException {
-    if (!woken) {
-      wait(timeoutMillis);
-    }
+    return filling;
   }
 }

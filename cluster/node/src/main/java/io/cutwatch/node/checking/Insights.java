@@ -16,7 +16,6 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.watch.Names;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -32,18 +31,18 @@ public final class Insights {
 
   private final Ledger ledger;
   private final Checkers checkers;
-  private final Path workspaces;
+  private final Resumption.Keeper keeper;
 
-  public Insights(Ledger ledger, Checkers checkers, Path workspaces) {
+  public Insights(Ledger ledger, Checkers checkers, Resumption.Keeper keeper) {
     this.ledger = ledger;
     this.checkers = checkers;
-    this.workspaces = workspaces;
+    this.keeper = keeper;
   }
 
   public Peer.Index index(Job job) {
     NodeHealth.Checking checking =
         checkers.health().stream().filter(c -> c.job().equals(job)).findFirst().orElse(null);
-    boolean saved = job.workspace(workspaces).hasCheckpoint();
+    boolean saved = keeper.hasSaved(job);
     if (checking == null || checking.problem() != null) {
       return saved ? Peer.Index.SAVED : Peer.Index.NONE;
     }

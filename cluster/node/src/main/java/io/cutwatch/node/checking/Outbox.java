@@ -10,15 +10,16 @@ import io.cutwatch.model.Detection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,49 +27,53 @@ import org.jspecify.annotations.Nullable;
  * way at a time: so a conclusion never overtakes a detection, and a flood holds up only its own
  * watch. For the checker's thread alone.
  */
-final class Outbox implements Findings, AutoCloseable {
+public final class Outbox implements Findings, AutoCloseable {
   /** In entries of cuts and clocks, which are what a detection's size depends on. */
   private static final int WATCH_LIMIT = 20_000;
 
   private static final int TOTAL_LIMIT = 20 * WATCH_LIMIT;
 
+  /** An entry takes about a tenth of this. */
+  private static final int GRANTED_BYTES_PER_ENTRY = 640;
+
   /** In a flood commits are slower, and sending it all a second time would slow them further. */
   private static final int FLOOD_WEIGHT = WATCH_LIMIT / 4;
 
-  private static final int FLOOD_PATIENCE = 5;
+  private static final long FLOOD_PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
-
-  private static final long UNDERSTUDY_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** Which checker goes first changes as nodes join and leave. */
-  private static final long RANK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Ledger ledger;
   private final String run;
-  private final Supplier<Duration> holdBack;
+  private final BooleanSupplier isFirst;
   private final Runnable wake;
   private final Map<String, Waiting> byWatch = new HashMap<>();
-  private long holdBackNanos;
-  private long rankedNanos = System.nanoTime();
+  private final Set<Waiting> pending = new LinkedHashSet<>();
+  private long totalLimit = TOTAL_LIMIT;
   private long totalWeight;
-  private long sentNanos = System.nanoTime() - UNDERSTUDY_NANOS;
 
   /**
    * Makes an outbox with no watches.
    *
-   * @param holdBack how long to leave a detection to another checker, which spares the ledger a
-   *     second commit
+   * @param isFirst if not, a flood is left to another checker for as long as that gets on with it
    * @param wake called, on any thread, when a batch has been committed or has failed
    */
-  Outbox(Ledger ledger, String run, Supplier<Duration> holdBack, Runnable wake) {
-    this.holdBack = holdBack;
-    holdBackNanos = holdBack.get().toNanos();
+  Outbox(Ledger ledger, String run, BooleanSupplier isFirst, Runnable wake) {
     this.ledger = ledger;
     this.run = run;
+    this.isFirst = isFirst;
     this.wake = wake;
   }
 
-  void open(String watch, long watchId) {
+  /** Takes no more than a small part of the checker's memory. */
+  public void fitInto(long grantedBytes) {
+    totalLimit = Math.min(TOTAL_LIMIT, 1 + grantedBytes / GRANTED_BYTES_PER_ENTRY);
+  }
+
+  boolean isOpen(String watch) {
+    return byWatch.containsKey(watch);
+  }
+
+  public void open(String watch, long watchId) {
     byWatch.put(watch, new Waiting(watchId));
   }
 
@@ -80,7 +85,7 @@ final class Outbox implements Findings, AutoCloseable {
     }
   }
 
-  Map<String, Long> watchIds() {
+  public Map<String, Long> watchIds() {
     Map<String, Long> ids = new HashMap<>();
     byWatch.forEach((watch, waiting) -> ids.put(watch, waiting.watchId));
     return ids;
@@ -88,7 +93,7 @@ final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public boolean hasRoom() {
-    return totalWeight < TOTAL_LIMIT;
+    return totalWeight < totalLimit;
   }
 
   @Override
@@ -120,22 +125,14 @@ final class Outbox implements Findings, AutoCloseable {
 
   /** Sends what can be sent. Returns whether something was found committed, which makes room. */
   boolean pump(long nowNanos) {
-    if (nowNanos - rankedNanos >= RANK_NANOS) {
-      rankedNanos = nowNanos;
-      holdBackNanos = holdBack.get().toNanos();
-    }
     boolean committed = false;
-    for (Waiting waiting : byWatch.values()) {
+    for (Waiting waiting : pending) {
       committed |= waiting.collect(nowNanos);
       committed |= waiting.dropWhatOthersCommitted(nowNanos);
       waiting.send(nowNanos);
     }
+    pending.removeIf(waiting -> waiting.queue.isEmpty());
     return committed;
-  }
-
-  /** Whether another checker goes first, and has lately left this one nothing to commit. */
-  boolean isUnderstudy() {
-    return holdBackNanos > 0 && isEmpty() && System.nanoTime() - sentNanos >= UNDERSTUDY_NANOS;
   }
 
   boolean isFlooded() {
@@ -147,9 +144,9 @@ final class Outbox implements Findings, AutoCloseable {
   }
 
   /** A test of whether all that has been handed over by now is committed. */
-  BooleanSupplier mark() {
+  public BooleanSupplier mark() {
     List<Map.Entry<Waiting, Long>> marks =
-        byWatch.values().stream()
+        pending.stream()
             .map(waiting -> Map.entry(waiting, waiting.done + waiting.queue.size()))
             .toList();
     return () -> marks.stream().allMatch(mark -> mark.getKey().done >= mark.getValue());
@@ -184,8 +181,8 @@ final class Outbox implements Findings, AutoCloseable {
     private int sent;
     private long done;
     private long weight;
-    private boolean held;
-    private long notBeforeNanos = System.nanoTime();
+    private boolean leftToFirst;
+    private @Nullable Long notBeforeNanos;
 
     Waiting(long watchId) {
       this.watchId = watchId;
@@ -193,6 +190,7 @@ final class Outbox implements Findings, AutoCloseable {
 
     void add(Record finding) {
       queue.add(finding);
+      pending.add(this);
       addWeight(weigh(finding));
     }
 
@@ -212,13 +210,13 @@ final class Outbox implements Findings, AutoCloseable {
         return false;
       }
       drop(sent);
-      held = false;
+      leftToFirst = false;
       return true;
     }
 
     /** The wait starts anew while another checker is working through the same detections. */
     boolean dropWhatOthersCommitted(long nowNanos) {
-      if (batch != null || holdBackNanos == 0) {
+      if (batch != null) {
         return false;
       }
       long doneBefore = done;
@@ -227,17 +225,18 @@ final class Outbox implements Findings, AutoCloseable {
         drop(1);
       }
       boolean dropped = done > doneBefore;
-      boolean pending = queue.peek() instanceof Detection;
-      if (pending && (dropped || !held)) {
-        notBeforeNanos = nowNanos + holdBackNanos * (weight > FLOOD_WEIGHT ? FLOOD_PATIENCE : 1);
+      boolean leave = weight > FLOOD_WEIGHT && !isFirst.getAsBoolean();
+      if (leave && (dropped || !leftToFirst)) {
+        notBeforeNanos = nowNanos + FLOOD_PATIENCE_NANOS;
       }
-      held = pending;
+      leftToFirst = leave;
       return dropped;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // collect() reads the outcome
     void send(long nowNanos) {
-      if (batch != null || queue.isEmpty() || nowNanos - notBeforeNanos < 0) {
+      boolean early = notBeforeNanos != null && nowNanos - notBeforeNanos < 0;
+      if (batch != null || queue.isEmpty() || early) {
         return;
       }
       if (queue.peek() instanceof Conclusion conclusion) {
@@ -252,13 +251,13 @@ final class Outbox implements Findings, AutoCloseable {
         sent = detections.size();
         batch = ledger.record(run, watchId, detections);
       }
-      sentNanos = nowNanos;
       batch.whenComplete((ignored, failure) -> wake.run());
     }
 
     void discard() {
       if (batch != null) {
         batch.cancel(false);
+        batch = null;
       }
       drop(queue.size());
     }

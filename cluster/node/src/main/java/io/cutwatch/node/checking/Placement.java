@@ -57,8 +57,8 @@ public final class Placement {
   /** Whether a node must do a job, given how the nodes ahead of it are doing. */
   static boolean mustCheck(Job job, List<Standing> ahead) {
     int keepingUp = Collections.frequency(ahead, Standing.KEEPING_UP);
-    // A third racer would have to borrow and catch up on a node that is busy with other lanes.
-    int most = job.isLane() ? RACERS : MAX_CHECKERS;
+    // A third racer would have to borrow and catch up on a node that is busy with other shares.
+    int most = job.isWhole() ? MAX_CHECKERS : RACERS;
     return keepingUp < RACERS && ahead.size() - Collections.frequency(ahead, Standing.DOWN) < most;
   }
 }

@@ -25,16 +25,10 @@ public final class Plan {
     this.split = new Split(run);
     this.members = members;
     Map<Address, Integer> loads = new HashMap<>();
-    // The wide lanes may have no watches, so the others must be even by themselves.
-    deal(split.jobs().stream().filter(job -> !job.isWide()).toList(), loads);
-    deal(split.jobs().stream().filter(Job::isWide).toList(), loads);
-  }
-
-  private void deal(List<Job> jobs, Map<Address, Integer> loads) {
     int racers = Math.min(Placement.RACERS, members.size());
-    int seats = racers * (rankings.size() + jobs.size());
+    int seats = racers * split.jobs().size();
     int part = seats / Math.max(1, members.size());
-    for (Job job : jobs) {
+    for (Job job : split.jobs()) {
       List<Address> ranking = new ArrayList<>(Placement.ranked(job, members));
       List<Address> chosen =
           ranking.stream()

@@ -4,7 +4,6 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The plan of each run that is being checked, and this node's place in it. Thread-safe. */
 public final class Plans {
-  /** Longer than a commit usually takes, and short beside the delay that a failure may add. */
-  private static final Duration HOLD_BACK = Duration.ofMillis(40);
-
   /** Of the nodes in a job's ranking, so many are likely to have worked on it. */
   private static final int LIKELY = 6;
 
@@ -37,10 +33,6 @@ public final class Plans {
     return self;
   }
 
-  int nodes() {
-    return members.get().size();
-  }
-
   Plan of(Run run) {
     return planned(run).plan();
   }
@@ -58,10 +50,9 @@ public final class Plans {
     return known;
   }
 
-  /** The first racer commits at once. The others do so only if it has not done so soon. */
-  public Duration holdBack(Job job) {
-    boolean first = ledger.findRun(job.run()).filter(r -> of(r).rank(job, self) == 0).isPresent();
-    return first ? Duration.ZERO : HOLD_BACK;
+  /** Whether this node is the first racer of the job. */
+  public boolean isFirst(Job job) {
+    return ledger.findRun(job.run()).filter(run -> of(run).rank(job, self) == 0).isPresent();
   }
 
   /** The few other nodes that may have a checkpoint of the job. Asking all would not scale. */

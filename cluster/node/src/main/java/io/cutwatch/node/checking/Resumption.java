@@ -1,34 +1,75 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
-import io.cutwatch.node.checkpoints.DiskPageFile;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Detection;
 import io.cutwatch.node.peers.Job;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Takes a job up from its checkpoint or, if that is of no use, from nothing. */
-record Resumption(Job job, long cluster, long base, Workspace workspace, DiskPageFile pages) {
-  private static final System.Logger LOG = System.getLogger(Resumption.class.getName());
+/**
+ * Where the checker of one job starts, and what it leaves for the next. It has one checker open at
+ * a time. Only {@link #baseNumber} is called on any thread but that checker's.
+ */
+public interface Resumption {
+  /** The saved state of all of a node's jobs. Thread-safe. */
+  interface Keeper {
+    /** {@code wake} has the job take a step, even from a rest. */
+    Resumption of(Job job, Runnable wake);
 
-  Checker restoreOrStart(Function<Workspace.Checkpoint, Checker> restore, Supplier<Checker> start)
-      throws IOException {
-    try {
-      Workspace.Checkpoint saved = workspace.load();
-      if (saved != null && saved.cluster() == cluster && saved.base() == base) {
-        return restore.apply(saved);
-      }
-    } catch (HistoryUnreadable e) {
-      // A store that has just restarted has yet to learn again how much is confirmed.
-      pages.close();
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      LOG.log(Level.WARNING, "The checkpoint of {0} is unusable: {1}", job.describe(), e);
-    }
-    pages.close();
-    workspace.erase();
-    return start.get();
+    /** False if a checker that is closed would have to read its run again. */
+    boolean saves();
+
+    boolean hasSaved(Job job);
+
+    /** The job has ended on this node. */
+    void release(Job job);
+
+    /** The run has been deleted, and all of its jobs released. */
+    void erase(String run) throws IOException;
   }
+
+  /** What a checker is made with. Its findings go to the outbox. */
+  record Supplies(HistorySource source, long memoryBytes, TaskRunner runner, Outbox outbox) {}
+
+  /**
+   * Makes the checker, and opens in the outbox any watches that it already has. Returns null if it
+   * must wait, and wakes the job when that is over.
+   */
+  @Nullable Checker open(Supplies supplies, long nowNanos) throws IOException;
+
+  /** Whether the open checker may check this watch. */
+  boolean admits(Run run, Watch watch);
+
+  /**
+   * Called after each step of the checker. Returns whether there is more to do at once.
+   *
+   * @param busy the checker has more to do at once
+   * @param asked questions are waiting
+   */
+  boolean step(Run run, boolean busy, boolean asked, long nowNanos) throws IOException;
+
+  /** Whether the checker must be closed, and another opened. */
+  boolean mustReopen();
+
+  /** Whether nothing is asked of the checker, so that it may rest. */
+  boolean isIdle();
+
+  /** Saves the checker as it stands, which takes no more steps. Called until it returns true. */
+  boolean leave(long nowNanos) throws IOException;
+
+  /** The checker whose index has the history of this detection. */
+  Checker indexFor(Run run, Detection detection);
+
+  /** The number of the base at which the checker started; 0 without a retention. */
+  long baseNumber();
+
+  /** Called after each {@link #open} that made a checker or threw. */
+  void close() throws IOException;
+
+  /** The checker was closed because of this. */
+  void failed(Throwable cause);
 }

@@ -1,68 +1,128 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
-import io.cutwatch.ledger.Retention;
-import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
-import io.cutwatch.node.checkpoints.Lender;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a whole run, or one lane of it. Thread-safe. */
-public final class RunChecker extends Worker {
-  private final Lender lender;
-  private final Footing footing = new Footing(this::wake);
+/**
+ * Does one job on this node. It opens a checker, steps it, and opens another if that fails. A job
+ * that has long had no input rests: it saves its checker, and gives back its memory.
+ *
+ * <p>Any thread may call what is not part of {@link Agent}, and no such call waits for a step.
+ */
+final class RunChecker implements Agent {
+  private static final System.Logger LOG = System.getLogger(RunChecker.class.getName());
+  private static final long BEHIND_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final int MAX_RETRY_DOUBLINGS = 7;
+
+  /** How long a checker that is leaving waits for the ledger to take its findings. */
+  private static final long LAST_COMMIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The inbox's part of the job's memory. */
+  private static final int INBOX_DIVISOR = 32;
+
+  private enum State {
+    RESTING,
+    OPENING,
+    CHECKING,
+    LEAVING,
+    ENDED
+  }
+
+  final Job job;
+  private final Setting setting;
+  private final Runnable wake;
+  private final Resumption resumption;
+  private final MemoryAccount.Grant memory;
+  private final Inbox inbox = new Inbox();
+  private final Feed feed;
   private final Questions questions = new Questions();
+  private final AtomicInteger failures = new AtomicInteger();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
       new AtomicReference<>();
+
+  private volatile State state = State.OPENING;
+  private volatile boolean stopping;
+  private volatile boolean first = true;
+  private volatile long levelNanos;
+  private volatile @Nullable String problem;
   private volatile List<WatchProgress> lastProgress = List.of();
 
-  /** That takes seconds, and no report should wait for it. */
-  private volatile boolean borrowing;
+  private @Nullable CheckSession session;
+  private long memoryBytes;
+  private int processes;
+
+  /** While opening, when it may try. While leaving, when it gives up on the ledger. */
+  private long dueNanos;
 
   RunChecker(Job job, Setting setting) {
-    super(job, setting);
-    lender = new Lender(workspace);
+    this.job = job;
+    this.setting = setting;
+    wake = setting.scheduler().wakerOf("checker", this);
+    feed = new Feed(inbox, wake);
+    resumption = setting.saved().of(job, wake);
+    memory = setting.memory().newGrant(wake);
+    dueNanos = setting.scheduler().nanoTime();
+    levelNanos = dueNanos - BEHIND_NANOS;
   }
 
-  public Footing footing() {
-    return footing;
+  void offer(Inbox.Arrival page) {
+    inbox.offer(page);
+    feed.historyCame();
   }
 
-  @Override
-  long baseNumber() {
-    return footing.baseNumber();
+  void historyGrew(long history, long length, long aliveMicros) {
+    inbox.historyGrew(history, length, aliveMicros);
+    feed.historyCame();
   }
 
-  /** Even from a rest. */
-  private void wake() {
-    inbox.wake();
-    ensureThread();
+  /** {@code isFirst} says whether this node is the first of those that do the job. */
+  void runIsNow(Run latest, boolean isFirst) {
+    first = isFirst;
+    if (inbox.runIsNow(latest)) {
+      wake.run();
+    }
   }
 
-  public Lender lender() {
-    return lender;
+  /** Has it save its checker and end. */
+  CompletableFuture<Void> stop() {
+    stopping = true;
+    wake.run();
+    return ended;
+  }
+
+  NodeHealth.Checking health() {
+    boolean behind =
+        state != State.RESTING && setting.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
+    return new NodeHealth.Checking(job, behind, problem, failures.get(), resumption.baseNumber());
   }
 
   /** The checker's account of its watches, or its last one if it gives none in time. */
   CompletableFuture<List<WatchProgress>> progress(Duration patience) {
-    if (!isRunning() || borrowing) {
+    if (state != State.CHECKING) {
       return CompletableFuture.completedFuture(lastProgress);
     }
     CompletableFuture<List<WatchProgress>> answer =
         progressWanted.updateAndGet(asked -> asked == null ? new CompletableFuture<>() : asked);
-    inbox.wake();
+    wake.run();
     return Objects.requireNonNull(answer)
         .copy()
         .completeOnTimeout(lastProgress, patience.toNanos(), TimeUnit.NANOSECONDS);
@@ -71,97 +131,177 @@ public final class RunChecker extends Worker {
   /** Has the checker's thread work the inquiry out, between its steps. */
   CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> inquiry) {
     CompletableFuture<Insight> answer = questions.ask(inquiry);
-    wake();
+    wake.run();
     return answer;
   }
 
   @Override
-  boolean hasInput() {
-    return super.hasInput() || questions.hasAny();
-  }
-
-  @Override
-  void work(long memoryBytes, boolean mayBorrow) throws IOException, InterruptedException {
-    if (mayBorrow
-        && setting
-            .ledger()
-            .view()
-            .findRun(job.run())
-            .filter(Placement::needsChecking)
-            .isPresent()) {
-      borrowing = true;
-      try {
-        setting.borrow().accept(job, workspace);
-      } finally {
-        borrowing = false;
-      }
-    }
-    do {
-      var feed = new Feed(job.run(), chooseBase(), setting.histories(), inbox);
-      try (var session = new CheckSession(job, setting, inbox, feed, footing, memoryBytes)) {
-        check(session, feed);
-      } finally {
-        questions.rewind();
-      }
-    } while (footing.mustLeave() && !stopped());
-  }
-
-  private Base chooseBase() {
-    Run run = setting.ledger().view().findRun(job.run()).orElse(null);
-    Retention retention = run == null ? null : run.retention();
-    if (run == null || retention == null) {
-      return Base.START;
-    }
-    StoredBase base = retention.startFor(run.watches());
-    footing.standOn(base);
-    return HistoryUnreadable.base(setting.ledger().view(), job.run(), base);
-  }
-
-  private void check(CheckSession session, Feed feed) throws IOException, InterruptedException {
-    long checkpointNanos = nextCheckpoint();
-    while (!stopped()) {
-      if (footing.mustLeave()) {
-        fellBehind();
-        return;
-      }
-      boolean more = session.work();
-      more |= session.answer(questions);
-      answerProgress(session);
-      if (session.isFlooded()) {
-        floods.incrementAndGet();
-      }
-      if (setting.checkpoints()
-          && lender.wantsCheckpoint(System.nanoTime() - checkpointNanos >= 0)) {
-        lender.checkpointTaken();
-        session.checkpoint();
-        checkpointNanos = nextCheckpoint();
-      }
-      if (more) {
-        continue;
-      }
-      if (session.isLevel()) {
-        caughtUp();
-        if (setting.checkpoints()
-            && feed.isLongQuiet()
-            && !session.isSurveying()
-            && !questions.hasAny()
-            && !footing.isAsked()) {
-          break;
-        }
-      }
-      feed.await(session.isUnderstudy() && !questions.hasAny());
-    }
-    lastProgress = session.progress();
-    if (wantsLastCheckpoint()) {
-      session.lastCheckpoint();
+  public long step(long nowNanos) {
+    try {
+      return switch (state) {
+        case RESTING -> rest(nowNanos);
+        case OPENING -> open(nowNanos);
+        case CHECKING -> check(Objects.requireNonNull(session), nowNanos);
+        case LEAVING -> leave(Objects.requireNonNull(session), nowNanos);
+        case ENDED -> UNTIL_WOKEN;
+      };
+    } catch (IOException | RuntimeException e) {
+      failed(e, nowNanos);
+      return 0;
     }
   }
 
-  private void answerProgress(CheckSession session) {
+  private long rest(long nowNanos) {
+    if (stopping || inbox.hasInput() || questions.hasAny() || !resumption.isIdle()) {
+      dueNanos = nowNanos;
+      state = State.OPENING;
+      return 0;
+    }
+    return UNTIL_WOKEN;
+  }
+
+  private long open(long nowNanos) throws IOException {
+    if (stopping) {
+      memory.giveBack();
+      state = State.ENDED;
+      ended.complete(null);
+      return UNTIL_WOKEN;
+    }
+    if (nowNanos - dueNanos < 0) {
+      return dueNanos - nowNanos;
+    }
+    memory.ask(processes);
+    memoryBytes = memory.bytes();
+    if (memoryBytes == 0) {
+      problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
+      return UNTIL_WOKEN;
+    }
+    var outbox = new Outbox(setting.ledger(), job.run(), () -> first, wake);
+    outbox.fitInto(memoryBytes);
+    var source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
+    var supplies =
+        new Resumption.Supplies(source, memoryBytes, setting.scheduler().newRunner(), outbox);
+    Checker checker = resumption.open(supplies, nowNanos);
+    if (checker == null) {
+      return UNTIL_WOKEN;
+    }
+    session = new CheckSession(job, setting, resumption, checker, outbox);
+    inbox.open(memoryBytes / INBOX_DIVISOR);
+    setting
+        .histories()
+        .list(job.run(), (run, id, length, alive) -> inbox.historyGrew(id, length, alive));
+    state = State.CHECKING;
+    return 0;
+  }
+
+  private long check(CheckSession open, long nowNanos) throws IOException {
+    if (stopping) {
+      return beginToLeave(open, nowNanos);
+    }
+    if (resumption.mustReopen()) {
+      // At once, so that no other checker leaves its base on the strength of this one.
+      levelNanos = nowNanos - BEHIND_NANOS;
+      close(State.OPENING, nowNanos);
+      return 0;
+    }
+    feed.deliver(open, !first && !open.isFinished(), nowNanos);
+    fitMemory(open);
+    boolean more = open.step(questions, nowNanos);
+    if (progressWanted.get() != null) {
+      tellProgress(open.progress());
+    }
+    if (more) {
+      return 0;
+    }
+    if (open.isLevel()) {
+      levelNanos = nowNanos;
+      problem = null;
+      failures.set(0);
+      if (mayRest(open, feed.quietNanos(nowNanos))) {
+        return beginToLeave(open, nowNanos);
+      }
+    }
+    return feed.waitNanos(setting.scheduler().nanoTime());
+  }
+
+  private void fitMemory(CheckSession open) {
+    if (open.checker().histories() > processes) {
+      processes = open.checker().histories();
+      memory.ask(processes);
+    }
+    if (memory.bytes() != memoryBytes) {
+      memoryBytes = memory.bytes();
+      open.checker().resize(memoryBytes);
+      open.outbox().fitInto(memoryBytes);
+      inbox.limit(memoryBytes / INBOX_DIVISOR);
+    }
+  }
+
+  private boolean mayRest(CheckSession open, long quietNanos) {
+    return (quietNanos > REST_NANOS || (quietNanos > BEHIND_NANOS && memory.isCoveted()))
+        && setting.saved().saves()
+        && open.isIdle()
+        && !questions.hasAny();
+  }
+
+  private long beginToLeave(CheckSession open, long nowNanos) {
+    dueNanos = nowNanos + LAST_COMMIT_NANOS;
+    state = State.LEAVING;
+    tellProgress(open.progress());
+    return 0;
+  }
+
+  private long leave(CheckSession open, long nowNanos) throws IOException {
+    open.outbox().pump(nowNanos);
+    if (resumption.leave(nowNanos) || (nowNanos - dueNanos >= 0 && !open.outbox().isEmpty())) {
+      boolean unread = feed.holdsInput();
+      close(unread ? State.OPENING : State.RESTING, nowNanos);
+      return 0;
+    }
+    return RETRY_NANOS / 10;
+  }
+
+  private void tellProgress(List<WatchProgress> progress) {
+    lastProgress = progress;
     CompletableFuture<List<WatchProgress>> asked = progressWanted.getAndSet(null);
     if (asked != null) {
-      lastProgress = session.progress();
-      asked.complete(lastProgress);
+      asked.complete(progress);
     }
+  }
+
+  private void close(State next, long nextNanos) throws IOException {
+    if (session != null) {
+      session.outbox().close();
+    }
+    session = null;
+    state = next;
+    dueNanos = nextNanos;
+    inbox.close();
+    feed.reset();
+    questions.rewind();
+    tellProgress(lastProgress);
+    if (next == State.RESTING) {
+      memory.giveBack();
+    }
+    resumption.close();
+  }
+
+  /** No failure ever becomes a verdict. */
+  @Override
+  public void failed(Throwable cause, long nowNanos) {
+    boolean unreadable = cause instanceof HistoryUnreadable;
+    int count = unreadable ? failures.get() : failures.incrementAndGet();
+    try {
+      close(State.OPENING, nowNanos + (RETRY_NANOS << Math.min(count, MAX_RETRY_DOUBLINGS)));
+    } catch (IOException | RuntimeException e) {
+      cause.addSuppressed(e);
+    }
+    if (unreadable) {
+      problem = "waiting for the store: " + cause.getMessage();
+    } else {
+      problem = "the checker failed: " + cause;
+      LOG.log(Level.ERROR, "The work on " + job.describe() + " failed, and starts again", cause);
+    }
+    resumption.failed(cause);
   }
 }

@@ -5,7 +5,6 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.watch.ConditionParser;
-import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.HashMap;
@@ -13,16 +12,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
- * The jobs that check a run's watches at its present spread. Each ordinary lane has a share of the
- * keys of every watch with a key variable, and some of the watches that name their processes. Any
- * other watch may follow thousands, so it goes to a wide lane, where it cannot hold those up.
- * Immutable.
+ * The jobs that check a run's watches. Each has a share of the keys of every watch with a key
+ * variable, and some of the other watches whole. Immutable.
  */
 public final class Split {
-  private static final int LANES_PER_WIDE_LANE = 3;
+  /** A core keeps up with about so many, at the standard load's rate for each. */
+  private static final int PROCESSES_PER_CORE = 1_000;
 
   private final int spread;
   private final List<Long> watchIds;
@@ -33,11 +32,9 @@ public final class Split {
     spread = run.spread();
     watchIds = watchIds(run);
     jobs =
-        IntStream.range(0, spread + wideLanes(spread))
-            .mapToObj(lane -> new Job(run.name(), spread, lane))
-            .toList();
+        IntStream.range(0, spread).mapToObj(share -> new Job(run.name(), spread, share)).toList();
     for (Watch watch : run.watches()) {
-      jobsByWatch.put(watch.name(), lanesOf(watch, spread).stream().map(jobs::get).toList());
+      jobsByWatch.put(watch.name(), placesOf(watch, spread).stream().map(jobs::get).toList());
     }
   }
 
@@ -45,12 +42,21 @@ public final class Split {
     return run.watches().stream().map(Watch::id).toList();
   }
 
-  private static int wideLanes(int spread) {
-    return spread == 1 ? 0 : (spread + LANES_PER_WIDE_LANE - 1) / LANES_PER_WIDE_LANE;
+  /**
+   * Into how many shares a run is divided, unless the user says. Every share reads the whole run,
+   * so it gets no more than its size calls for, nor more than have nodes to themselves.
+   */
+  public static int spreadFor(int processes, int nodes, IntSupplier coresPerNode) {
+    int most = nodes / Placement.RACERS;
+    if (most <= 1 || processes <= PROCESSES_PER_CORE) {
+      return 1;
+    }
+    int perShare = PROCESSES_PER_CORE * coresPerNode.getAsInt();
+    return Math.min(Math.min(most, Run.MAX_SPREAD), (processes + perShare - 1) / perShare);
   }
 
   /** Ids are given in turn, so this is even, and does not change as other watches come and go. */
-  private static List<Integer> lanesOf(Watch watch, int spread) {
+  private static List<Integer> placesOf(Watch watch, int spread) {
     if (spread == 1) {
       return List.of(0);
     }
@@ -58,18 +64,16 @@ public final class Split {
     if (terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
       return IntStream.range(0, spread).boxed().toList();
     }
-    return terms.stream().allMatch(term -> term.process() instanceof Name)
-        ? List.of(Math.floorMod(watch.id(), spread))
-        : List.of(spread + Math.floorMod(watch.id(), wideLanes(spread)));
+    return List.of(Math.floorMod(watch.id(), spread));
   }
 
   /** The share of each of the watch's armings that the job checks, if any. */
   static List<Assignment> sharesOf(Job job, Watch watch) {
-    List<Integer> lanes = lanesOf(watch, job.spread());
-    int share = lanes.indexOf(job.lane());
+    List<Integer> places = placesOf(watch, job.shares());
+    int share = places.indexOf(job.share());
     return share < 0
         ? List.of()
-        : watch.armings().stream().map(each -> new Assignment(each, share, lanes.size())).toList();
+        : watch.armings().stream().map(each -> new Assignment(each, share, places.size())).toList();
   }
 
   /** The run's spread and watches are still those that this was made from. */

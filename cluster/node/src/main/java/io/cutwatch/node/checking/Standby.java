@@ -2,9 +2,10 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
 import io.cutwatch.node.checking.Placement.Standing;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,9 +19,9 @@ import java.util.Set;
 /**
  * Decides which jobs this node does. For a job of which it is not one of the racers, it asks the
  * nodes ahead how they are doing, and steps in while they are down or behind. A job that it is to
- * give up, since the members or the spread have changed, goes on until its successors are level.
+ * give up, since the members have changed, goes on until its successors are level.
  */
-final class Standby {
+public final class Standby {
   /** Only so many are asked. If all of those are down, every other node steps in. */
   private static final int MAX_ASKED = 8;
 
@@ -36,7 +37,10 @@ final class Standby {
   /** A job that has been handed over does not come back, so it need not linger. */
   private static final long HAND_OVER_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** Times the square of the distance from the racers, so all who watch them add up to little. */
+  /**
+   * A node asks the racers at this interval times the square of its distance from them in the
+   * ranking, so that the questions of all nodes add up to few.
+   */
   private static final long LOOK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private enum Role {
@@ -54,14 +58,14 @@ final class Standby {
   private final Plans plans;
   private volatile Map<Job, Decision> decisions = Map.of();
 
-  Standby(LedgerView ledger, Plans plans) {
+  public Standby(LedgerView ledger, Plans plans) {
     this.self = plans.self();
     this.ledger = ledger;
     this.plans = plans;
   }
 
-  /** The checking that this node should be doing for a run. */
-  Set<Job> jobs(Run run) {
+  /** The checking that this node should be doing for a run. Any thread may ask. */
+  public Set<Job> jobs(Run run) {
     Set<Job> jobs = new HashSet<>();
     if (Placement.needsChecking(run)) {
       Plan plan = plans.of(run);
@@ -69,8 +73,7 @@ final class Standby {
       unfinished.stream().filter(job -> plan.racers(job).contains(self)).forEach(jobs::add);
       decisions.forEach(
           (job, decision) -> {
-            boolean live = unfinished.contains(job) || isOutdated(job, run);
-            if (live && decision.role() != Role.WATCHING) {
+            if (unfinished.contains(job) && decision.role() != Role.WATCHING) {
               jobs.add(job);
             }
           });
@@ -78,11 +81,11 @@ final class Standby {
     return jobs;
   }
 
-  private static boolean isOutdated(Job job, Run run) {
-    return job.run().equals(run.name()) && job.spread() < run.spread();
+  /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
+  public void review(Peers peers, long nowNanos) {
+    review(new Survey(nodes -> peers.ask(nodes, Peer::health)), nowNanos);
   }
 
-  /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
   void review(Survey survey, long nowNanos) {
     Map<Job, Decision> revised = new HashMap<>();
     List<Runnable> judgements = new ArrayList<>();
@@ -101,15 +104,6 @@ final class Standby {
           revised.put(job, last);
         }
       }
-      decisions.forEach(
-          (job, last) -> {
-            if (isOutdated(job, run) && last.role() != Role.WATCHING) {
-              List<Job> heirs = heirs(job, run, plan.split());
-              heirs.forEach(heir -> survey.expect(plan.racers(heir)));
-              judgements.add(
-                  () -> revised.put(job, judgeOutdated(last, heirs, plan, survey, nowNanos)));
-            }
-          });
     }
     judgements.forEach(Runnable::run);
     decisions = revised;
@@ -137,27 +131,6 @@ final class Standby {
       case RACING, HANDING_OVER ->
           move(last, Role.HANDING_OVER, covered, Role.WATCHING, HAND_OVER_NANOS, nowNanos);
     };
-  }
-
-  /** The jobs of the present split that take over the watches of an earlier one. */
-  private static List<Job> heirs(Job outdated, Run run, Split split) {
-    return run.watches().stream()
-        .filter(Placement::needsChecking)
-        .filter(watch -> !Split.sharesOf(outdated, watch).isEmpty())
-        .map(Watch::name)
-        .flatMap(watch -> split.jobsOf(watch).stream())
-        .distinct()
-        .toList();
-  }
-
-  /** Its heirs start from nothing, so it is the best there is even while it is behind. */
-  private static Decision judgeOutdated(
-      Decision last, List<Job> heirs, Plan plan, Survey survey, long nowNanos) {
-    boolean covered =
-        heirs.stream()
-            .allMatch(
-                heir -> survey.standings(heir, plan.racers(heir)).contains(Standing.KEEPING_UP));
-    return move(last, Role.HANDING_OVER, covered, Role.WATCHING, HAND_OVER_NANOS, nowNanos);
   }
 
   /** Moves to the next role once there has been cause for so long. */

@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import java.util.HashMap;
@@ -11,22 +12,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Asks every node how much it holds of a run's histories. */
-final class StoreCensus {
+public final class StoreCensus {
   private StoreCensus() {}
 
-  /** With no cluster, the one store has already told its checker everything. */
-  static CompletableFuture<StoredLengths> take(Worker.@Nullable Cluster cluster, String run) {
-    if (cluster == null) {
-      return CompletableFuture.completedFuture(StoredLengths.NO_MORE);
-    }
+  public static CompletableFuture<StoredLengths> take(Peers peers, Holders holders, String run) {
     return CompletableFuture.supplyAsync(
         () -> {
-          List<Address> nodes = cluster.peers().addresses();
-          var answers = cluster.peers().ask(nodes, peer -> peer.histories(run));
-          return of(answers, nodes.size(), cluster.holders()::of);
+          List<Address> nodes = peers.addresses();
+          var answers = peers.ask(nodes, peer -> peer.histories(run));
+          return of(answers, nodes.size(), holders::of);
         },
         task -> Daemons.named("census").newThread(task).start());
   }

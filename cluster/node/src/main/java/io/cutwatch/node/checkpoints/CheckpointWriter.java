@@ -1,12 +1,12 @@
 package io.cutwatch.node.checkpoints;
 
+import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.scratch.Snapshot;
-import io.cutwatch.os.Daemons;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,9 @@ public final class CheckpointWriter implements AutoCloseable {
       BooleanSupplier mayStore,
       Runnable stored) {}
 
-  private final Workspace workspace;
-  private final DiskPageFile pages;
+  private final Consumer<Workspace.Checkpoint> store;
+  private final PageFile pages;
+  private final Executor background;
   private final Runnable wake;
   private @Nullable Order order;
   private int writes;
@@ -40,8 +41,10 @@ public final class CheckpointWriter implements AutoCloseable {
   private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
 
   /** {@code wake} is called, on any thread, when {@link #step} has something to do again. */
-  public CheckpointWriter(Workspace workspace, DiskPageFile pages, Runnable wake) {
-    this.workspace = workspace;
+  public CheckpointWriter(
+      Consumer<Workspace.Checkpoint> store, PageFile pages, Executor background, Runnable wake) {
+    this.store = store;
+    this.background = background;
     this.pages = pages;
     this.wake = wake;
   }
@@ -83,25 +86,14 @@ public final class CheckpointWriter implements AutoCloseable {
     return false;
   }
 
-  /** Waits until the checkpoint that was begun is stored, unless it may not be yet. */
-  public void finish() {
-    do {
-      disk.join();
-    } while (step() || (order != null && storing));
-  }
-
   private void store(Workspace.Checkpoint checkpoint) {
     pages.sync();
-    try {
-      workspace.store(checkpoint);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    store.accept(checkpoint);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // step() reads the outcome
   private void inBackground(Runnable task) {
-    disk = CompletableFuture.runAsync(task, started -> Daemons.start("checkpoint", started));
+    disk = CompletableFuture.runAsync(task, background);
     disk.whenComplete((ignored, failure) -> wake.run());
   }
 

@@ -13,41 +13,30 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * What one thread of a node does for a run: check all of it, or one lane of it.
+ * What a node does for a run: check all of it, or one share of it.
  *
- * @param spread over how many lanes the run's keys were shared out; 1 for all of it
- * @param lane from 0. Those from the spread on are the wide lanes
+ * @param shares into how many the run's watches and keys are divided
+ * @param share from 0
  */
-public record Job(String run, int spread, int lane) {
+public record Job(String run, int shares, int share) {
   public static Job whole(String run) {
     return new Job(run, 1, 0);
   }
 
   @JsonIgnore
   public boolean isWhole() {
-    return spread == 1;
-  }
-
-  @JsonIgnore
-  public boolean isLane() {
-    return spread > 1;
-  }
-
-  @JsonIgnore
-  public boolean isWide() {
-    return lane >= spread;
+    return shares == 1;
   }
 
   /** Tells it from the run's other jobs. */
   public String part() {
-    String name = isWide() ? "wide-" + (lane - spread) : "lane-" + lane;
-    return isLane() ? name + "/" + spread : "whole";
+    return isWhole() ? "whole" : "share-" + share + "/" + shares;
   }
 
   /** For messages. */
   public String describe() {
     String of = "run " + Names.excerpt(run);
-    return isLane() ? part() + " of " + of : of;
+    return isWhole() ? of : part() + " of " + of;
   }
 
   public Workspace workspace(Path root) {
@@ -65,7 +54,7 @@ public record Job(String run, int spread, int lane) {
   }
 
   String target(String path, Object... more) {
-    Stream<Object> own = Stream.of("run", run, "spread", spread, "lane", lane);
+    Stream<Object> own = Stream.of("run", run, "shares", shares, "share", share);
     return HttpNode.target(path, Stream.concat(own, Stream.of(more)).toArray());
   }
 }

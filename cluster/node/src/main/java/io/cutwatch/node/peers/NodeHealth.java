@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's account of itself to its peers. */
 public record NodeHealth(
-    Quorum quorum, long diskFreeBytes, long heapUsedBytes, Store store, List<Checking> checkers) {
+    Quorum quorum,
+    int cores,
+    long diskFreeBytes,
+    long heapUsedBytes,
+    Store store,
+    List<Checking> checkers) {
 
   /**
    * Its part in the ledger.
@@ -24,7 +29,7 @@ public record NodeHealth(
   }
 
   /**
-   * One of its workers.
+   * One of its checkers.
    *
    * @param behind it has not been through all of its input for some seconds
    * @param failures how often it has failed since it last got through its input

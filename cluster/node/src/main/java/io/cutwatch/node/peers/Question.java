@@ -27,7 +27,7 @@ public record Question(String run, @Nullable String watch, long detection, List<
   }
 
   String target(String path, Job job) {
-    String ofJob = HttpNode.target("", "spread", job.spread(), "lane", job.lane());
+    String ofJob = HttpNode.target("", "shares", job.shares(), "share", job.share());
     return HttpNode.explainTarget(path, run, watch, detection, processes) + ofJob.replace('?', '&');
   }
 }

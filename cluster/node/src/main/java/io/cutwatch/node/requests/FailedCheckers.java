@@ -29,7 +29,7 @@ final class FailedCheckers {
         peers.ask(peers.addresses(), Peer::health).values().stream()
             .flatMap(node -> node.checkers().stream())
             .filter(c -> c.job().run().equals(run.name()))
-            .filter(c -> c.job().spread() == run.spread())
+            .filter(c -> c.job().shares() == run.spread())
             .collect(Collectors.groupingBy(NodeHealth.Checking::job));
     for (List<NodeHealth.Checking> rivals : byJob.values()) {
       if (rivals.stream().allMatch(c -> c.failures() >= HOPELESS_FAILURES)) {

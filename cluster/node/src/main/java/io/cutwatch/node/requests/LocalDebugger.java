@@ -24,6 +24,9 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.Split;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
@@ -83,6 +86,7 @@ public class LocalDebugger implements Debugger {
     if (start.spread() > 1 && start.retainMillis() != null) {
       throw new BadInputException("a spread run cannot be trimmed: give a spread or a retention");
     }
+    int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
     commit(
         new Command.StartRun(
             run,
@@ -92,9 +96,21 @@ public class LocalDebugger implements Debugger {
             Clock.SYSTEM.wallMicros(),
             start.onlyTheseHosts(),
             start.retainMillis()));
-    if (start.spread() > 1) {
-      Threads.await(ledger.submit(new Command.RaiseSpread(run, start.spread())), WRITE_PATIENCE);
+    if (spread > 1) {
+      Threads.await(ledger.submit(new Command.RaiseSpread(run, spread)), WRITE_PATIENCE);
     }
+  }
+
+  private int spreadFor(@Nullable List<String> roster) {
+    List<Address> nodes = peers.addresses();
+    return Split.spreadFor(
+        roster == null ? 0 : roster.size(),
+        nodes.size(),
+        () ->
+            peers.ask(nodes, Peer::health).values().stream()
+                .mapToInt(NodeHealth::cores)
+                .min()
+                .orElse(1));
   }
 
   @Override

@@ -5,7 +5,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Checkpoints;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peers;
@@ -32,7 +32,7 @@ public final class Retainer implements AutoCloseable {
   record Parts(
       Ledger ledger,
       StoredHistories store,
-      Checkers checkers,
+      Checkpoints checkpoints,
       Peers peers,
       Predicate<Job> isFirst,
       Function<Runnable, Future<?>> inBackground) {}
@@ -48,12 +48,12 @@ public final class Retainer implements AutoCloseable {
   public Retainer(
       Ledger ledger,
       StoredHistories store,
-      Checkers checkers,
+      Checkpoints checkpoints,
       Peers peers,
       Predicate<Job> isFirst) {
     parts =
         new Parts(
-            ledger, store, checkers, peers, isFirst, task -> making.submit(() -> attempt(task)));
+            ledger, store, checkpoints, peers, isFirst, task -> making.submit(() -> attempt(task)));
   }
 
   /** Call it once the ledger has caught up. */

@@ -6,9 +6,9 @@ import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.node.checking.CheckpointResumption;
 import io.cutwatch.node.checking.Cover;
 import io.cutwatch.node.checking.Footing;
-import io.cutwatch.node.checking.RunChecker;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
@@ -67,7 +67,7 @@ final class RunRetainer {
     }
     long spacingMicros = retention.retainMillis() * 1_000 / 2;
     long waitMicros = parts.isFirst().test(job) ? 0 : (long) (reluctance * spacingMicros);
-    RunChecker checker = parts.checkers().find(job);
+    CheckpointResumption checker = parts.checkpoints().find(job);
     if (checker != null) {
       renew(checker.footing(), run, retention, waitMicros / 2, nowMicros);
     } else if (!run.watches().isEmpty()) {
@@ -158,7 +158,7 @@ final class RunRetainer {
   }
 
   private void makeBase(
-      @Nullable RunChecker checker,
+      @Nullable CheckpointResumption checker,
       Run run,
       Retention retention,
       long nowMicros,

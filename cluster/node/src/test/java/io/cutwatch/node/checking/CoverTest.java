@@ -52,7 +52,7 @@ class CoverTest {
   private static NodeHealth troubled(int failures) {
     NodeHealth well = node(true, BASE, 0);
     var checking = new NodeHealth.Checking(JOB, true, "some problem", failures, BASE);
-    return new NodeHealth(well.quorum(), 0, 0, well.store(), List.of(checking));
+    return new NodeHealth(well.quorum(), 1, 0, 0, well.store(), List.of(checking));
   }
 
   private static boolean covers(NodeHealth... others) {
@@ -62,6 +62,7 @@ class CoverTest {
   private static NodeHealth node(boolean behind, long base, int missingCopies) {
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, ""),
+        1,
         0,
         0,
         new NodeHealth.Store(0, missingCopies, null),

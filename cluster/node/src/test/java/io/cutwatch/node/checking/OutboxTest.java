@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
   private final HeldLedger ledger = new HeldLedger();
-  private final Outbox outbox = new Outbox(ledger, "r", () -> Duration.ZERO, () -> {});
-  private long nowNanos = System.nanoTime();
+  private final Outbox outbox = new Outbox(ledger, "r", () -> true, () -> {});
+  private long nowNanos;
 
   @BeforeEach
   void startRun() {
@@ -82,21 +82,22 @@ class OutboxTest {
   }
 
   @Test
-  void aSecondRacerCommitsOnlyWhatTheFirstHasLeftForTooLong() {
+  void aSecondRacerLeavesAFloodToTheFirstOnlyWhileThatGetsOnWithIt() {
     long id = ledger.view().run("r").watch("loud").id();
-    var second = new Outbox(ledger, "r", () -> Duration.ofNanos(100), () -> {});
+    long patience = Duration.ofMillis(200).toNanos();
+    var second = new Outbox(ledger, "r", () -> false, () -> {});
     second.open("loud", id);
-    second.detected(detection("loud", 1));
-    second.detected(detection("loud", 2));
-    second.pump(nowNanos);
-    ledger.real.record("r", id, List.of(detection("loud", 1))).join();
-    nowNanos = System.nanoTime();
-    second.pump(nowNanos);
-    second.pump(nowNanos + 99);
+    for (int instance = 0; second.hasRoom("loud"); instance++) {
+      second.detected(detection("loud", instance));
+    }
+    second.pump(0);
+    ledger.real.record("r", id, List.of(detection("loud", 0))).join();
+    second.pump(patience - 1);
+    second.pump(2 * patience - 2);
     assertThat(ledger.held).isEmpty();
-    second.pump(nowNanos + 100);
-    assertThat(((Command.RecordDetections) ledger.commitNext()).detections()).hasSize(1);
-    assertThat(ledger.view().run("r").detections()).isEqualTo(2);
+
+    second.pump(2 * patience - 1);
+    assertThat(((Command.RecordDetections) ledger.commitNext()).detections()).isNotEmpty();
   }
 
   private void pump() {

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The nodes' decisions, on a made-up clock and made-up health. */
 class PlacementTest {
@@ -28,17 +30,9 @@ class PlacementTest {
   private final LocalLedger ledger = LocalLedger.inMemory();
   private final List<Address> members = new ArrayList<>();
   private final Map<Address, Standby> standbys = new HashMap<>();
-  private final Map<Address, Spreader> spreaders = new HashMap<>();
   private final Set<Address> down = new HashSet<>();
   private BiPredicate<Address, Job> behind = (node, job) -> false;
   private List<Address> ranked;
-  private int histories;
-  private long lagBytes;
-  private long lagGrowth;
-  private long cpuNanos;
-  private double cpuShare = 1;
-  private long floods;
-  private long floodGrowth;
   private int questions;
   private long nowNanos;
 
@@ -85,7 +79,7 @@ class PlacementTest {
   }
 
   @Test
-  void lanesAreDealtEvenly() {
+  void sharesAreDealtEvenly() {
     raise(30);
     join(15);
     for (Address node : members) {
@@ -94,37 +88,44 @@ class PlacementTest {
   }
 
   @Test
-  void noNodeIsIdleWhileAnotherHasTwoLanes() {
+  void noNodeIsIdleWhileAnotherHasTwoShares() {
     for (int spread = 3; spread <= 20; spread++) {
       raise(spread);
       Plan plan = plan();
       assertThat(plan.split().jobs().stream().flatMap(job -> plan.racers(job).stream()))
-          .as("%d lanes", spread)
+          .as("%d shares", spread)
           .containsAll(members);
       join(2);
     }
   }
 
   @Test
-  void aWatchOverManyProcessesSharesNoLaneWithKeyedOrNarrowOnes() {
-    var wide = new WatchSpec("wide", "ALL f@*", null);
-    var narrow = new WatchSpec("narrow", "f@a AND f@b", null);
-    ledger
-        .submit(new Command.StartRun("mixed", null, List.of(), List.of(KEYED, wide, narrow), 0))
-        .join();
-    ledger.submit(new Command.RaiseSpread("mixed", 4)).join();
+  void aWatchWithAKeyVariableIsInEveryShareAndAnyOtherInOne() {
+    var all = new WatchSpec("all", "ALL f@*", null);
+    ledger.submit(new Command.AddWatches("r", List.of(all))).join();
+    raise(4);
 
-    var split = new Split(ledger.view().run("mixed"));
+    assertThat(new Split(run()).jobsOf(KEYED.name())).hasSize(4);
+    assertThat(new Split(run()).jobsOf("all")).hasSize(1);
+  }
 
-    assertThat(split.jobsOf(KEYED.name())).hasSize(4).containsAll(split.jobsOf("narrow"));
-    assertThat(split.jobsOf("narrow")).hasSize(1);
-    assertThat(split.jobsOf("wide"))
-        .hasSize(1)
-        .doesNotContainAnyElementsOf(split.jobsOf(KEYED.name()));
+  @ParameterizedTest
+  @CsvSource({
+    "600, 12, 2, 1",
+    "10030, 3, 2, 1",
+    "10030, 3, 8, 1",
+    "10030, 12, 2, 6",
+    "10030, 12, 8, 2",
+    "10030, 100, 2, 6",
+    "100000, 5, 2, 2"
+  })
+  void aRunGetsTheSharesThatItsSizeCallsForAndThatHaveNodes(
+      int processes, int nodes, int cores, int shares) {
+    assertThat(Split.spreadFor(processes, nodes, () -> cores)).isEqualTo(shares);
   }
 
   @Test
-  void aLargeClusterAsksAboutEachLaneOnlyAFewTimesASecond() {
+  void aLargeClusterAsksAboutEachShareOnlyAFewTimesASecond() {
     raise(10);
     join(95);
     pass(2);
@@ -134,7 +135,7 @@ class PlacementTest {
   }
 
   @Test
-  void aLaneStaysWhereItWasUntilItsNewRacersAreLevel() {
+  void aShareStaysWhereItWasUntilItsNewRacersAreLevel() {
     raise(10);
     pass(1);
     Map<Address, Set<Job>> before = new HashMap<>();
@@ -142,85 +143,23 @@ class PlacementTest {
     join(15);
     behind = (node, job) -> !before.getOrDefault(node, Set.of()).contains(job);
     pass(60);
-    before.forEach((node, lanes) -> assertThat(jobs(node)).containsAll(lanes));
+    before.forEach((node, shares) -> assertThat(jobs(node)).containsAll(shares));
     behind = (node, job) -> false;
     pass(20);
     members.forEach(node -> assertThat(jobs(node)).hasSize(1));
   }
 
   @Test
-  void theOldSplitRacesOnUntilEveryNewLaneIsLevel() {
-    pass(1);
-    raise(3);
-    Job last = plan().split().jobs().get(2);
-    behind = (node, job) -> job.equals(last) || job.isWhole();
-    assertThat(checkersAfter(60)).containsExactly(0, 1);
-    behind = (node, job) -> false;
-    assertThat(checkersAfter(5)).isEmpty();
-  }
-
-  @Test
-  void aLaneGetsNoThirdRacerUnlessOneIsDown() {
+  void aShareGetsNoThirdRacerUnlessOneIsDown() {
     raise(2);
-    Job lane = plan().split().jobs().get(0);
-    List<Address> ranking = plan().ranking(lane);
+    Job share = plan().split().jobs().get(0);
+    List<Address> ranking = plan().ranking(share);
     behind = (node, job) -> node.equals(ranking.get(0));
     pass(60);
-    assertThat(jobs(ranking.get(2))).doesNotContain(lane);
+    assertThat(jobs(ranking.get(2))).doesNotContain(share);
     down.add(ranking.get(0));
     pass(2);
-    assertThat(jobs(ranking.get(2))).contains(lane);
-  }
-
-  @Test
-  void aRunIsSpreadOnceAndOnlyIfBothRacersKeepLosingGround() {
-    histories = 2_000;
-    behind = (node, job) -> true;
-    lagBytes = 1_000;
-    lagGrowth = -1;
-    pass(100);
-    behind = (node, job) -> node.equals(ranked.get(0));
-    lagGrowth = 1;
-    pass(100);
-    behind = (node, job) -> true;
-    pass(25);
-    assertThat(run().spread()).isEqualTo(1);
-    pass(20);
-    assertThat(run().spread()).isEqualTo(4);
-    histories = 10_000;
-    pass(300);
-    assertThat(run().spread()).isEqualTo(4);
-  }
-
-  @Test
-  void aRunGetsNoMoreLanesThanThereAreNodes() {
-    histories = 10_000;
-    behind = (node, job) -> true;
-    lagGrowth = 1;
-    pass(45);
-    assertThat(run().spread()).isEqualTo(members.size());
-  }
-
-  @Test
-  void aRunIsNotSpreadForAFloodOrForWantOfProcessors() {
-    behind = (node, job) -> true;
-    lagGrowth = 1;
-    floodGrowth = 1;
-    pass(100);
-    floodGrowth = 0;
-    cpuShare = 0.5;
-    pass(100);
-    assertThat(run().spread()).isEqualTo(1);
-  }
-
-  @Test
-  void threeNodesSpreadNoRunByThemselves() {
-    members.subList(3, members.size()).clear();
-    histories = 10_000;
-    behind = (node, job) -> true;
-    lagGrowth = 1;
-    pass(100);
-    assertThat(run().spread()).isEqualTo(1);
+    assertThat(jobs(ranking.get(2))).contains(share);
   }
 
   private void join(int count) {
@@ -229,10 +168,6 @@ class PlacementTest {
       members.add(node);
       var plans = new Plans(node, ledger.view(), () -> List.copyOf(members));
       standbys.put(node, new Standby(ledger.view(), plans));
-      var gauges =
-          new Spreader.Gauges(
-              8, run -> histories, job -> lagBytes, job -> new Strain(nowNanos, cpuNanos, floods));
-      spreaders.put(node, new Spreader(ledger, plans, gauges));
     }
   }
 
@@ -255,9 +190,6 @@ class PlacementTest {
   private void pass(int seconds) {
     for (int i = 0; i < seconds; i++) {
       nowNanos += Duration.ofSeconds(1).toNanos();
-      lagBytes += lagGrowth;
-      floods += floodGrowth;
-      cpuNanos += (long) (cpuShare * Duration.ofSeconds(1).toNanos());
       Map<Address, NodeHealth> health = new HashMap<>();
       members.stream().filter(n -> !down.contains(n)).forEach(n -> health.put(n, health(n)));
       for (Address node : members) {
@@ -268,8 +200,6 @@ class PlacementTest {
                   return health;
                 });
         standbys.get(node).review(survey, nowNanos);
-        List<Job> late = jobs(node).stream().filter(job -> behind.test(node, job)).toList();
-        spreaders.get(node).review(late, survey, nowNanos);
       }
     }
   }
@@ -286,6 +216,7 @@ class PlacementTest {
   private NodeHealth health(Address node) {
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, ""),
+        1,
         0,
         0,
         new NodeHealth.Store(0, 0, null),

@@ -1,50 +1,234 @@
 package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.Verdict;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.DataDirectory;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.Patience;
+import io.cutwatch.node.Resources;
+import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+/** A job's checker on a made-up clock: when it commits, what it saves, and when it waits. */
 @Timeout(60)
 class RunCheckerTest {
+  private final HeldLedger ledger = new HeldLedger();
+  private final ScriptedHistories histories = new ScriptedHistories();
+  private final ManualScheduler time = new ManualScheduler();
+  private MemoryAccount memory = new MemoryAccount(32 << 20);
+  private BiConsumer<Job, Workspace> borrow = (job, into) -> {};
+  private Path root;
+  private Workspace workspace;
+
+  @BeforeEach
+  void startRun(@TempDir Path root) {
+    this.root = root;
+    workspace = new Workspace(root, "r");
+    start("r");
+  }
+
   @Test
-  void noReportWaitsForACheckerThatIsBorrowingACheckpoint(@TempDir Path root) throws Exception {
-    var ledger = new HeldLedger();
-    var watches = List.of(new WatchSpec("w", "up@a", null));
-    ledger.real.submit(new Command.StartRun("r", List.of("a"), List.of(), watches, 0)).join();
-    var asked = new CompletableFuture<Void>();
-    var lent = new CompletableFuture<Void>();
-    var setting =
-        new Worker.Setting(
-            ledger,
-            new ScriptedHistories(),
-            root,
-            new MemoryBudget(),
-            job -> Duration.ZERO,
-            (job, workspace) -> {
-              asked.complete(null);
-              lent.join();
-            },
-            false,
-            null);
-    var checker = new RunChecker(Job.whole("r"), setting);
-    checker.ensureThread();
-    try {
-      asked.get();
-      assertThat(checker.progress(Duration.ofHours(1))).isCompletedWithValue(List.of());
-    } finally {
-      checker.stop();
-      lent.complete(null);
-      checker.awaitEnd();
+  void theFirstRacerSendsADetectionWithNoTimePassing() {
+    RunChecker checker = open("r", true);
+    time.settle();
+
+    write("r", checker);
+    time.settle();
+
+    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+  }
+
+  @Test
+  void theSecondRacerSendsNothingThatTheFirstCommitsInTime() {
+    List<RunChecker> racers = List.of(open("r", true), open("r", false));
+    time.settle();
+
+    write("r", racers.toArray(RunChecker[]::new));
+    time.pass(Duration.ofMillis(10));
+    ledger.commitNext();
+    time.pass(Duration.ofSeconds(1));
+
+    assertThat(ledger.held).isEmpty();
+  }
+
+  @Test
+  void theSecondRacerSoonSendsWhatTheFirstDoesNot() {
+    RunChecker second = open("r", false);
+    time.pass(Duration.ofSeconds(20));
+
+    write("r", second);
+    time.pass(Duration.ofMillis(40));
+
+    assertThat(ledger.held).hasSize(1);
+  }
+
+  @Test
+  void aRunThatDoesNotFitWaitsByNameUntilAQuietOneHasRested() {
+    memory = new MemoryAccount(4 << 20);
+    start("other");
+    RunChecker quiet = open("r", true);
+    RunChecker other = open("other", true);
+    write("other", other);
+    time.pass(Duration.ofSeconds(1));
+    assertThat(other.health().problem()).contains("waiting for memory");
+    assertThat(ledger.held).isEmpty();
+
+    time.pass(Duration.ofSeconds(2));
+    time.settleUntil(() -> !ledger.held.isEmpty());
+
+    assertThat(other.health().problem()).isNull();
+    assertThat(quiet.health().behind()).isFalse();
+  }
+
+  @Test
+  void aCheckpointIsNotStoredAheadOfItsDetection() throws IOException {
+    write("r");
+    RunChecker checker = open("r", true);
+    time.pass(Duration.ofMinutes(1));
+    CompletableFuture<Void> ended = checker.stop();
+    time.pass(Duration.ofSeconds(2));
+    time.settleUntil(ended::isDone);
+    assertThat(workspace.load()).isNull();
+    ledger.held.clear();
+
+    checkAndSave();
+
+    assertThat(workspace.load()).isNotNull();
+    assertThat(ledger.view().run("r").watch("w").detections()).isEqualTo(1);
+  }
+
+  @Test
+  void aWatchThatTookOverANameDoesNotInheritItsCheckpoint() {
+    write("r");
+    checkAndSave();
+    replaceWatch();
+
+    checkAndSave();
+
+    assertThat(ledger.view().run("r").watch("w").detections()).isEqualTo(1);
+  }
+
+  @Test
+  void aDamagedCheckpointMeansCheckingAfresh() throws IOException {
+    write("r");
+    checkAndSave();
+    Path file = Directories.list(root).get(0).resolve("checkpoint");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    assertThatThrownBy(workspace::load).hasMessageContaining("damaged");
+    replaceWatch();
+
+    checkAndSave();
+
+    assertThat(ledger.view().run("r").watch("w").detections()).isEqualTo(1);
+  }
+
+  @Test
+  void noReportWaitsForACheckerThatIsBorrowingACheckpoint() {
+    List<RunChecker> borrower = new ArrayList<>();
+    List<Boolean> answered = new ArrayList<>();
+    borrow = (job, into) -> answered.add(borrower.get(0).progress(Duration.ofHours(1)).isDone());
+    borrower.add(open("r", true));
+
+    time.settle();
+
+    assertThat(answered).containsExactly(true);
+  }
+
+  @Test
+  void aCheckerThatKeepsFailingIsAnErrorAndNoVerdict() {
+    write("r");
+    var broken =
+        (Histories)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Histories.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("read")) {
+                    throw new OutOfMemoryError("a planted bug");
+                  }
+                  return method.invoke(histories, arguments);
+                });
+    try (var node =
+        Resources.build(
+            resources ->
+                EmbeddedNode.assemble(
+                    resources,
+                    resources.add(DataDirectory.open(root)),
+                    ledger.real,
+                    broken,
+                    new Checkers(),
+                    run -> true))) {
+      node.finishRun("r", RunFinish.of(null));
+
+      assertThatThrownBy(() -> node.awaitVerdicts("r", Patience.PATIENCE))
+          .isInstanceOf(DebuggerException.class)
+          .hasMessageContaining("a planted bug");
+      assertThat(node.report("r", 0).verdict()).isEqualTo(Verdict.INCOMPLETE);
     }
+  }
+
+  private void start(String run) {
+    var watches = List.of(new WatchSpec("w", "up@a", null));
+    ledger.real.submit(new Command.StartRun(run, List.of("a"), List.of(), watches, 0)).join();
+  }
+
+  private void write(String run, RunChecker... told) {
+    ScriptedProbe script = ScriptedProbe.open(run, "a", 1, StampKind.DIRECT);
+    script.probe().flag("up").set(true);
+    script.probe().flag("other").set(true);
+    histories.append(run, 1, "a", ByteBuffer.wrap(script.bytes()), 0);
+    Arrays.stream(told).forEach(checker -> checker.historyGrew(1, script.bytes().length, 0));
+  }
+
+  private void replaceWatch() {
+    ledger.real.submit(new Command.RemoveWatches("r", List.of("w"))).join();
+    ledger
+        .real
+        .submit(new Command.AddWatches("r", List.of(new WatchSpec("w", "other@a", null))))
+        .join();
+  }
+
+  private void checkAndSave() {
+    RunChecker checker = open("r", true);
+    time.settle();
+    ledger.commitNext();
+    time.settleUntil(checker.stop()::isDone);
+  }
+
+  private RunChecker open(String run, boolean first) {
+    var saved =
+        new Checkpoints(new Checkpoints.Setting(ledger.view(), histories, root, borrow, true));
+    var setting = new Setting(time, ledger, histories, saved, memory, Setting::noCensus);
+    var checker = new RunChecker(Job.whole(run), setting);
+    checker.runIsNow(ledger.view().run(run), first);
+    return checker;
   }
 }

@@ -48,7 +48,7 @@ public final class Metrics implements Routes {
         gauges.add("node_missing_copies", "Histories that it lacks", labels, node.missingCopies());
         for (Status.Job job : node.jobs()) {
           Labels of = labels.add("run", job.run()).add("part", job.part());
-          gauges.add("job_behind", "1 if a checker or lane is behind", of, job.behind() ? 1 : 0);
+          gauges.add("job_behind", "1 if the checker is behind", of, job.behind() ? 1 : 0);
         }
       }
     }
@@ -65,7 +65,7 @@ public final class Metrics implements Routes {
   private static void addRun(Status.Run run, Gauges gauges) {
     gauges.add(
         "run_spread",
-        "Its lanes; 1 if it is not spread",
+        "Its shares; 1 if it is not spread",
         Labels.of("run", run.name()),
         run.spread());
     gauges.add(

@@ -46,7 +46,7 @@ public final class PeerRoutes implements Routes {
   }
 
   private static Job job(Context request) {
-    int spread = Routes.count(request, "spread", 1);
-    return new Job(text(request, "run"), spread, Routes.count(request, "lane", 0));
+    int shares = Routes.count(request, "shares", 1);
+    return new Job(text(request, "run"), shares, Routes.count(request, "share", 0));
   }
 }

@@ -15,11 +15,19 @@ final class BlockCache {
 
   private final Map<Place, Block> blocks = new HashMap<>();
   private final ArrayDeque<Block> oldestFirst = new ArrayDeque<>();
+  private long limitBytes;
   private long bytesLeft;
   private long decodedBytes;
 
   BlockCache(long bytes) {
+    limitBytes = bytes;
     bytesLeft = bytes;
+  }
+
+  synchronized void resize(long bytes) {
+    bytesLeft += bytes - limitBytes;
+    limitBytes = bytes;
+    makeRoom();
   }
 
   synchronized @Nullable Block get(Blocks owner, Block.Extent extent) {
@@ -38,6 +46,12 @@ final class BlockCache {
       return first;
     }
     bytesLeft -= block.bytes();
+    makeRoom();
+    oldestFirst.add(block);
+    return block;
+  }
+
+  private void makeRoom() {
     while (bytesLeft < 0 && !oldestFirst.isEmpty()) {
       Block oldest = oldestFirst.remove();
       if (oldest.used) {
@@ -49,8 +63,6 @@ final class BlockCache {
         oldest.owner.forget(oldest);
       }
     }
-    oldestFirst.add(block);
-    return block;
   }
 
   /** How much history has had to be decoded a second time. */

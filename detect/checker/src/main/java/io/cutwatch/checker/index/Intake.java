@@ -32,7 +32,7 @@ final class Intake {
   private static final long MAX_SPAN = 1L << 46;
 
   private final RunIndex run;
-  private final long memoryBytes;
+  private long memoryBytes;
   private final Watermark watermark;
   private final List<Skimmer> skimmers = new ArrayList<>();
   private final Queue<Skimmer.Page> pages = new ArrayDeque<>();
@@ -52,6 +52,10 @@ final class Intake {
     this.run = run;
     this.memoryBytes = memoryBytes;
     watermark = new Watermark(run);
+  }
+
+  void resize(long bytes) {
+    memoryBytes = bytes;
   }
 
   void grew(long history, long storedLength, long aliveMicros) {

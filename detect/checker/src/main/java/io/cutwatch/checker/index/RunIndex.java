@@ -66,6 +66,12 @@ public final class RunIndex {
     frontier = new Frontier(budget);
   }
 
+  public void resize(long memoryBytes) {
+    budget.resize(memoryBytes * 3 / 4);
+    cache.resize(memoryBytes / 8);
+    intake.resize(memoryBytes / 16);
+  }
+
   /** So many bytes of a history are confirmed. They are read from the source. */
   public void grew(long history, long confirmedLength, long aliveMicros) {
     intake.grew(history, confirmedLength, aliveMicros);

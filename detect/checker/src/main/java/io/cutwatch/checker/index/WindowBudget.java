@@ -18,12 +18,18 @@ final class WindowBudget {
   /** A review visits every window, so it waits until each has had about this much on average. */
   private static final int WORDS_PER_VISIT = 64;
 
-  private final long words;
+  private long words;
   private final List<Window> active = new ArrayList<>();
   private long writtenSinceReview;
 
   WindowBudget(long bytes) {
     words = bytes / Long.BYTES;
+  }
+
+  /** Call it while nobody reads the windows. */
+  void resize(long bytes) {
+    words = bytes / Long.BYTES;
+    review();
   }
 
   /** An idle window is being written again. Thread-safe. */

@@ -43,10 +43,10 @@ public final class Scratch {
   private static final int MARKS = PAGE_WORDS - 1;
 
   private final ShadowedFile file;
-  private final SpareMemory spare;
-  private final int ownFrames;
-  private final long[][] slabs;
-  private final int[] pageIn;
+  private SpareMemory spare;
+  private int ownFrames;
+  private long[][] slabs = {};
+  private int[] pageIn = {};
   private int frameCount;
   private int hand;
 
@@ -64,10 +64,30 @@ public final class Scratch {
   public Scratch(PageFile file, long memoryBytes, SpareMemory spare) {
     this.spare = spare;
     this.file = new ShadowedFile(file);
+    resize(memoryBytes, spare, 1);
+  }
+
+  /** From now on it has this memory. It keeps at most the given part of the pages that are in it. */
+  public void resize(long memoryBytes, SpareMemory newSpare, double keptPart) {
+    spare = newSpare;
     ownFrames = (int) Math.max(MIN_FRAMES, memoryBytes / PAGE_BYTES);
-    int frames = (int) (ownFrames + spare.bytes() / PAGE_BYTES);
-    slabs = new long[(frames >> (SLAB_SHIFT - PAGE_SHIFT)) + 1][0];
-    pageIn = new int[frames];
+    int kept = Math.min(frameCount, ownFrames);
+    while (kept < frameCount * keptPart && spare.take(PAGE_BYTES)) {
+      kept++;
+    }
+    while (frameCount > kept) {
+      int page = pageIn[--frameCount];
+      writeBack(page);
+      places[page] = 0;
+    }
+    pageIn = Arrays.copyOf(pageIn, (int) (ownFrames + spare.bytes() / PAGE_BYTES));
+    slabs = Arrays.copyOf(slabs, (pageIn.length >> (SLAB_SHIFT - PAGE_SHIFT)) + 1);
+    for (int i = 0; i < slabs.length; i++) {
+      long words = ((long) kept << PAGE_SHIFT) - ((long) i << SLAB_SHIFT);
+      if (words < SLAB_WORDS) {
+        slabs[i] = words <= 0 ? new long[0] : Arrays.copyOf(slabs[i], (int) words);
+      }
+    }
   }
 
   public long get(long address) {

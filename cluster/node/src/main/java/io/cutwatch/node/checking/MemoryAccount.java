@@ -1,0 +1,124 @@
+package io.cutwatch.node.checking;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
+ * of the rest by its number of processes. A checker that is not admitted waits. Thread-safe.
+ */
+public final class MemoryAccount {
+  /** With less, a checker would do little but read its scratch file. */
+  private static final long LEAST_BYTES = 2L << 20;
+
+  /** What a checker needs beside its caches: for itself, and for each process. */
+  private static final long OVERHEAD_BYTES = 1L << 20;
+
+  private static final long OVERHEAD_PER_PROCESS_BYTES = 4L << 10;
+
+  /** More than this holds nothing that a search comes back to. */
+  private static final long MOST_PER_PROCESS_BYTES = 1L << 20;
+
+  /** However few a run's processes, they may be very busy. */
+  private static final int LEAST_WEIGHT = 256;
+
+  private final long totalBytes;
+  private final Set<Grant> admitted = new LinkedHashSet<>();
+  private final Set<Grant> waiting = new LinkedHashSet<>();
+
+  public MemoryAccount(long totalBytes) {
+    this.totalBytes = totalBytes;
+  }
+
+  /** For a JVM that is a node, and nothing else. The collector needs the rest. */
+  public static MemoryAccount ofNode() {
+    return new MemoryAccount(Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  /** For a JVM that has other work too. */
+  public static MemoryAccount ofGuest() {
+    return new MemoryAccount(Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  /** {@code changed} is called, on any thread, when the grant's size has. It must not block. */
+  Grant newGrant(Runnable changed) {
+    return new Grant(changed);
+  }
+
+  /** Admits those that fit, in the order in which they asked, and then shares out the rest. */
+  private void divide() {
+    long leftBytes = totalBytes - admitted.stream().mapToLong(Grant::floorBytes).sum();
+    for (var queue = waiting.iterator(); queue.hasNext(); ) {
+      Grant next = queue.next();
+      if (next.floorBytes() <= leftBytes || admitted.isEmpty()) {
+        leftBytes -= next.floorBytes();
+        admitted.add(next);
+        queue.remove();
+      }
+    }
+    long perWeight =
+        Math.max(0, leftBytes) / Math.max(1, admitted.stream().mapToLong(Grant::weight).sum());
+    for (Grant grant : admitted) {
+      grant.offer(LEAST_BYTES + grant.weight() * Math.min(MOST_PER_PROCESS_BYTES, perWeight));
+    }
+  }
+
+  /** One checker's part. */
+  final class Grant {
+    private final Runnable changed;
+    private int processes;
+    private volatile long bytes;
+
+    private Grant(Runnable changed) {
+      this.changed = changed;
+    }
+
+    /** For its caches. It is 0 unless the checker is admitted. */
+    long bytes() {
+      return bytes;
+    }
+
+    /** Asks to be admitted, or says that the run has grown. */
+    void ask(int processCount) {
+      synchronized (MemoryAccount.this) {
+        boolean isNew = !admitted.contains(this) && waiting.add(this);
+        if (isNew || processCount != processes) {
+          processes = processCount;
+          divide();
+        }
+      }
+    }
+
+    void giveBack() {
+      synchronized (MemoryAccount.this) {
+        bytes = 0;
+        if (admitted.remove(this) || waiting.remove(this)) {
+          divide();
+        }
+      }
+    }
+
+    /** Whether another checker waits for memory. */
+    boolean isCoveted() {
+      synchronized (MemoryAccount.this) {
+        return !waiting.isEmpty();
+      }
+    }
+
+    private long floorBytes() {
+      return LEAST_BYTES + OVERHEAD_BYTES + OVERHEAD_PER_PROCESS_BYTES * processes;
+    }
+
+    private long weight() {
+      return Math.max(LEAST_WEIGHT, processes);
+    }
+
+    /** Resizing has a cost, so a grant falls by more than it must, and rises only by much. */
+    private void offer(long fairBytes) {
+      if (fairBytes < bytes || fairBytes > bytes + bytes / 4) {
+        bytes = bytes == 0 ? fairBytes : Math.max(LEAST_BYTES, fairBytes - fairBytes / 8);
+        changed.run();
+      }
+    }
+  }
+}

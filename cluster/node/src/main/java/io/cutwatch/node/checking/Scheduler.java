@@ -1,0 +1,19 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.checker.TaskRunner;
+
+/** Time and threads, as an argument, so that a simulation can supply its own. */
+public interface Scheduler {
+  long nanoTime();
+
+  long wallMicros();
+
+  /**
+   * Returns what wakes the agent, from any thread: one more step then begins. Its steps never
+   * overlap, and there is none before the first wake.
+   */
+  Runnable wakerOf(String name, Agent agent);
+
+  /** For the tasks of one checker. */
+  TaskRunner newRunner();
+}

@@ -1,0 +1,222 @@
+package io.cutwatch.simulation;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.PageFile;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Detection;
+import io.cutwatch.node.checking.Resumption;
+import io.cutwatch.node.checkpoints.CheckpointWriter;
+import io.cutwatch.node.checkpoints.Workspace.Checkpoint;
+import io.cutwatch.node.histories.Histories;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The node's real checkpoint writer on a fake disk, and the bases of {@link SimulatedTrimming}. */
+final class SimulatedResumption implements Resumption {
+  /** What a checker leaves on its node's disk. */
+  static final class Workspace implements PageFile {
+    FakeFile pages = new FakeFile();
+    @Nullable Checkpoint checkpoint;
+    Base base = Base.START;
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      into.put(pages.visible, (int) offset, into.remaining());
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer from) {
+      byte[] bytes = new byte[from.remaining()];
+      from.get(bytes);
+      pages.write((int) offset, bytes);
+    }
+
+    @Override
+    public void sync() {
+      pages.sync();
+    }
+  }
+
+  private record Open(Supplies supplies, Checker checker, CheckpointWriter writer) {}
+
+  private record Draft(BooleanSupplier findingsCommitted, Runnable commit) {}
+
+  private final World world;
+  private final SimulatedNode node;
+  private final Workspace workspace;
+  private final Histories histories;
+  private final Runnable wake;
+  private @Nullable Open open;
+  private @Nullable NeedsSurvey survey;
+  private @Nullable Draft draft;
+  private boolean lastBegun;
+
+  SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
+    this.world = world;
+    this.node = node;
+    this.histories = histories;
+    this.wake = wake;
+    workspace = node.workspace;
+  }
+
+  @Override
+  public Checker open(Supplies supplies, long nowNanos) {
+    if (workspace.base != node.base) {
+      workspace.base = node.base;
+      workspace.checkpoint = null;
+    }
+    var resources =
+        new Checker.Resources(
+            supplies.source(), workspace, supplies.memoryBytes(), supplies.runner());
+    Checkpoint saved = workspace.checkpoint;
+    Checker checker;
+    if (saved == null) {
+      checker = Checker.at(workspace.base, resources, supplies.outbox());
+    } else {
+      checker = Checker.restore(saved.state(), workspace.base, resources, supplies.outbox());
+      saved.watchIds().forEach(supplies.outbox()::open);
+    }
+    var writer = new CheckpointWriter(this::store, workspace, this::onDisk, wake);
+    open = new Open(supplies, checker, writer);
+    return checker;
+  }
+
+  private void onDisk(Runnable task) {
+    Open owner = open;
+    node.life.after(
+        world.random.nextInt(10),
+        () -> {
+          if (open != null && open.equals(owner)) {
+            task.run();
+          }
+        });
+  }
+
+  /** The worst moment to die is with a new checkpoint, and later findings still on their way. */
+  private void store(Checkpoint checkpoint) {
+    workspace.checkpoint = checkpoint;
+    if (world.faulty && world.random.nextInt(20) == 0) {
+      node.life.execute(
+          () -> {
+            throw new Life.Death();
+          });
+    }
+  }
+
+  @Override
+  public boolean admits(Run run, Watch watch) {
+    return true;
+  }
+
+  @Override
+  public boolean step(Run run, boolean busy, boolean asked, long nowNanos) {
+    Open current = Objects.requireNonNull(open);
+    if (world.random.nextInt(20) == 0) {
+      // Far less than a node would grant, so that small runs overflow their memory and outbox.
+      long memoryBytes = 1L << (10 + world.random.nextInt(11));
+      current.checker().resize(memoryBytes);
+      current.supplies().outbox().fitInto(memoryBytes);
+    }
+    makeBase(current, run, busy);
+    if (current.writer().isIdle() && world.random.nextInt(world.ticksPerCheckpoint) == 0) {
+      checkpoint(current);
+    }
+    return current.writer().step();
+  }
+
+  /** The base goes to the ledger behind the findings that it rests on. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A base that is not committed is no loss.
+  private void makeBase(Open current, Run run, boolean busy) {
+    if (draft != null && draft.findingsCommitted().getAsBoolean()) {
+      world.ledger.commit(node, draft.commit());
+      draft = null;
+    }
+    if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengths)) {
+      survey = current.checker().survey(Long.MIN_VALUE);
+    }
+    Needs needs = survey == null ? null : survey.step();
+    if (needs != null) {
+      survey = null;
+      Supplies supplies = current.supplies();
+      draft =
+          new Draft(
+              supplies.outbox().mark(),
+              world.trimming.make(run, workspace.base, supplies.source(), lengths(), needs));
+    }
+  }
+
+  private Map<Long, Long> lengths() {
+    Map<Long, Long> lengths = new HashMap<>();
+    histories.list(World.RUN, (run, history, length, alive) -> lengths.put(history, length));
+    return lengths;
+  }
+
+  private static void checkpoint(Open current) {
+    current
+        .writer()
+        .begin(
+            new CheckpointWriter.Order(
+                0,
+                0,
+                current.supplies().outbox().watchIds(),
+                current.checker().snapshot(),
+                current.supplies().outbox().mark(),
+                current.checker()::checkpointStored));
+  }
+
+  @Override
+  public boolean mustReopen() {
+    return workspace.base != node.base;
+  }
+
+  @Override
+  public boolean isIdle() {
+    return true;
+  }
+
+  @Override
+  public boolean leave(long nowNanos) {
+    Open current = Objects.requireNonNull(open);
+    if (!lastBegun && current.writer().isIdle()) {
+      lastBegun = true;
+      checkpoint(current);
+    }
+    current.writer().step();
+    return lastBegun && current.writer().isIdle();
+  }
+
+  @Override
+  public Checker indexFor(Run run, Detection detection) {
+    return Objects.requireNonNull(open).checker();
+  }
+
+  @Override
+  public long baseNumber() {
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    open = null;
+    survey = null;
+    draft = null;
+    lastBegun = false;
+  }
+
+  /** Only a store that lacks bytes may make a checker fail. */
+  @Override
+  public void failed(Throwable cause) {
+    if (!(cause instanceof UncheckedIOException)) {
+      throw new AssertionError("a checker failed: " + cause, cause);
+    }
+  }
+}
