@@ -115,7 +115,8 @@ machine of 32 cores, at a load of 35 to 170, so they show what the generator doe
 | a young generation of 256 MiB, and a heap that grows | 3.7M and 8.2M a second in the first two spans of 3 s, with 14 full collections. The backlog enlarged the inboxes, which grew the heap further |
 | a heap sized by the number of processes, and touched in advance | 14.8M from the first span, no full collection, 6 to 8 cores |
 
-With probes and three agents on that machine, it offered 15M on 10 cores. Scale 1 takes 0.64.
+With probes and one shipper, opening them took minutes, and in one run of two the shipper ran out of its 48 MiB. So one machine now
+stands for three hosts. With three agents on that machine, the service offered 15M on 10 cores. Scale 1 takes 0.64.
 
 A queue for each pair of processes, as on sockets, was not built: in `cells` any of 100M pairs may talk. Each process has one
 timing wheel instead, and a pair's delay is a hash of the pair, so its messages of one class stay in order.
@@ -128,6 +129,9 @@ does, would turn most of them into re-locks by the same holder once a hand-off t
 
 At first a plant waited until the manager drew one of the keys on which holders count intervals. `quorums` draws few keys, since
 a grant to readers is many changes, and made 217 plants of 300. Now a due plant moves on to such a key.
+
+A silent plant was at first over once both holders had locked, as in the standard load. But relays reorder messages, so the next
+silent grant could overtake the release, which then ended the wrong silence: 12 of 830 plants were no match. It is now over when both have answered.
 
 `7494040` on each, in memory at scale 1, with seed 1 and a window of 10 s. Two or three of these ran at once.
 

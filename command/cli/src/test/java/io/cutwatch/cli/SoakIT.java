@@ -72,9 +72,10 @@ class SoakIT {
   }
 
   @Test
-  void inMemoryTheStandardLoadSpansJvmsAndMeasuresItsRiseInPhases() throws Exception {
-    JsonNode figures = rightAnswers("--transport memory --per-jvm 4 --seconds 3 --alternate 2");
+  void inMemoryTheStandardLoadSpansHostsAndMeasuresItsRiseInPhases() throws Exception {
+    JsonNode figures = rightAnswers("--transport memory --shippers 2 --seconds 3 --alternate 2");
     assertThat(figures.get("transport").asText()).isEqualTo("memory");
+    assertThat(figures.get("hosts").asInt()).isEqualTo(2);
     assertThat(figures.get("os_processes").asInt()).isEqualTo(2);
     assertThat(figures.get("stamp_bytes").asDouble()).isEqualTo(16);
     assertThat(figures.get("phase_pairs").asInt()).isPositive();

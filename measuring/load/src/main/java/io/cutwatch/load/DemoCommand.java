@@ -43,7 +43,7 @@ public final class DemoCommand implements Callable<Integer> {
     Trial.Outcome outcome;
     heading("1. Starting the debugger");
     try (Workspace workspace = scratch.open();
-        Rig rig = Rig.local(workspace)) {
+        Rig rig = Rig.local(workspace, 1)) {
       say(
           "Three nodes, each with its own disk: "
               + String.join(", ", rig.nodes().stream().map(Object::toString).toList()));

@@ -4,6 +4,7 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.load.rig.ClusterAccess;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Workspace;
+import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.soak.Figures;
 import io.cutwatch.load.soak.Soak;
 import io.cutwatch.load.soak.TimeSeries;
@@ -44,6 +45,9 @@ public final class SoakCommand implements Callable<Integer> {
   private static final int PAIRS = 3;
   private static final int ALTERNATE_SECONDS = 20;
   private static final int MAX_PER_JVM = 100_000;
+
+  /** So 10,000 processes have three hosts on one machine, as they would on agents. */
+  private static final double PROCESSES_PER_SHIPPER = 3_500;
 
   /** What can be made to fail. */
   enum Faults {
@@ -104,6 +108,13 @@ public final class SoakCommand implements Callable<Integer> {
           "Processes of the service in each OS process (default: 1; in memory, all of a host's).")
   private @Nullable Integer givenPerJvm;
 
+  @Option(
+      names = "--shippers",
+      paramLabel = "N",
+      description =
+          "Divide the service on this machine among N spools and shippers (default: 1; in memory, one for every 3,500 processes).")
+  private @Nullable Integer givenShippers;
+
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   private boolean json;
 
@@ -153,10 +164,11 @@ public final class SoakCommand implements Callable<Integer> {
     }
     product.apply();
     Soak.Plan plan = plan(load);
+    int shippers = shippers(load);
     Figures figures;
     try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile, load.rate());
         Workspace workspace = scratch.open();
-        Rig rig = openRig(workspace)) {
+        Rig rig = openRig(workspace, shippers)) {
       figures = new Soak(rig, plan, series, SoakCommand::log).run();
     }
     System.out.print(json ? figures.toJson() : figures.toText());
@@ -208,16 +220,29 @@ public final class SoakCommand implements Callable<Integer> {
     return new Soak.Pause(from, from + pauseSeconds);
   }
 
-  private Rig openRig(Workspace workspace) throws IOException, InterruptedException {
+  private int shippers(Workload load) {
+    if (givenShippers == null) {
+      double wanted = Layouts.of(load).processes() / PROCESSES_PER_SHIPPER;
+      return load.transport() == Transport.MEMORY ? (int) Math.ceil(wanted) : 1;
+    }
+    if (agents != null) {
+      throw new BadInputException("each agent has one shipper, so --shippers is not for --agents");
+    }
+    WorkloadOptions.requireWithin("--shippers", givenShippers, 1, 100);
+    return givenShippers;
+  }
+
+  private Rig openRig(Workspace workspace, int shippers) throws IOException, InterruptedException {
     if (cluster == null) {
-      log("starting three nodes and a shipper");
-      return Rig.local(workspace);
+      log("starting three nodes and " + (shippers == 1 ? "a shipper" : shippers + " shippers"));
+      return Rig.local(workspace, shippers);
     }
     List<Address> hosts = agents == null ? List.of() : Address.parseList(agents);
     if (Set.copyOf(hosts).size() < hosts.size()) {
       throw new BadInputException("--agents names an agent twice");
     }
-    return Rig.against(workspace, new ClusterAccess(Address.parseList(cluster), credential), hosts);
+    return Rig.against(
+        workspace, new ClusterAccess(Address.parseList(cluster), credential), hosts, shippers);
   }
 
   private static void log(String news) {

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This machine as a host: worker JVMs, a shipper, and meters on whichever nodes are here. */
 final class LocalHost implements Host {
-  private static final String SPOOL = "spool";
-  private static final String SHIPPER_LOG = "shipper.log";
   private static final int HEAP_MEBIBYTES_PER_PROCESS = 384;
 
   /** A shipper that leaves a lasting cluster must retire, or later runs would wait for it. */
@@ -30,6 +28,7 @@ final class LocalHost implements Host {
 
   private final Workspace workspace;
   private final String address;
+  private final String name = "load-" + UUID.randomUUID().toString().substring(0, 8);
   private final Map<String, NodeMeter> nodes = new TreeMap<>();
   private final ProcessMeter shipperMeter = new ProcessMeter();
   private @Nullable String shipper;
@@ -43,14 +42,14 @@ final class LocalHost implements Host {
   }
 
   void startShipper(ClusterAccess cluster, boolean clusterLasts) throws IOException {
-    shipper = "load-" + UUID.randomUUID().toString().substring(0, 8);
+    shipper = name;
     List<String> arguments = new ArrayList<>(List.of("ship", "--host", shipper));
-    arguments.addAll(List.of("--spool", workspace.resolve(SPOOL).toString()));
+    arguments.addAll(List.of("--spool", workspace.resolve(name + ".spool").toString()));
     arguments.addAll(cluster.toArguments());
     ProcessBuilder command =
         Launcher.command(arguments.toArray(String[]::new)).redirectOutput(Redirect.DISCARD);
     shipperMeter.follow(
-        workspace.start(command, SHIPPER_LOG, clusterLasts ? RETIRE_SECONDS : 0).toHandle());
+        workspace.start(command, name + ".log", clusterLasts ? RETIRE_SECONDS : 0).toHandle());
   }
 
   @Override
@@ -67,7 +66,7 @@ final class LocalHost implements Host {
   @Override
   public @Nullable String shipper() throws IOException {
     if (shipper != null && !shipperMeter.following()) {
-      throw new IOException("the shipper has stopped: " + workspace.tailOf(SHIPPER_LOG));
+      throw new IOException("the shipper has stopped: " + workspace.tailOf(name + ".log"));
     }
     return shipper;
   }
@@ -113,7 +112,7 @@ final class LocalHost implements Host {
     environment.keySet().removeIf(name -> name.startsWith("CUTWATCH_"));
     if (share.run() != null) {
       environment.put(ProbeBuilder.RUN_VARIABLE, share.run());
-      environment.put(ProbeBuilder.SPOOL_VARIABLE, workspace.resolve(SPOOL).toString());
+      environment.put(ProbeBuilder.SPOOL_VARIABLE, workspace.resolve(name + ".spool").toString());
       environment.put(ProbeBuilder.STAMPS_VARIABLE, share.stamps().toString());
     }
     return command;
@@ -160,11 +159,10 @@ final class LocalHost implements Host {
     for (Map.Entry<String, NodeMeter> node : nodes.entrySet()) {
       parts.put(node.getKey(), node.getValue().read());
     }
-    String name = shipper();
     return new Usage(
         Mark.nowMicros(),
         parts,
-        name == null ? Map.of() : Map.of(name, shipperMeter.read(Map.of())));
+        shipper() == null ? Map.of() : Map.of(name, shipperMeter.read(Map.of())));
   }
 
   /** Ends the current run's processes. The shipper lasts as long as the workspace. */

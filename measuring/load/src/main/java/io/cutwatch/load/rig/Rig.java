@@ -44,31 +44,39 @@ public final class Rig implements AutoCloseable {
     members = ownCluster == null ? cluster.members() : ownCluster.addresses();
   }
 
-  /** Starts three nodes and a shipper on this machine. They end with the workspace. */
-  public static Rig local(Workspace workspace) throws IOException, InterruptedException {
+  /** Starts three nodes and the shippers on this machine. They end with the workspace. */
+  public static Rig local(Workspace workspace, int shippers)
+      throws IOException, InterruptedException {
     LocalCluster nodes = LocalCluster.start(workspace.resolve("cluster"), NODES);
     for (int node = 0; node < NODES; node++) {
       workspace.adopt(nodes.pid(node), 0);
     }
     Rig rig = new Rig(workspace, new ClusterAccess(nodes.addresses(), null), nodes);
-    rig.addHosts(List.of());
+    rig.addHosts(List.of(), shippers);
     return rig;
   }
 
-  /** Uses a running cluster. The service runs at the agents, or here if there are none. */
-  public static Rig against(Workspace workspace, ClusterAccess cluster, List<Address> agents)
+  /**
+   * Uses a running cluster. The service runs at the agents, or here, with so many shippers, if
+   * there are none.
+   */
+  public static Rig against(
+      Workspace workspace, ClusterAccess cluster, List<Address> agents, int shippers)
       throws IOException, InterruptedException {
     Rig rig = new Rig(workspace, cluster, null);
-    rig.addHosts(agents);
+    rig.addHosts(agents, shippers);
     return rig;
   }
 
-  private void addHosts(List<Address> agents) throws IOException, InterruptedException {
-    LocalHost here = new LocalHost(workspace, Address.LOOPBACK);
-    all.add(here);
-    if (agents.isEmpty()) {
-      here.startShipper(cluster, ownCluster == null);
-      running.add(here);
+  private void addHosts(List<Address> agents, int shippersHere)
+      throws IOException, InterruptedException {
+    for (int host = 0; host < (agents.isEmpty() ? shippersHere : 1); host++) {
+      LocalHost here = new LocalHost(workspace, Address.LOOPBACK);
+      all.add(here);
+      if (agents.isEmpty()) {
+        here.startShipper(cluster, ownCluster == null);
+        running.add(here);
+      }
     }
     var credential = cluster.credential();
     List<RemoteHost> remote = Hosts.onEach(agents, agent -> new RemoteHost(agent, credential));

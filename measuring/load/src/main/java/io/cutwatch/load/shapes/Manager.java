@@ -71,6 +71,7 @@ final class Manager implements Program {
         && rank >= FIRST_RANK
         && unanswered.computeIfPresent(rank, (key, left) -> left > 1 ? left - 1 : null) == null) {
       taken.clear(rank);
+      planter.freed(rank);
     }
   }
 

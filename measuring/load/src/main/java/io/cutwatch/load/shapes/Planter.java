@@ -19,16 +19,16 @@ final class Planter {
   /** A holder, and the flag that it is to raise. */
   record Grant(int holder, int flag) {}
 
+  private static final int NONE = -1;
+
   private record Instance(int rank, Set<Grant> grants) {}
 
   private static final class Plant {
     final List<Grant> grants;
-    final boolean silent;
     int locked;
 
-    Plant(List<Grant> grants, boolean silent) {
+    Plant(List<Grant> grants) {
       this.grants = grants;
-      this.silent = silent;
     }
   }
 
@@ -38,7 +38,7 @@ final class Planter {
   private final double phase;
   private final Set<Instance> planted = new HashSet<>();
   private final Map<Integer, Plant> underWay = new HashMap<>();
-  private boolean silencing;
+  private int silentRank = NONE;
 
   /** It makes this share of the workload's plants, evenly over the window. */
   Planter(Workload workload, Mail mail, double share) {
@@ -55,7 +55,16 @@ final class Planter {
 
   /** Whether the holders of one of its plants may be silent now. */
   boolean isSilencing() {
-    return silencing;
+    return silentRank != NONE;
+  }
+
+  /**
+   * All holders have answered. Only now is a silence surely over, since relays reorder messages.
+   */
+  void freed(int rank) {
+    if (rank == silentRank) {
+      silentRank = NONE;
+    }
   }
 
   /** Returns false, and does nothing, if this instance has had its match. */
@@ -63,8 +72,10 @@ final class Planter {
     if (!planted.add(new Instance(rank, Set.copyOf(grants)))) {
       return false;
     }
-    silencing |= silent;
-    underWay.put(rank, new Plant(grants, silent));
+    if (silent) {
+      silentRank = rank;
+    }
+    underWay.put(rank, new Plant(grants));
     Kind kind = silent ? Kind.LOCK_AND_HUSH : Kind.LOCK_AND_HOLD;
     grants.forEach(grant -> mail.send(grant.holder(), kind, rank, grant.flag(), planted.size()));
     return true;
@@ -74,7 +85,6 @@ final class Planter {
     Plant plant = Objects.requireNonNull(underWay.get(rank));
     if (++plant.locked == plant.grants.size()) {
       underWay.remove(rank);
-      silencing &= !plant.silent;
       plant.grants.forEach(grant -> mail.send(grant.holder(), Kind.LET_GO, rank, grant.flag(), 0));
     }
   }

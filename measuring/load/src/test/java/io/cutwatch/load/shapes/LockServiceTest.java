@@ -39,6 +39,7 @@ class LockServiceTest {
   private long messages;
   private long crossings;
   private long replacements;
+  private long silences;
 
   private static Workload workload(Shape shape, double scale, long seed) {
     return new Workload(
@@ -72,6 +73,26 @@ class LockServiceTest {
         .isCloseTo(PLANTS, withinPercentage(10));
     assertThat(replacements)
         .isCloseTo(shape == Shape.CHURNING ? 30L * SECONDS : 0, withinPercentage(15));
+  }
+
+  /** The first plant's release would end the second one's silence, and so undo its match. */
+  @Test
+  void silentPlantNeverOvertakesTheReleaseOfTheOneBefore() {
+    run(
+        new Workload(
+            0.05,
+            RATE,
+            5,
+            Shape.QUEUED,
+            Payload.SMALL,
+            1_000,
+            0,
+            10_000,
+            5_000,
+            1,
+            Transport.MEMORY,
+            false));
+    assertThat(silences).isGreaterThan(100);
   }
 
   @Test
@@ -117,6 +138,7 @@ class LockServiceTest {
     private final int self;
     private final Layout layout;
     private final SplittableRandom random;
+    private boolean hushed;
 
     Fake(int self, Layout layout, SplittableRandom random) {
       this.self = self;
@@ -152,10 +174,16 @@ class LockServiceTest {
     }
 
     @Override
-    public void hush() {}
+    public void hush() {
+      assertThat(hushed).as("already silent").isFalse();
+      hushed = true;
+      silences++;
+    }
 
     @Override
-    public void speak() {}
+    public void speak() {
+      hushed = false;
+    }
 
     @Override
     public void record(Mark mark) {
