@@ -108,7 +108,7 @@ sender's peers would let a single paused peer stop the rest.
 On sockets, 15M messages a second need over 100 cores, nearly all for the kernel and for waking 10,000 threads. The in-memory
 transport keeps what shapes a history (ticks, routes, the lingering of bulk) and drops the rest. As a check, the standard load
 writes 2.87 bytes of history a message in memory, and 2.77 on sockets. All figures from here on are single runs on a shared
-machine of 32 cores, at a load of 35 to 170, so they show what the generator does and only roughly what the debugger does.
+machine of 32 cores, at a load of 35 to 255, so they show what the generator does and only roughly what the debugger does.
 
 | attempt, at 10,030 processes and 15M a second, with no probe | what happened |
 | --- | --- |
@@ -154,6 +154,7 @@ Phases of 250 ms in the same JVMs share the compiled code, the placement of memo
 | --- | --- | --- | --- |
 | in memory | 40 | 0.166 | 0.007 |
 | on sockets, at a load of up to 166 | 60 | 0.63 | 0.12 |
+| on sockets, at a load of up to 255 | 120 | 0.66 | 0.10 |
 
 - A phase without the library hides causes, so the phases get a run of their own, with no watches. Its spools are still shipped.
 - The first 50 ms of a phase are left out, since the other phase's messages are still arriving.
