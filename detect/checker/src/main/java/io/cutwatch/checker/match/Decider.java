@@ -145,7 +145,9 @@ final class Decider {
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       prospects.close(known);
-      watch.report(instance, LeastBinding.of(pattern, instance, binding), watch.startProof(parts));
+      if (!watch.yieldsToRival(instance)) {
+        watch.report(instance, LeastBinding.of(pattern, instance, binding), watch.startProof(parts));
+      }
       return;
     }
     long prospect = known != NULL ? known : prospects.create(instance, binding, parts.size());

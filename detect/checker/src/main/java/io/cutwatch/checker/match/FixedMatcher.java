@@ -69,8 +69,9 @@ final class FixedMatcher implements Matcher {
 
   /** Hundreds of clocks take long enough to hold up the other watches. */
   private boolean prove(Proof begun) {
-    proof = begun.prepare() ? begun : null;
-    if (proof == null) {
+    done = watch.yieldsToRival(instance);
+    proof = !done && begun.prepare() ? begun : null;
+    if (!done && proof == null) {
       watch.report(instance, Map.of(), begun);
       done = true;
     }

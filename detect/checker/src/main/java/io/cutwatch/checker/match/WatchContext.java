@@ -136,6 +136,15 @@ final class WatchContext {
         && (!head.isSearchedWhole() || process.supply().unreadBytes() > 0 || process.isAwaited());
   }
 
+  /** If another checker has committed this match, notes it as detected: it then needs no proof. */
+  boolean yieldsToRival(Instance instance) {
+    boolean committed = findings.isCommitted(assignment.key(), instance.id());
+    if (committed) {
+      detected.add(instance.idHigh(), instance.idLow());
+    }
+    return committed;
+  }
+
   /** The heads must stay as they are until it is reported. */
   Proof startProof(List<? extends Intervals> heads) {
     return new Proof(shard, heads);
