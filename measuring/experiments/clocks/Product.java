@@ -10,7 +10,7 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.ScratchFile;
 
 /** The product's index and {@link Cones}, with {@link Handoffs} in front or without. */
 final class Product implements Way {
@@ -25,8 +25,8 @@ final class Product implements Way {
 
   Product(Histories histories, PageFile scratch, boolean useHandoffs) {
     this.useHandoffs = useHandoffs;
-    var pages = new Scratch(scratch, MEMORY_BYTES / 8, new SpareMemory(0));
-    run = new RunIndex(Base.START, histories::read, pages, MEMORY_BYTES / 2);
+    var pages = new ScratchFile(scratch).newPager(MEMORY_BYTES / 8, new SpareMemory(0));
+    run = new RunIndex(Base.START, histories::read, pages.newScratch(), MEMORY_BYTES / 2);
     handoffs = new Handoffs(run, new Effort(pages));
     cones = handoffs.cones();
     starts = new Starts(cones);

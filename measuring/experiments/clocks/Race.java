@@ -53,7 +53,7 @@ public final class Race {
             race.shipments, recording.lengths().size(), e.getMessage());
       }
     } finally {
-      Files.deleteIfExists(file);
+      scratch.delete();
     }
   }
 

@@ -1,7 +1,9 @@
 package io.cutwatch.ledger;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
@@ -145,8 +147,18 @@ public sealed interface Command {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record PutBasePiece(String run, long draft, long offset, byte[] bytes) implements OfRetention {}
 
-  /** Refused unless {@code parent} is still {@link Retention#startFor} the run's watches. */
-  record CommitBase(String run, long draft, long parent, long lastWatchId, long nowMicros)
+  /**
+   * Refused unless {@code parent} is still {@link Retention#startFor} the run's watches.
+   *
+   * @param sources the earlier bases to whose bytes it refers. Logs of release 0.1.0 lack this
+   */
+  record CommitBase(
+      String run,
+      long draft,
+      long parent,
+      long lastWatchId,
+      long nowMicros,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> sources)
       implements OfRetention {}
 
   /** Gives up, for good, the history before a base. Refused while a new watch may need it. */

@@ -9,7 +9,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ final class RetentionRecord {
 
   /** By a base's number, the draft under which its pieces are in the table. */
   private final Map<Long, Long> drafts = new HashMap<>();
+
+  /** By a base's number, the earlier ones whose bytes are kept for its sake. */
+  private final Map<Long, List<Long>> sources = new HashMap<>();
 
   /** The bytes of each unfinished base. If one displaced another, slow makers would never end. */
   private final Map<Long, Long> open = new TreeMap<>();
@@ -62,7 +68,9 @@ final class RetentionRecord {
     } else {
       long number = ((Command.Trim) command).base();
       require(!toRetention().hasLatecomer(now.watches()), "a watch was added since the last base");
-      require(drafts.containsKey(number), "there is no such base");
+      require(
+          number > 0 && bases.stream().anyMatch(base -> base.number() == number),
+          "there is no such base");
       drop(bases.stream().filter(base -> base.number() < number).toList(), run.id, table);
     }
   }
@@ -90,6 +98,8 @@ final class RetentionRecord {
         before.startFor(watches).number() == commit.parent()
             && watches.stream().allMatch(base::covers),
         "the watches or bases have changed meanwhile");
+    require(drafts.keySet().containsAll(commit.sources()), "it refers to bytes that are not kept");
+    sources.put(base.number(), commit.sources());
     if (before.hasLatecomer(watches)) {
       drop(before.bases().subList(1, bases.size()), run, table);
     }
@@ -101,13 +111,14 @@ final class RetentionRecord {
   }
 
   private void drop(List<StoredBase> dropped, long run, BaseTable table) {
-    for (StoredBase base : dropped) {
+    for (StoredBase base : List.copyOf(dropped)) {
       bases.remove(base);
-      Long draft = drafts.remove(base.number());
-      if (draft != null) {
-        table.delete(run, draft);
-      }
+      sources.remove(base.number());
     }
+    Set<Long> unused = new TreeSet<>(drafts.keySet());
+    bases.forEach(base -> unused.remove(base.number()));
+    sources.values().forEach(unused::removeAll);
+    unused.forEach(number -> table.delete(run, Objects.requireNonNull(drafts.remove(number))));
   }
 
   private static void require(boolean right, String otherwise) {
@@ -116,7 +127,7 @@ final class RetentionRecord {
     }
   }
 
-  /** Null if the base is not kept. */
+  /** Null if the base's bytes are not kept. */
   @Nullable Long draftOf(long number) {
     return drafts.get(number);
   }

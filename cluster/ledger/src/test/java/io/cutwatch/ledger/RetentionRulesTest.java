@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.WatchSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,12 +40,38 @@ class RetentionRulesTest {
   }
 
   @Test
+  void aDroppedBasesBytesStayForAsLongAsAKeptOneRefersToThem() {
+    assertThat(makeBase(11, 0, 1)).isEmpty();
+    assertThat(makeBase(12, 1, 1, 1L)).isEmpty();
+    assertThat(makeBase(13, 2, 1, 1L)).isEmpty();
+    ledger.restore(ledger.saveCatalog(), () -> {});
+    assertThat(apply(new Command.Trim(RUN, 3))).isEmpty();
+
+    assertThat(ledger.basePiece(RUN, 1, 0)).containsExactly(11);
+    assertThat(ledger.basePiece(RUN, 2, 0)).isNull();
+    assertThat(apply(new Command.Trim(RUN, 1))).isPresent();
+    assertThat(makeBase(14, 3, 1, 2L)).isPresent();
+
+    assertThat(makeBase(15, 3, 1, 3L)).isEmpty();
+    assertThat(apply(new Command.Trim(RUN, 4))).isEmpty();
+    assertThat(ledger.basePiece(RUN, 1, 0)).isNull();
+    assertThat(ledger.basePiece(RUN, 3, 0)).containsExactly(13);
+  }
+
+  @Test
+  void aCommitInALogOfTheLastReleaseRefersToNoOtherBase() {
+    var fields = Map.of("run", RUN, "draft", 11, "parent", 0, "lastWatchId", 1, "nowMicros", 5);
+    assertThat(Codec.decode(Codec.encode(Map.of("CommitBase", fields)), Command.class))
+        .isEqualTo(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of()));
+  }
+
+  @Test
   void ofTwoMakersOnlyOneCommits() {
     assertThat(apply(new Command.PutBasePiece(RUN, 11, 0, new byte[1]))).isEmpty();
     assertThat(makeBase(12, 0, 1)).isEmpty();
 
     assertThat(apply(new Command.PutBasePiece(RUN, 11, 1, new byte[1]))).isPresent();
-    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5))).isPresent();
+    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of()))).isPresent();
     assertThat(makeBase(13, 0, 1)).as("a base from an outdated parent").isPresent();
     assertThat(numbers()).containsExactly(0L, 1L);
   }
@@ -57,7 +84,7 @@ class RetentionRulesTest {
     }
 
     assertThat(apply(new Command.PutBasePiece(RUN, 11, 2, new byte[1]))).isEmpty();
-    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5))).isEmpty();
+    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of()))).isEmpty();
   }
 
   @Test
@@ -87,9 +114,9 @@ class RetentionRulesTest {
     return new Command.StartRun(run, null, List.of(), watches, 1, false, retainMillis);
   }
 
-  private Optional<String> makeBase(int draft, long parent, long lastWatchId) {
+  private Optional<String> makeBase(int draft, long parent, long lastWatchId, Long... sources) {
     apply(new Command.PutBasePiece(RUN, draft, 0, new byte[] {(byte) draft}));
-    return apply(new Command.CommitBase(RUN, draft, parent, lastWatchId, 5));
+    return apply(new Command.CommitBase(RUN, draft, parent, lastWatchId, 5, List.of(sources)));
   }
 
   private List<Long> numbers() {

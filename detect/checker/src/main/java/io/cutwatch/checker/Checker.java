@@ -9,11 +9,11 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
 import io.cutwatch.checker.match.NeedsSurvey;
-import io.cutwatch.checker.match.Shard;
 import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Regions;
+import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.ScratchFile;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.checker.scratch.SpareMemory;
 import io.cutwatch.model.Detection;
@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Checks some watches against one run's histories.
  *
  * <p>It has no thread, clock or file of its own, and is not thread-safe. A step first reads new
- * history into the index, and then gives each {@link Shard} a turn; either phase is a list of tasks
- * that may run at once. Which matches it finds depends only on the histories, never on the order in
+ * history into the index, and then gives each shard a turn; either phase is a list of tasks that
+ * may run at once. Which matches it finds depends only on the histories, never on the order in
  * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
  */
 public final class Checker {
@@ -46,8 +46,7 @@ public final class Checker {
   private static final int MAX_SHARDS = 8;
 
   private final TaskRunner runner;
-  private final Regions file;
-  private final List<Scratch> scratches = new ArrayList<>();
+  private final ScratchFile file;
   private final RunIndex run;
   private final List<ShardTask> shards = new ArrayList<>();
   private final Findings findings;
@@ -70,31 +69,31 @@ public final class Checker {
     }
   }
 
-  private Checker(Base base, Resources resources, int shardCount, Findings findings) {
+  private Checker(Base base, Resources resources, @Nullable Loader saved, Findings findings) {
     this.findings = new SerialFindings(findings);
     runner = resources.runner();
-    file = new Regions(resources.file());
+    file = new ScratchFile(resources.file());
+    int shardCount =
+        saved == null ? Math.min(MAX_SHARDS, runner.parallelism()) : saved.nextInt() - 1;
     memoryBytes = resources.memoryBytes();
     long sixteenth = memoryBytes / 16;
     var spare = new SpareMemory(5 * sixteenth);
-    run =
-        new RunIndex(
-            base, resources.source(), newScratch(sixteenth, new SpareMemory(0)), 8 * sixteenth);
-    while (shards.size() < shardCount) {
-      shards.add(new ShardTask(Shard.of(run, newScratch(2 * sixteenth / shardCount, spare))));
+    Pager ofIndex = file.newPager(sixteenth, new SpareMemory(0));
+    List<Pager> ofShards = new ArrayList<>();
+    while (ofShards.size() < shardCount) {
+      ofShards.add(file.newPager(2 * sixteenth / shardCount, spare));
     }
-  }
-
-  private Scratch newScratch(long memoryBytes, SpareMemory spare) {
-    var scratch = new Scratch(file.add(), memoryBytes, spare);
-    scratches.add(scratch);
-    return scratch;
+    if (saved != null) {
+      file.load(saved);
+    }
+    Scratch scratch = saved == null ? ofIndex.newScratch() : ofIndex.scratch(0);
+    run = new RunIndex(base, resources.source(), scratch, 8 * sixteenth);
+    ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
   }
 
   /** Makes a checker that reads no history before the base, which may be {@link Base#START}. */
   public static Checker at(Base base, Resources resources, Findings findings) {
-    int shards = Math.min(MAX_SHARDS, resources.runner().parallelism());
-    Checker checker = new Checker(base, resources, shards, findings);
+    Checker checker = new Checker(base, resources, null, findings);
     checker.run.takePreludes();
     return checker;
   }
@@ -108,20 +107,21 @@ public final class Checker {
   public static Checker restore(
       byte[] checkpoint, Base base, Resources resources, Findings findings) {
     Loader in = new Loader(checkpoint);
-    Checker checker = new Checker(base, resources, in.nextInt() - 1, findings);
+    Checker checker = new Checker(base, resources, in, findings);
     checker.load(in);
     checker.run.takePreludes();
     return checker;
   }
 
   private void load(Loader in) {
-    file.load(in);
-    scratches.forEach(scratch -> scratch.load(in));
     run.load(in);
     for (int left = in.nextInt(); left > 0; left--) {
       Assignment assignment = Assignment.load(in);
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
-      assign(assignment, tasks).shares.forEach(share -> share.load(in));
+      var watch =
+          new SharedWatch(assignment, tasks, pager -> pager.scratch(in.nextLong()), findings);
+      watches.put(assignment.key(), watch);
+      watch.shares.forEach(share -> share.load(in));
     }
   }
 
@@ -132,10 +132,8 @@ public final class Checker {
     long sixteenth = bytes / 16;
     var spare = new SpareMemory(5 * sixteenth);
     run.resize(8 * sixteenth);
-    scratches.get(0).resize(sixteenth, new SpareMemory(0), kept);
-    for (Scratch scratch : scratches.subList(1, scratches.size())) {
-      scratch.resize(2 * sixteenth / shards.size(), spare, kept);
-    }
+    file.pagers().get(0).resize(sixteenth, new SpareMemory(0), kept);
+    shards.forEach(shard -> shard.pager.resize(2 * sixteenth / shards.size(), spare, kept));
   }
 
   /** How many histories it has heard of. */
@@ -184,17 +182,14 @@ public final class Checker {
     SharedWatch present = watches.get(assignment.key());
     if (present == null || !present.assignment.equals(assignment)) {
       ShardTask emptiest = Collections.min(shards, Comparator.comparingInt(ShardTask::size));
-      assign(assignment, assignment.dividesByKey() ? shards : List.of(emptiest));
+      List<ShardTask> tasks = assignment.dividesByKey() ? shards : List.of(emptiest);
+      var watch = new SharedWatch(assignment, tasks, Pager::newScratch, findings);
+      removeWatch(assignment.key());
+      watches.put(assignment.key(), watch);
     }
   }
 
-  private SharedWatch assign(Assignment assignment, List<ShardTask> tasks) {
-    var watch = new SharedWatch(assignment, tasks, findings);
-    removeWatch(assignment.key());
-    watches.put(assignment.key(), watch);
-    return watch;
-  }
-
+  /** Frees the watch's memory at once, and its disk as soon as no snapshot needs that. */
   public void removeWatch(String name) {
     SharedWatch removed = watches.remove(name);
     if (removed != null) {
@@ -246,7 +241,7 @@ public final class Checker {
 
   /** All the work that its watches have done, in units of about one record scanned. */
   public long effort() {
-    return shards.stream().mapToLong(task -> task.shard.effort().total()).sum();
+    return shards.stream().mapToLong(task -> task.effort.total()).sum();
   }
 
   public WatchProgress progress(String watch) {
@@ -270,7 +265,7 @@ public final class Checker {
   public Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
     return new CutInquiry(
         run,
-        shards.get(0).shard.effort(),
+        shards.get(0).effort,
         detection,
         condition == null ? null : ConditionParser.parse(condition),
         detailed);
@@ -281,7 +276,7 @@ public final class Checker {
     SharedWatch asked = Objects.requireNonNull(watches.get(watch), watch);
     return new MissInquiry(
         run,
-        shards.get(0).shard.effort(),
+        shards.get(0).effort,
         asked::nearestMiss,
         () -> !run.facts().finished() || asked.hasConcluded());
   }
@@ -316,7 +311,7 @@ public final class Checker {
 
   /** Starts a {@link #checkpoint} of this moment, to be written between later steps. */
   public Snapshot snapshot() {
-    return new Snapshot(file, scratches, this::save);
+    return file.snapshot(this::save);
   }
 
   private void save(Saver out) {
@@ -325,12 +320,13 @@ public final class Checker {
     for (SharedWatch watch : watches.values()) {
       watch.assignment.save(out);
       out.put(watch.tasks.stream().mapToInt(shards::indexOf).toArray(), watch.tasks.size());
+      watch.shares.forEach(share -> out.put(share.scratch().number()));
       watch.shares.forEach(share -> share.save(out));
     }
   }
 
   /** The latest checkpoint has replaced the earlier ones, whose pages may now be reused. */
   public void checkpointStored() {
-    scratches.forEach(Scratch::checkpointStored);
+    file.releaseOlderSnapshots();
   }
 }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 
 /** A scratch disk in the heap, for small runs. It reads back just the pieces that were written. */
 public final class MemoryPageFile implements PageFile {
@@ -19,6 +20,16 @@ public final class MemoryPageFile implements PageFile {
     byte[] page = new byte[from.remaining()];
     from.get(page);
     pages.put(offset, page);
+  }
+
+  @Override
+  public synchronized void keepOnly(IntPredicate parts) {
+    pages.keySet().removeIf(offset -> !parts.test(PageFile.partOf(offset)));
+  }
+
+  /** How much it holds. */
+  public synchronized long bytes() {
+    return pages.values().stream().mapToLong(page -> page.length).sum();
   }
 
   @Override

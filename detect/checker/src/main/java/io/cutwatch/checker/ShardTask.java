@@ -1,7 +1,12 @@
 package io.cutwatch.checker;
 
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.Shard;
 import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.checker.scratch.Pager;
+import io.cutwatch.checker.scratch.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,15 +35,26 @@ final class ShardTask implements Runnable {
     }
   }
 
-  final Shard shard;
+  final Pager pager;
+  final Effort effort;
+  private final RunIndex run;
+  private final Handoffs handoffs;
   private final List<Turn> turns = new ArrayList<>();
   private int next;
   private long nowNanos;
   private boolean busy;
   private boolean holdsReading;
 
-  ShardTask(Shard shard) {
-    this.shard = shard;
+  ShardTask(RunIndex run, Pager pager) {
+    this.run = run;
+    this.pager = pager;
+    effort = new Effort(pager);
+    handoffs = new Handoffs(run, effort);
+  }
+
+  /** For the share that has this scratch. */
+  Shard shard(Scratch scratch) {
+    return new Shard(run, scratch, effort, handoffs);
   }
 
   void add(WatchChecker share) {
@@ -59,10 +75,10 @@ final class ShardTask implements Runnable {
 
   @Override
   public void run() {
-    int stride = shard.run().stride();
-    long stop = shard.effort().total() + TURNS_PER_STEP * TURN_EFFORT * stride;
+    int stride = run.stride();
+    long stop = effort.total() + TURNS_PER_STEP * TURN_EFFORT * stride;
     int left = turns.size();
-    for (; left > 0 && shard.effort().total() < stop; left--) {
+    for (; left > 0 && effort.total() < stop; left--) {
       next = (next + 1) % turns.size();
       take(turns.get(next), TURN_EFFORT * stride);
     }
@@ -76,12 +92,12 @@ final class ShardTask implements Runnable {
     }
   }
 
-  private void take(Turn turn, long effort) {
-    long before = shard.effort().total();
-    turn.busy = turn.share.step(nowNanos, effort);
-    turn.effortSinceLevel += shard.effort().total() - before;
+  private void take(Turn turn, long allowed) {
+    long before = effort.total();
+    turn.busy = turn.share.step(nowNanos, allowed);
+    turn.effortSinceLevel += effort.total() - before;
     if (!turn.busy) {
-      turn.levelAtRecords = shard.run().recordsRead();
+      turn.levelAtRecords = run.recordsRead();
       turn.effortSinceLevel = 0;
     }
   }
@@ -91,7 +107,7 @@ final class ShardTask implements Runnable {
    * anyway, or that was added late, must not hold up the others.
    */
   private boolean isWorthWaitingFor(Turn turn, int stride) {
-    long behind = shard.run().recordsRead() - turn.levelAtRecords;
+    long behind = run.recordsRead() - turn.levelAtRecords;
     return behind > MAX_RECORDS_BEHIND * stride
         && behind < 8 * MAX_RECORDS_BEHIND * stride
         && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * behind;

@@ -2,12 +2,15 @@ package io.cutwatch.checker;
 
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.checker.scratch.Pager;
+import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a checker has of one watch, divided further into one share for each of some shards. */
@@ -18,12 +21,16 @@ final class SharedWatch {
   private long concludedVersion = -1;
   private @Nullable Conclusion conclusion;
 
-  SharedWatch(Assignment assignment, List<ShardTask> tasks, Findings findings) {
+  SharedWatch(
+      Assignment assignment,
+      List<ShardTask> tasks,
+      Function<Pager, Scratch> scratches,
+      Findings findings) {
     this.assignment = assignment;
     this.tasks = tasks;
     for (ShardTask task : tasks) {
       Assignment part = assignment.part(shares.size(), tasks.size());
-      shares.add(new WatchChecker(task.shard, part, findings));
+      shares.add(new WatchChecker(task.shard(scratches.apply(task.pager)), part, findings));
     }
     for (int i = 0; i < shares.size(); i++) {
       tasks.get(i).add(shares.get(i));
@@ -33,6 +40,7 @@ final class SharedWatch {
   void close() {
     for (int i = 0; i < shares.size(); i++) {
       tasks.get(i).remove(shares.get(i));
+      shares.get(i).close();
     }
   }
 

@@ -33,7 +33,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("corrupt-ledger", s -> new NodeFaults(s).corruptFiles("ledger/.*")),
           plain("corrupt-ledger-log", s -> new NodeFaults(s).corruptFiles("ledger/.*/log_.*")),
           plain("corrupt-checkpoint", s -> new NodeFaults(s).corruptCheckers("checkpoint")),
-          plain("corrupt-scratch", s -> new NodeFaults(s).corruptCheckers("pages")),
+          plain("corrupt-scratch", s -> new NodeFaults(s).corruptCheckers("pages/.*")),
           plain("node-killed", s -> new NodeFaults(s).kill()),
           plain("node-stopped", s -> new NodeFaults(s).stopInGoodOrder()),
           plain("node-paused", s -> new NodeFaults(s).pause()),

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The node's real checkpoint writer on a fake disk, and the bases of {@link SimulatedTrimming}. */
@@ -30,19 +31,24 @@ final class SimulatedResumption implements Resumption {
 
     @Override
     public void read(long offset, ByteBuffer into) {
-      into.put(pages.visible, (int) offset, into.remaining());
+      into.put(pages.visible, Math.toIntExact(offset), into.remaining());
     }
 
     @Override
     public void write(long offset, ByteBuffer from) {
       byte[] bytes = new byte[from.remaining()];
       from.get(bytes);
-      pages.write((int) offset, bytes);
+      pages.write(Math.toIntExact(offset), bytes);
     }
 
     @Override
     public void sync() {
       pages.sync();
+    }
+
+    @Override
+    public void keepOnly(IntPredicate parts) {
+      // No simulated run outgrows part 0, or Math.toIntExact would throw.
     }
   }
 

@@ -3,11 +3,10 @@ package io.cutwatch.simulation;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
-import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ final class SimulatedTrimming {
   private final SplittableRandom random;
   private final boolean enabled;
   private final Map<String, Long> declaredBy = new HashMap<>();
+  private MemoryBase stored = MemoryBase.START;
   Base base = Base.START;
 
   SimulatedTrimming(World world, long seed) {
@@ -59,14 +59,15 @@ final class SimulatedTrimming {
     if (needs.standings().size() < ids.size()) {
       return () -> {};
     }
-    var out = new ByteArrayOutputStream();
-    new BaseMaker(parent, store, lengths, run.facts(), List.of(needs)).write(ids, out::writeBytes);
-    byte[] bytes = out.toByteArray();
-    Base made =
-        Base.read((at, n) -> Arrays.copyOfRange(bytes, (int) at, (int) at + n), bytes.length);
+    if (parent != base) {
+      return () -> {};
+    }
+    MemoryBase made =
+        stored.next(new BaseMaker(parent, store, lengths, run.facts(), List.of(needs)), ids);
     return () -> {
       if (base == parent && !world.ledger.run().facts().finished()) {
-        base = made;
+        stored = made;
+        base = made.base();
       }
     };
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** A scratch disk on which a crash keeps, loses or tears each write since the last sync. */
 final class CrashingPageFile implements PageFile {
@@ -31,6 +32,12 @@ final class CrashingPageFile implements PageFile {
   public void sync() {
     synced.putAll(unsynced);
     unsynced.clear();
+  }
+
+  @Override
+  public void keepOnly(IntPredicate parts) {
+    synced.keySet().removeIf(offset -> !parts.test(PageFile.partOf(offset)));
+    unsynced.keySet().removeIf(offset -> !parts.test(PageFile.partOf(offset)));
   }
 
   void crash(Random random) {

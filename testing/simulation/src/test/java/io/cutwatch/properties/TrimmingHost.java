@@ -9,6 +9,7 @@ import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.NeedsSurvey;
@@ -22,9 +23,7 @@ import io.cutwatch.oracle.Scenario;
 import io.cutwatch.properties.Recording.History;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verifier;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -52,6 +51,7 @@ final class TrimmingHost implements Findings {
   private final Map<String, Map<Integer, Conclusion>> conclusions = new HashMap<>();
   private final List<Checker> checkers = new ArrayList<>();
   private final List<MemoryPageFile> files = new ArrayList<>();
+  private MemoryBase stored = MemoryBase.START;
   private Base base = Base.START;
   private List<Needs.Hold> holds = List.of();
   private RunFacts facts = RunFacts.NONE;
@@ -187,11 +187,9 @@ final class TrimmingHost implements Findings {
     if (needs.stream().allMatch(own -> own.standings().size() == watches.size())) {
       Map<String, Long> ids = new HashMap<>();
       watches.forEach((key, arming) -> ids.put(key, arming.id()));
-      var out = new ByteArrayOutputStream();
-      maker.write(ids, out::writeBytes);
-      byte[] bytes = out.toByteArray();
       Map<Long, Long> before = base.offsets();
-      base = Base.read((at, n) -> Arrays.copyOfRange(bytes, (int) at, (int) at + n), bytes.length);
+      stored = stored.next(maker, ids);
+      base = stored.base();
       before.forEach(
           (id, offset) ->
               assertThat(base.cutoff(id).offset()).as("a cut").isGreaterThanOrEqualTo(offset));

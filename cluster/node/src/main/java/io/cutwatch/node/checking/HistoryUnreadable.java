@@ -30,15 +30,16 @@ final class HistoryUnreadable extends UncheckedIOException {
 
   /** Likewise a base, which may be dropped while it is being read. */
   static Base base(LedgerView ledger, String run, StoredBase stored) {
-    BaseBytes bytes = Bases.bytes(ledger, run, stored);
+    BaseBytes bytes = Bases.bytes(ledger, run);
     return Base.read(
-        (offset, length) -> {
+        (base, offset, length) -> {
           try {
-            return bytes.read(offset, length);
+            return bytes.read(base, offset, length);
           } catch (UncheckedIOException e) {
             throw new HistoryUnreadable(e);
           }
         },
+        stored.number(),
         stored.bytes());
   }
 }

@@ -1,30 +1,46 @@
 package io.cutwatch.node.checkpoints;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.cutwatch.checker.PageFile;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
-/** A checker's scratch space in a file, which is made only once it is used. Any thread may sync. */
+/**
+ * A checker's scratch space: a directory, made once it is used, of one file a part. Thread-safe.
+ */
 public final class DiskPageFile implements PageFile, AutoCloseable {
-  private final Path path;
-  private @Nullable FileChannel channel;
+  private final Path directory;
+  private final Map<Integer, FileChannel> channels = new ConcurrentHashMap<>();
+  private final Set<FileChannel> unsynced = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean hasNewFiles = new AtomicBoolean();
 
-  public DiskPageFile(Path path) {
-    this.path = path;
+  public DiskPageFile(Path directory) {
+    this.directory = directory;
   }
 
   @Override
   public void read(long offset, ByteBuffer into) {
     try {
-      long start = offset - into.position();
+      FileChannel channel = channelAt(offset);
+      long start = inPart(offset) - into.position();
       while (into.hasRemaining()) {
-        if (channel().read(into, start + into.position()) < 0) {
+        if (channel.read(into, start + into.position()) < 0) {
           into.put(new byte[into.remaining()]);
         }
       }
@@ -36,9 +52,93 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   @Override
   public void write(long offset, ByteBuffer from) {
     try {
-      long start = offset - from.position();
+      FileChannel channel = channelAt(offset);
+      long start = inPart(offset) - from.position();
       while (from.hasRemaining()) {
-        channel().write(from, start + from.position());
+        channel.write(from, start + from.position());
+      }
+      unsynced.add(channel);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long inPart(long offset) {
+    return offset - PageFile.startOf(PageFile.partOf(offset));
+  }
+
+  private FileChannel channelAt(long offset) {
+    return channels.computeIfAbsent(PageFile.partOf(offset), this::open);
+  }
+
+  private FileChannel open(int part) {
+    try {
+      Files.createDirectories(directory);
+      FileChannel channel = FileChannel.open(fileOf(part), CREATE, READ, WRITE);
+      hasNewFiles.set(true);
+      return channel;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path fileOf(int part) {
+    return directory.resolve(Integer.toString(part));
+  }
+
+  @Override
+  public synchronized void sync() {
+    try {
+      for (FileChannel channel : unsynced) {
+        unsynced.remove(channel);
+        force(channel);
+      }
+      if (hasNewFiles.getAndSet(false)) {
+        Directories.sync(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void force(FileChannel channel) throws IOException {
+    try {
+      channel.force(false);
+    } catch (ClosedChannelException e) {
+      // Unless its part has just been deleted, the writes may be lost.
+      if (channels.containsValue(channel)) {
+        throw e;
+      }
+    }
+  }
+
+  /** By part, the length of its file. */
+  public Map<Integer, Long> lengths() {
+    Map<Integer, Long> lengths = new TreeMap<>();
+    if (Files.isDirectory(directory)) {
+      try (Stream<Path> files = Files.list(directory)) {
+        files.forEach(
+            file ->
+                lengths.put(
+                    Integer.valueOf(file.getFileName().toString()), file.toFile().length()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return lengths;
+  }
+
+  @Override
+  public void keepOnly(IntPredicate parts) {
+    try {
+      for (int part : lengths().keySet()) {
+        if (!parts.test(part)) {
+          FileChannel channel = channels.remove(part);
+          if (channel != null) {
+            channel.close();
+          }
+          Files.deleteIfExists(fileOf(part));
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -46,34 +146,16 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   }
 
   @Override
-  public void sync() {
-    try {
-      channel().force(false);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private synchronized FileChannel channel() throws IOException {
-    if (channel == null) {
-      Files.createDirectories(path.getParent());
-      channel =
-          FileChannel.open(
-              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-    }
-    return channel;
-  }
-
-  @Override
   public synchronized void close() throws IOException {
-    if (channel != null) {
+    for (FileChannel channel : channels.values()) {
       channel.close();
-      channel = null;
     }
+    channels.clear();
+    unsynced.clear();
   }
 
   public void delete() throws IOException {
     close();
-    Files.deleteIfExists(path);
+    Directories.deleteTree(directory);
   }
 }

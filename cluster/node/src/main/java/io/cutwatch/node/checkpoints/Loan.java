@@ -1,5 +1,6 @@
 package io.cutwatch.node.checkpoints;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpoint null if there is none to lend
  * @param edition names this checkpoint when its pages are asked for
  */
-public record Loan(Workspace.@Nullable Checkpoint checkpoint, long edition, long pageBytes) {
-  public static final Loan NONE = new Loan(null, 0, 0);
+public record Loan(
+    Workspace.@Nullable Checkpoint checkpoint, long edition, Map<Integer, Long> pageBytes) {
+  public static final Loan NONE = new Loan(null, 0, Map.of());
 }

@@ -2,12 +2,11 @@ package io.cutwatch.node.checkpoints;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.checker.PageFile;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Directories;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -92,41 +91,47 @@ public final class Workspace {
     return System.currentTimeMillis() - checkpointFile.toFile().lastModified() < age.toMillis();
   }
 
-  long pageBytes() {
-    return pageFile.toFile().length();
+  Map<Integer, Long> pageBytes() {
+    return pages().lengths();
   }
 
   byte[] readPages(long offset, int mostBytes) throws IOException {
-    try (var file = new RandomAccessFile(pageFile.toFile(), "r")) {
-      byte[] bytes = new byte[(int) Math.max(0, Math.min(mostBytes, file.length() - offset))];
-      file.seek(offset);
-      file.readFully(bytes);
-      return bytes;
+    int part = PageFile.partOf(offset);
+    long left = PageFile.startOf(part) + pageBytes().getOrDefault(part, 0L) - offset;
+    byte[] bytes = new byte[(int) Math.max(0, Math.min(mostBytes, left))];
+    try (DiskPageFile pages = pages()) {
+      pages.read(offset, ByteBuffer.wrap(bytes));
     }
+    return bytes;
   }
 
   /** Takes another node's checkpoint. Its own is kept until all the pages have come. */
-  public void replace(Checkpoint checkpoint, long pageBytes, LongFunction<byte[]> pagesFrom)
+  public void replace(
+      Checkpoint checkpoint, Map<Integer, Long> pageBytes, LongFunction<byte[]> pagesFrom)
       throws IOException {
-    Path borrowed = Files.createDirectories(directory).resolve("borrowed");
+    Path borrowed = Files.createDirectories(directory.resolve("borrowed"));
     try {
-      try (var out = new FileOutputStream(borrowed.toFile())) {
-        for (long offset = 0; offset < pageBytes; ) {
-          byte[] chunk = pagesFrom.apply(offset);
-          if (chunk.length == 0) {
-            throw new IOException("the checkpoint was replaced meanwhile");
+      try (var out = new DiskPageFile(borrowed)) {
+        for (var part : pageBytes.entrySet()) {
+          long start = PageFile.startOf(part.getKey());
+          for (long offset = start; offset < start + part.getValue(); ) {
+            byte[] chunk = pagesFrom.apply(offset);
+            if (chunk.length == 0) {
+              throw new IOException("the checkpoint was replaced meanwhile");
+            }
+            out.write(offset, ByteBuffer.wrap(chunk));
+            offset += chunk.length;
           }
-          out.write(chunk);
-          offset += chunk.length;
         }
-        out.getFD().sync();
+        out.sync();
       }
       dropCheckpoint();
+      pages().delete();
       Files.move(borrowed, pageFile, StandardCopyOption.ATOMIC_MOVE);
       Directories.sync(directory);
       store(checkpoint);
     } finally {
-      Files.deleteIfExists(borrowed);
+      Directories.deleteTree(borrowed);
     }
   }
 

@@ -35,21 +35,22 @@ public final class Bases {
   }
 
   public static Base open(LedgerView ledger, String run, StoredBase stored) {
-    return Base.read(bytes(ledger, run, stored), stored.bytes());
+    return Base.read(bytes(ledger, run), stored.number(), stored.bytes());
   }
 
   /** For one thread at a time. */
-  public static BaseBytes bytes(LedgerView ledger, String run, StoredBase stored) {
+  public static BaseBytes bytes(LedgerView ledger, String run) {
     return new BaseBytes() {
       private byte[] piece = {};
+      private long pieceBase;
       private long pieceOffset = -1;
 
       @Override
-      public byte[] read(long offset, int length) {
+      public byte[] read(long base, long offset, int length) {
         byte[] bytes = new byte[length];
         for (int done = 0; done < length; ) {
           int within = (int) ((offset + done) % PIECE_BYTES);
-          fetch(offset + done - within);
+          fetch(base, offset + done - within);
           int count = Math.min(length - done, PIECE_BYTES - within);
           System.arraycopy(piece, within, bytes, done, count);
           done += count;
@@ -57,13 +58,14 @@ public final class Bases {
         return bytes;
       }
 
-      private void fetch(long offset) {
-        if (offset != pieceOffset) {
-          byte[] found = ledger.basePiece(run, stored.number(), offset);
+      private void fetch(long base, long offset) {
+        if (offset != pieceOffset || base != pieceBase) {
+          byte[] found = ledger.basePiece(run, base, offset);
           if (found == null) {
             throw new UncheckedIOException(new IOException("that history has just been trimmed"));
           }
           piece = found;
+          pieceBase = base;
           pieceOffset = offset;
         }
       }

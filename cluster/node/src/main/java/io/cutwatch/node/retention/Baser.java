@@ -17,6 +17,7 @@ import io.cutwatch.node.peers.Peers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Makes a run's next base from what its checkers need, and commits it. */
@@ -70,9 +71,9 @@ final class Baser {
     holds.addAll(maker.holds());
     if (maker.advances() && isWorthwhile(maker.freedBytes(), maker.keptBytes())) {
       var draft = new Draft(ledger, run.name());
-      maker.write(watchIds, draft::append);
+      Set<Long> sources = maker.write(watchIds, draft::append);
       long lastWatchId = run.watches().stream().mapToLong(Watch::id).max().orElse(0);
-      draft.commit(parent.number(), lastWatchId, nowMicros);
+      draft.commit(parent.number(), lastWatchId, nowMicros, sources);
     }
     return holds;
   }

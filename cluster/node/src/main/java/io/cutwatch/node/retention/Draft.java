@@ -7,6 +7,8 @@ import io.cutwatch.node.waiting.Threads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Puts a base into the ledger a piece at a time, so that detections get in between. */
@@ -35,9 +37,9 @@ final class Draft {
     }
   }
 
-  void commit(long parent, long lastWatchId, long madeMicros) {
+  void commit(long parent, long lastWatchId, long madeMicros, Set<Long> sources) {
     putPiece();
-    submit(new Command.CommitBase(run, id, parent, lastWatchId, madeMicros));
+    submit(new Command.CommitBase(run, id, parent, lastWatchId, madeMicros, List.copyOf(sources)));
   }
 
   private void putPiece() {

@@ -6,7 +6,6 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.internal.HistoryFormat;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,27 +18,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Base {
   /** The start of any run. */
-  public static final Base START = new Base((offset, length) -> new byte[0], Contents.EMPTY);
+  public static final Base START =
+      new Base((base, offset, length) -> new byte[0], 0, Contents.EMPTY);
 
   private final BaseBytes bytes;
+  private final long number;
   private final Contents contents;
   private final long latestWall;
 
-  private Base(BaseBytes bytes, Contents contents) {
+  private Base(BaseBytes bytes, long number, Contents contents) {
     // Shards and skimmers read at once.
     this.bytes =
-        (offset, length) -> {
+        (base, offset, length) -> {
           synchronized (bytes) {
-            return bytes.read(offset, length);
+            return bytes.read(base, offset, length);
           }
         };
+    this.number = number;
     this.contents = contents;
     latestWall = cutoffs().stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
   }
 
-  /** What a {@link BaseMaker} wrote. With no bytes, it is the start. */
-  public static Base read(BaseBytes bytes, long length) {
-    return length == 0 ? START : new Base(bytes, Contents.read(bytes, length));
+  /**
+   * What a {@link BaseMaker} wrote, stored under a number above 0. With no bytes, it is the start.
+   */
+  public static Base read(BaseBytes bytes, long number, long length) {
+    return length == 0 ? START : new Base(bytes, number, Contents.read(bytes, number, length));
   }
 
   /** Whether it stands for no history at all. */
@@ -84,7 +88,9 @@ public final class Base {
 
   public byte[] prelude(long history) {
     Contents.HistoryEntry entry = contents.histories().get(history);
-    return entry == null ? new byte[0] : bytes.read(entry.preludeAt(), entry.preludeBytes());
+    return entry == null
+        ? new byte[0]
+        : bytes.read(number, entry.preludeAt(), entry.preludeBytes());
   }
 
   /** The length of a prelude and the rest, when the store has so many bytes of the history. */
@@ -113,7 +119,7 @@ public final class Base {
     }
     if (early > 0) {
       System.arraycopy(into, 0, into, early, length - early);
-      System.arraycopy(bytes.read(entry.preludeAt() + offset, early), 0, into, 0, early);
+      System.arraycopy(bytes.read(number, entry.preludeAt() + offset, early), 0, into, 0, early);
     }
   }
 
@@ -177,21 +183,23 @@ public final class Base {
 
   /** How many more intervals the part had in the cut than the history's prelude shows. */
   long uncounted(long history, PartShape shape, List<String> binding) {
-    CountTable table = tableOf(history, shape);
+    Long table = tables(history).get(shape.text());
     return table == null
         ? 0
         : shape.generalisations(binding).stream()
-            .mapToLong(wider -> table.get(bytes, PartShape.spell(wider)))
+            .mapToLong(
+                wider -> contents.counts().get(bytes, history, table, PartShape.spell(wider)))
             .sum();
   }
 
-  Map<String, Long> counts(long history, PartShape shape) {
-    CountTable table = tableOf(history, shape);
-    return table == null ? new HashMap<>() : table.all(bytes);
+  /** The numbers of the history's tables of {@link Counts}, by the text of their shape. */
+  Map<String, Long> tables(long history) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null ? Map.of() : entry.tables();
   }
 
-  private @Nullable CountTable tableOf(long history, PartShape shape) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
-    return entry == null ? null : entry.tables().get(shape.text());
+  /** For the counts of a base that is made from this one. */
+  CountsWriter nextCounts(Output out) {
+    return new CountsWriter(contents.counts(), bytes, out);
   }
 }

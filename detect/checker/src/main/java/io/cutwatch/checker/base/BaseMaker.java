@@ -10,13 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Makes the next base from an earlier one and the histories since. It reads those twice, and holds
- * the flags and counts of one history at a time.
+ * the flags of one history at a time. What it writes follows what has changed since.
  */
 public final class BaseMaker {
   private final Base parent;
@@ -86,8 +87,9 @@ public final class BaseMaker {
    * Hands over the base's bytes, in order.
    *
    * @param watchIds by key, the id of each arming of the run's watches
+   * @return the numbers of the earlier bases whose bytes must be kept for as long as this one
    */
-  public void write(Map<String, Long> watchIds, Consumer<byte[]> sink) {
+  public Set<Long> write(Map<String, Long> watchIds, Consumer<byte[]> sink) {
     Map<String, Standing> standings = new TreeMap<>();
     for (Needs checker : needs) {
       checker.standings().forEach(own -> standings.merge(own.watch(), own, Standing::and));
@@ -97,20 +99,22 @@ public final class BaseMaker {
     standings.forEach(
         (watch, own) -> conditions.put(watch, ConditionParser.parse(own.condition())));
 
-    var condenser = new Condenser(parent, source, List.copyOf(conditions.values()), cut.silent());
+    var out = new Output(sink);
+    CountsWriter writer = parent.nextCounts(out);
+    var condenser =
+        new Condenser(parent, source, List.copyOf(conditions.values()), cut.silent(), writer);
+
     Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
-    long offset = 0;
+    boolean droppedTables = false;
     for (long history : lengths.keySet()) {
       if (cut.bytes(history) > 0) {
-        var out = new Packing();
-        histories.put(
-            history,
-            condenser.condense(
-                history, cut.bytes(history), cut.newsOfSuspects(history), out, offset));
-        offset += out.size();
-        sink.accept(out.toByteArray());
+        var entry =
+            condenser.condense(history, cut.bytes(history), cut.newsOfSuspects(history), out);
+        histories.put(history, entry);
+        droppedTables |= !entry.tables().keySet().containsAll(parent.tables(history).keySet());
       }
     }
+    Counts counts = writer.finish(droppedTables);
     Map<String, Contents.WatchEntry> watches = new LinkedHashMap<>();
     watchIds.forEach(
         (watch, id) -> {
@@ -125,8 +129,12 @@ public final class BaseMaker {
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
     Map<Long, Long> untraced = cut.untraced();
     parent.untraced().forEach((history, time) -> untraced.merge(history, time, Math::max));
-    sink.accept(
-        new Contents(hidden, parent.hasUnnamedLosses(), untraced, histories, watches)
-            .encode(offset));
+    out.write(
+        new Contents(hidden, parent.hasUnnamedLosses(), untraced, counts, histories, watches)
+            .encode(out.offset()));
+    return counts.layers().stream()
+        .map(CountLayer::base)
+        .filter(base -> base != CountLayer.OWN_BASE)
+        .collect(Collectors.toSet());
   }
 }

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,12 +28,19 @@ final class Condenser {
   private final HistorySource source;
   private final List<Condition> conditions;
   private final Prelude.Wanted wanted;
+  private final CountsWriter counts;
   private final Map<Term, long[]> uncounted = new HashMap<>();
 
   /**
    * {@code source} has the parent's preludes. Nothing more will be heard from the {@code silent}.
    */
-  Condenser(Base parent, HistorySource source, List<Condition> conditions, Set<Long> silent) {
+  Condenser(
+      Base parent,
+      HistorySource source,
+      List<Condition> conditions,
+      Set<Long> silent,
+      CountsWriter counts) {
+    this.counts = counts;
     this.parent = parent;
     this.source = source;
     this.conditions = conditions;
@@ -55,28 +61,24 @@ final class Condenser {
   }
 
   /**
-   * Condenses so many bytes into {@code out}, which will start at this offset of the base.
+   * Condenses so many bytes into {@code out}.
    *
    * @param receives where those to keep end, in ascending order
    */
-  Contents.HistoryEntry condense(
-      long history, long bytes, long[] receives, Packing out, long offset) {
+  Contents.HistoryEntry condense(long history, long bytes, long[] receives, Output out) {
     var replay = new Replay(source, history, bytes, BUFFER_BYTES);
     var prelude = new Prelude(replay, wanted, receives);
     prelude.take(replay.next());
-    Map<PartShape, Map<String, Long>> counts = countsSoFar(history, prelude.process());
-    count(replay, prelude.process(), counts, 1, prelude::take);
-
+    var tables = new Tables(history, prelude.process());
+    count(replay, prelude.process(), tables, 1, prelude::take);
     byte[] condensed = prelude.finish();
     HistorySource again =
         (id, at, into, size) -> System.arraycopy(condensed, (int) at, into, 0, size);
     var kept = new Replay(again, history, condensed.length, BUFFER_BYTES);
-    count(kept, prelude.process(), counts, -1, type -> {});
+    count(kept, prelude.process(), tables, -1, type -> {});
 
-    out.writeBytes(condensed);
-    Map<String, CountTable> tables = new TreeMap<>();
-    counts.values().removeIf(Map::isEmpty);
-    counts.forEach((shape, own) -> tables.put(shape.text(), CountTable.write(own, out, offset)));
+    long offset = out.offset();
+    out.write(condensed);
     HistoryDecoder last = replay.record;
     var cutoff =
         new Cutoff(
@@ -87,26 +89,36 @@ final class Condenser {
             last.position(),
             last.wall(),
             Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
-    return new Contents.HistoryEntry(cutoff, offset, condensed.length, tables);
+    return new Contents.HistoryEntry(cutoff, offset, condensed.length, tables.numbers);
   }
 
-  private Map<PartShape, Map<String, Long>> countsSoFar(long history, String process) {
-    Map<String, PartShape> shapes = new LinkedHashMap<>();
-    for (Condition condition : conditions) {
-      PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
+  /** One history's tables of {@link Counts}. A shape gets its table with its first count. */
+  private final class Tables {
+    final long history;
+    final Map<String, PartShape> shapes = new LinkedHashMap<>();
+    final Map<String, Long> numbers;
+
+    Tables(long history, String process) {
+      this.history = history;
+      for (Condition condition : conditions) {
+        PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
+      }
+      numbers = new HashMap<>(parent.tables(history));
+      numbers.keySet().retainAll(shapes.keySet());
+      numbers.values().forEach(table -> counts.keep(history, table));
     }
-    Map<PartShape, Map<String, Long>> counts = new LinkedHashMap<>();
-    shapes.values().forEach(shape -> counts.put(shape, parent.counts(history, shape)));
-    return counts;
+
+    void add(PartShape shape, List<String> binding, long more) {
+      long table = numbers.computeIfAbsent(shape.text(), absent -> counts.newTable());
+      counts.add(history, table, PartShape.spell(binding), more);
+    }
   }
 
-  private void count(
-      Replay replay,
-      String process,
-      Map<PartShape, Map<String, Long>> counts,
-      int sign,
-      IntConsumer alsoTo) {
-    var intervals = new IntervalCounter(counts, sign);
+  private void count(Replay replay, String process, Tables tables, int sign, IntConsumer alsoTo) {
+    var intervals =
+        new IntervalCounter(
+            tables.shapes.values(),
+            (shape, binding, more) -> tables.add(shape, binding, sign * more));
     Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
     for (Map.Entry<Term, long[]> term : uncounted.entrySet()) {
       if (term.getKey().appliesTo(process)) {

@@ -7,12 +7,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * The end of a base's bytes, which says what the rest is.
  *
  * <pre>
- * base:  for each history its prelude and its {@link CountTable}s; these contents; their offset
+ * base:  preludes and {@link CountLayer}s, in any order; these contents; their offset
  * </pre>
  *
  * @param hiddenThrough lost records before the cut may have heard anything older than this time
@@ -24,15 +25,15 @@ record Contents(
     long hiddenThrough,
     boolean unnamedLosses,
     Map<Long, Long> untraced,
+    Counts counts,
     Map<Long, HistoryEntry> histories,
     Map<String, WatchEntry> watches) {
-  static final Contents EMPTY = new Contents(0, false, Map.of(), Map.of(), Map.of());
+  static final Contents EMPTY = new Contents(0, false, Map.of(), Counts.NONE, Map.of(), Map.of());
 
   private static final int VERSION = 2;
 
-  /** The tables are by the text of their {@link PartShape}. */
-  record HistoryEntry(
-      Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, CountTable> tables) {}
+  /** The numbers of its tables of {@link Counts} are by the text of their {@link PartShape}. */
+  record HistoryEntry(Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, Long> tables) {}
 
   /** For each term, how many of the changes that make it hold are in no prelude. */
   record WatchEntry(long id, Standing standing, List<Long> uncountedByTerm) {}
@@ -42,6 +43,8 @@ record Contents(
     Packing out = new Packing().number(VERSION).number(hiddenThrough).flag(unnamedLosses);
     out.number(untraced.size());
     untraced.forEach((history, time) -> out.number(history).number(time));
+    out.number(counts.tables()).number(counts.layers().size());
+    counts.layers().forEach(layer -> put(out, layer));
     out.number(histories.size());
     histories.values().forEach(history -> put(out, history));
     out.number(watches.size());
@@ -49,10 +52,10 @@ record Contents(
     return out.fixed(offset, Long.BYTES).toByteArray();
   }
 
-  static Contents read(BaseBytes bytes, long length) {
+  static Contents read(BaseBytes bytes, long base, long length) {
     long end = length - Long.BYTES;
-    long offset = new Unpacking(bytes.read(end, Long.BYTES)).fixed(Long.BYTES);
-    var in = new Unpacking(bytes.read(offset, Math.toIntExact(end - offset)));
+    long offset = new Unpacking(bytes.read(base, end, Long.BYTES)).fixed(Long.BYTES);
+    var in = new Unpacking(bytes.read(base, offset, Math.toIntExact(end - offset)));
     long version = in.number();
     if (version < 1 || version > VERSION) {
       throw new IllegalStateException("a base has format " + version + ", not 1 to " + VERSION);
@@ -63,21 +66,46 @@ record Contents(
     for (int left = version == 1 ? 0 : in.count(); left > 0; left--) {
       untraced.put(in.number(), in.number());
     }
-    var contents =
-        new Contents(
-            hiddenThrough, unnamedLosses, untraced, new LinkedHashMap<>(), new LinkedHashMap<>());
+    Counts counts = version == 1 ? Counts.NONE : counts(in, base);
+    Map<Long, FormatOneTable> formatOne = new HashMap<>();
+    LongSupplier table = version == 1 ? () -> formatOneTable(in, base, formatOne) : in::number;
+    Map<Long, HistoryEntry> histories = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      HistoryEntry history = history(in);
-      contents.histories.put(history.cutoff().history(), history);
-      if (version == 1) {
-        untraced.put(history.cutoff().history(), history.cutoff().time());
-      }
+      HistoryEntry history = history(in, table);
+      histories.put(history.cutoff().history(), history);
     }
+    Map<String, WatchEntry> watches = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       WatchEntry watch = watch(in, version);
-      contents.watches.put(watch.standing().watch(), watch);
+      watches.put(watch.standing().watch(), watch);
     }
-    return contents;
+    if (version == 1) {
+      histories.forEach((id, history) -> untraced.put(id, history.cutoff().time()));
+      counts = new Counts(formatOne.size(), List.of(), formatOne);
+    }
+    return new Contents(hiddenThrough, unnamedLosses, untraced, counts, histories, watches);
+  }
+
+  /** Format 1 has the table's place where a later one has its number, so this gives it one. */
+  private static long formatOneTable(Unpacking in, long base, Map<Long, FormatOneTable> tables) {
+    long number = tables.size();
+    tables.put(number, new FormatOneTable(base, in.number(), in.count()));
+    return number;
+  }
+
+  private static void put(Packing out, CountLayer layer) {
+    out.number(layer.base()).number(layer.at()).number(layer.blocks());
+    out.number(layer.firstHistory()).number(layer.lastHistory());
+  }
+
+  private static Counts counts(Unpacking in, long own) {
+    var counts = new Counts(in.number(), new ArrayList<>(), Map.of());
+    for (int left = in.count(); left > 0; left--) {
+      long stored = in.number();
+      long base = stored == CountLayer.OWN_BASE ? own : stored;
+      counts.layers().add(new CountLayer(base, in.number(), in.number(), in.number(), in.number()));
+    }
+    return counts;
   }
 
   private static void put(Packing out, HistoryEntry entry) {
@@ -86,12 +114,10 @@ record Contents(
     out.number(cutoff.time()).number(cutoff.position()).signed(cutoff.wall());
     out.number(cutoff.lastEvent()).number(entry.preludeAt()).number(entry.preludeBytes());
     out.number(entry.tables().size());
-    entry
-        .tables()
-        .forEach((shape, table) -> out.text(shape).number(table.at()).number(table.buckets()));
+    entry.tables().forEach((shape, table) -> out.text(shape).number(table));
   }
 
-  private static HistoryEntry history(Unpacking in) {
+  private static HistoryEntry history(Unpacking in, LongSupplier table) {
     var cutoff =
         new Cutoff(
             in.number(),
@@ -103,7 +129,7 @@ record Contents(
             in.number());
     var entry = new HistoryEntry(cutoff, in.number(), in.count(), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
-      entry.tables().put(in.text(), new CountTable(in.number(), in.count()));
+      entry.tables().put(in.text(), table.getAsLong());
     }
     return entry;
   }

@@ -3,6 +3,7 @@ package io.cutwatch.checker.base;
 import io.cutwatch.checker.base.PartShape.Slot;
 import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,17 +17,21 @@ import org.jspecify.annotations.Nullable;
  * history counted up and its prelude counted down leave what the prelude does not show.
  */
 final class IntervalCounter {
-  private final Map<PartShape, Map<String, Long>> counts;
-  private final int sign;
+  @FunctionalInterface
+  interface Totals {
+    void add(PartShape shape, List<String> binding, long more);
+  }
+
+  private final Collection<PartShape> allShapes;
+  private final Totals totals;
   private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
   private final Map<FlagKind, Set<String>> up = new HashMap<>();
   private boolean inGap;
 
-  /** Adds {@code sign} to {@code counts} for each interval. */
-  IntervalCounter(Map<PartShape, Map<String, Long>> counts, int sign) {
-    this.counts = counts;
-    this.sign = sign;
-    for (PartShape shape : counts.keySet()) {
+  IntervalCounter(Collection<PartShape> shapes, Totals totals) {
+    allShapes = shapes;
+    this.totals = totals;
+    for (PartShape shape : shapes) {
       for (FlagKind flag : shape.slots().stream().map(Slot::flag).distinct().toList()) {
         shapesByFlag.computeIfAbsent(flag, absent -> new ArrayList<>()).add(shape);
       }
@@ -39,6 +44,12 @@ final class IntervalCounter {
       return;
     }
     for (PartShape shape : shapes) {
+      if (shape.isOneFlagUp()) {
+        if (raised) {
+          totals.add(shape, shape.variables().isEmpty() ? List.of() : List.of(key), 1);
+        }
+        continue;
+      }
       // A part comes to hold when one of its terms does, and the others hold too.
       List<Slot> fulfilled = new ArrayList<>(1);
       Set<List<String>> bindings = new HashSet<>();
@@ -59,7 +70,7 @@ final class IntervalCounter {
     if (type != HistoryFormat.RESUME) {
       up.clear();
     }
-    for (PartShape shape : inGap ? Set.<PartShape>of() : counts.keySet()) {
+    for (PartShape shape : inGap ? Set.<PartShape>of() : allShapes) {
       Set<List<String>> bindings = new HashSet<>();
       bind(shape, new ArrayList<>(), -1, null, bindings);
       count(shape, bindings, any -> true);
@@ -104,13 +115,11 @@ final class IntervalCounter {
       long difference = 0;
       for (int i = 0; i < wider.size(); i++) {
         if (holds(shape, wider.get(i)) && isNew.test(wider.get(i))) {
-          difference += Integer.bitCount(i) % 2 == 0 ? sign : -sign;
+          difference += Integer.bitCount(i) % 2 == 0 ? 1 : -1;
         }
       }
       if (difference != 0) {
-        counts
-            .computeIfAbsent(shape, absent -> new HashMap<>())
-            .merge(PartShape.spell(binding), difference, (a, b) -> a + b == 0 ? null : a + b);
+        totals.add(shape, binding, difference);
       }
     }
   }

@@ -17,7 +17,22 @@ final class Packing extends ByteArrayOutputStream {
   }
 
   Packing signed(long value) {
-    return number((value << 1) ^ (value >> 63));
+    return number(zigzag(value));
+  }
+
+  static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
+
+  /** Writes a number into an array, and returns the index after it. */
+  static int number(long value, byte[] into, int at) {
+    int next = at;
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      into[next++] = (byte) (rest | 0x80);
+    }
+    into[next++] = (byte) rest;
+    return next;
   }
 
   Packing flag(boolean value) {

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -104,6 +103,12 @@ final class PartShape {
     return variables;
   }
 
+  /** Whether it is one term, which any rise of its flag makes hold. Most parts are. */
+  boolean isOneFlagUp() {
+    Slot only = slots.get(0);
+    return slots.size() == 1 && !only.negated && (only.variable >= 0 || !only.flag.keyed());
+  }
+
   boolean isUnbound(int variable) {
     return ((unbound >> variable) & 1) != 0;
   }
@@ -126,10 +131,16 @@ final class PartShape {
     return all;
   }
 
-  /** The binding's key in a {@link CountTable}. */
+  /** The binding's key in its table of {@link Counts}. */
   static String spell(List<String> binding) {
-    return binding.stream()
-        .map(key -> key.equals(ANY) ? "*" : (char) ('0' + key.length()) + key)
-        .collect(Collectors.joining());
+    var spelled = new StringBuilder();
+    for (String key : binding) {
+      if (key.equals(ANY)) {
+        spelled.append('*');
+      } else {
+        spelled.append((char) ('0' + key.length())).append(key);
+      }
+    }
+    return spelled.toString();
   }
 }

@@ -17,6 +17,15 @@ final class Unpacking {
     return bytes.hasRemaining();
   }
 
+  int position() {
+    return bytes.position();
+  }
+
+  Unpacking skipTo(int position) {
+    bytes.position(position);
+    return this;
+  }
+
   long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {

@@ -1,17 +1,17 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Pager;
 
 /** Counts work, in units of about one record scanned, so that watches take turns with no clock. */
 public final class Effort {
   private static final int PAGE_MISS = 300;
 
-  private final Scratch scratch;
+  private final Pager pager;
   private long spent;
   private long limit;
 
-  public Effort(Scratch scratch) {
-    this.scratch = scratch;
+  public Effort(Pager pager) {
+    this.pager = pager;
   }
 
   public void spend(long units) {
@@ -19,7 +19,7 @@ public final class Effort {
   }
 
   public long total() {
-    return spent + PAGE_MISS * scratch.misses();
+    return spent + PAGE_MISS * pager.misses();
   }
 
   public void allow(long units) {

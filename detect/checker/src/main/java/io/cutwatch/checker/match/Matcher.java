@@ -5,6 +5,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Insight;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the earliest matches of one {@link Pattern}. */
 interface Matcher {
@@ -28,6 +29,11 @@ interface Matcher {
   /** Empty if the pattern has variables, and so no fixed parts. */
   default List<Insight.PartCount> partCounts() {
     return List.of();
+  }
+
+  /** A stand-in that needs no scratch, if its arming has ended and nothing is left to do. */
+  default @Nullable DormantMatcher dormant() {
+    return null;
   }
 
   void save(Saver out);

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a pattern with variables without listing its instances. Each change of a flag goes into
@@ -93,6 +94,11 @@ final class VariableMatcher implements Matcher {
   /** An arming that has ended does no work until history of its time arrives. */
   private boolean isDormant() {
     return dormantVersion == run.version();
+  }
+
+  @Override
+  public @Nullable DormantMatcher dormant() {
+    return isDormant() ? new DormantMatcher(watch, pattern) : null;
   }
 
   private boolean mayRest() {

@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Insight;
@@ -30,6 +31,12 @@ public final class WatchChecker {
   /** An event with the receives around it, as a guess for the lag. */
   private static final int BYTES_PER_EVENT = 32;
 
+  /** An arming that has ended keeps its state so long, since history is often a little late. */
+  private static final long FIRST_LINGER_NANOS = 10_000_000_000L;
+
+  /** Further behind than this, the checker may yet come to history of that time. */
+  private static final long SLIGHT_LAG_BYTES = 1 << 20;
+
   private final RunIndex run;
   private final Assignment assignment;
   private final Condition condition;
@@ -41,6 +48,10 @@ public final class WatchChecker {
   private @Nullable Casting casting;
   private long steppedVersion = -1;
   private boolean counting;
+  private boolean closed;
+  private long lingerNanos = FIRST_LINGER_NANOS;
+  private long idleNanos;
+  private long lastStepNanos;
 
   public WatchChecker(Shard shard, Assignment assignment, Findings findings) {
     run = shard.run();
@@ -62,6 +73,9 @@ public final class WatchChecker {
 
   /** Does a slice of work, and returns whether it has more to do at once. */
   public boolean step(long nowNanos, long allowedEffort) {
+    if (context.hasEnded()) {
+      reviewDormancy(nowNanos);
+    }
     recast();
     context.beginTurn();
     steppedVersion = run.version();
@@ -75,13 +89,61 @@ public final class WatchChecker {
     for (Tally tally : tallies) {
       counting |= tally.step();
     }
+    if (context.hasEnded() && !busy) {
+      freeIfDormant();
+    }
     return busy || counting;
+  }
+
+  /** Each waking costs a check from the start, so it lingers twice as long after each. */
+  private void reviewDormancy(long nowNanos) {
+    idleNanos += Math.max(0, Math.min(FIRST_LINGER_NANOS / 10, nowNanos - lastStepNanos));
+    lastStepNanos = nowNanos;
+    if (run.lagBytes() > SLIGHT_LAG_BYTES) {
+      idleNanos = 0;
+    }
+    for (var each : matchers.entrySet()) {
+      if (each.getValue() instanceof DormantMatcher dormant && dormant.isWoken()) {
+        each.setValue(newMatcher(each.getKey()));
+        lingerNanos = Math.min(2 * lingerNanos, Long.MAX_VALUE / 2);
+        idleNanos = 0;
+      }
+    }
+  }
+
+  private void freeIfDormant() {
+    if (idleNanos < lingerNanos
+        || matchers.values().stream().allMatch(DormantMatcher.class::isInstance)) {
+      return;
+    }
+    Map<List<Timeline>, Matcher> standIns = new LinkedHashMap<>();
+    for (var each : matchers.entrySet()) {
+      Matcher dormant = each.getValue().dormant();
+      if (dormant == null) {
+        return;
+      }
+      standIns.put(each.getKey(), dormant);
+    }
+    if (context.clearScratch()) {
+      matchers.putAll(standIns);
+    }
+  }
+
+  public Scratch scratch() {
+    return context.shard().scratch();
+  }
+
+  /** Frees its state. Whatever is still asking it questions finds no interval, and no standing. */
+  public void close() {
+    closed = true;
+    matchers.clear();
+    scratch().close();
   }
 
   private Casting recast() {
     if (casting == null || casting.isOutdated()) {
       casting = new Casting(run, condition);
-      if (!casting.casts().isEmpty()) {
+      if (!casting.casts().isEmpty() && !closed) {
         // Past the limit, which combinations come first changes as histories appear.
         matchers.keySet().retainAll(casting.casts());
         casting.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
@@ -90,10 +152,14 @@ public final class WatchChecker {
     return casting;
   }
 
-  private Matcher newMatcher(List<Timeline> cast) {
+  private Pattern patternOf(List<Timeline> cast) {
     Map<String, Timeline> byName = new LinkedHashMap<>();
     cast.forEach(process -> byName.put(process.process(), process));
-    Pattern pattern = new Pattern(condition, byName, run.flagNames());
+    return new Pattern(condition, byName, run.flagNames());
+  }
+
+  private Matcher newMatcher(List<Timeline> cast) {
+    Pattern pattern = patternOf(cast);
     return pattern.variables().isEmpty()
         ? new FixedMatcher(context, pattern)
         : new VariableMatcher(context, pattern);
@@ -129,6 +195,9 @@ public final class WatchChecker {
 
   /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
   @Nullable Standing need(Spare spare, long allowedEffort) {
+    if (closed) {
+      return null;
+    }
     effort.allow(allowedEffort);
     String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
     if (!awaited.isEmpty()) {
@@ -187,8 +256,10 @@ public final class WatchChecker {
     tallies.forEach(tally -> tally.save(out));
     out.put(matchers.size());
     matchers.forEach(
-        (cast, matcher) ->
-            matcher.save(out.put(cast.stream().mapToInt(Timeline::number).toArray(), cast.size())));
+        (cast, matcher) -> {
+          out.put(cast.stream().mapToInt(Timeline::number).toArray(), cast.size());
+          matcher.save(out.put(matcher instanceof DormantMatcher));
+        });
   }
 
   public void load(Loader in) {
@@ -196,7 +267,10 @@ public final class WatchChecker {
     tallies.forEach(tally -> tally.load(in));
     for (int left = in.nextInt(); left > 0; left--) {
       List<Timeline> cast = Arrays.stream(in.nextInts()).mapToObj(run::numbered).toList();
-      matchers.computeIfAbsent(cast, this::newMatcher).load(in);
+      Matcher matcher =
+          in.nextBoolean() ? new DormantMatcher(context, patternOf(cast)) : newMatcher(cast);
+      matchers.put(cast, matcher);
+      matcher.load(in);
     }
   }
 }

@@ -27,8 +27,8 @@ final class WatchContext {
   private final WallLimits limits;
   private final Findings findings;
   private final Handoffs handoffs;
-  private final HashIndex detected;
   private final Deaths deaths;
+  private HashIndex detected;
   private boolean room;
   private boolean skipped;
   private List<Gap> lost = List.of();
@@ -101,6 +101,13 @@ final class WatchContext {
   /** Whether this checker has the instances with this hash. */
   boolean owns(long hash) {
     return Math.floorMod(hash, assignment.shares()) == assignment.share();
+  }
+
+  /** Frees the watch's scratch, if it can. An instance may then be reported a second time. */
+  boolean clearScratch() {
+    boolean cleared = shard.scratch().clear();
+    detected = cleared ? new HashIndex(shard.scratch()) : detected;
+    return cleared;
   }
 
   boolean isDetected(Instance instance) {

@@ -7,14 +7,14 @@ import java.util.Arrays;
 public final class Loader {
   private final ByteBuffer bytes;
 
-  public Loader(byte[] checkpoint) {
-    bytes = ByteBuffer.wrap(checkpoint);
-    int body = checkpoint.length - Integer.BYTES;
-    if (body < Integer.BYTES || bytes.getInt(body) != Saver.checksum(checkpoint, body)) {
-      throw new IllegalStateException("the checkpoint is damaged");
+  public Loader(byte[] state) {
+    bytes = ByteBuffer.wrap(state);
+    int body = state.length - Integer.BYTES;
+    if (body < Integer.BYTES || bytes.getInt(body) != Saver.checksum(state, body)) {
+      throw new DamagedSnapshotException("the snapshot is damaged");
     }
     if (bytes.getInt() != Saver.VERSION) {
-      throw new IllegalStateException("the checkpoint is of another version");
+      throw new DamagedSnapshotException("the snapshot is of another version");
     }
   }
 

@@ -4,10 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Writes the heap's part of a checkpoint, for a {@link Loader} to read in the same order. */
+/** Writes the heap's part of a snapshot, for a {@link Loader} to read in the same order. */
 public final class Saver {
-  /** A checkpoint is a cache: one of another version is dropped, and the run checked again. */
-  static final int VERSION = 19;
+  /** A snapshot is a cache: one of another version is dropped, and the run checked again. */
+  static final int VERSION = 20;
 
   private static final int MAX_NUMBER_BYTES = 10;
 

@@ -1,7 +1,11 @@
 package io.cutwatch.checker.scratch;
 
-import io.cutwatch.checker.PageFile;
+import static io.cutwatch.checker.scratch.PageCache.NO_FRAME;
+import static io.cutwatch.checker.scratch.PageCache.SLAB_SHIFT;
+import static io.cutwatch.checker.scratch.PageCache.SLAB_WORDS;
+
 import java.util.Arrays;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * An unbounded array of 64-bit words, of which a bounded part is in memory. Whatever grows with a
@@ -22,94 +26,60 @@ public final class Scratch {
     INSTANCES
   }
 
-  private static final int PAGE_SHIFT = 9;
+  static final int PAGE_SHIFT = 9;
   static final int PAGE_WORDS = 1 << PAGE_SHIFT;
   static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
-  private static final int MIN_FRAMES = 4;
   private static final int CHARS_PER_WORD = 4;
+  private static final long NO_PLACE = -1L << Integer.SIZE;
+  private static final int WRITABLE = 1;
 
-  /** Frames lie in a few slabs, so that reaching a word misses the processor's cache only once. */
-  private static final int SLAB_SHIFT = 19;
+  private final Pager pager;
+  private final long number;
+  private final PageCache cache;
 
-  private static final int SLAB_WORDS = 1 << SLAB_SHIFT;
+  /** By page, for those in memory. */
+  private final Int2IntHashMap frames = new Int2IntHashMap(NO_FRAME);
 
-  private static final int IN_MEMORY = 1;
-  private static final int USED = 2;
-  private static final int DIRTY = 4;
+  /**
+   * A direct-mapped cache of the pages in use, like a processor's TLB. An entry is page * 2^32,
+   * plus its frame's first word among all the slabs', plus {@link #WRITABLE}.
+   */
+  private long[] places = {NO_PLACE};
 
-  /** A snapshot needs the page as it is now, so it must be written before it changes. */
-  private static final int OWED = 8;
-
-  private static final int MARKS = PAGE_WORDS - 1;
-
-  private final ShadowedFile file;
-  private SpareMemory spare;
-  private int ownFrames;
-  private long[][] slabs = {};
-  private int[] pageIn = {};
-  private int frameCount;
-  private int hand;
-
-  /** No earlier frame holds an owed page. */
-  private int nextOwing;
-
-  /** For each page in memory, its frame's first word among all the slabs', plus its marks. */
-  private int[] places = new int[1];
-
+  private PageTable table;
+  private boolean closed;
   private int pageCount = 1;
   private long[] arenaNext = new long[Arena.values().length];
-  private long misses;
 
-  /** It may use {@code memoryBytes}, and whatever it can get of the spare. */
-  public Scratch(PageFile file, long memoryBytes, SpareMemory spare) {
-    this.spare = spare;
-    this.file = new ShadowedFile(file);
-    resize(memoryBytes, spare, 1);
-  }
-
-  /** From now on it has this memory. It keeps at most the given part of the pages that are in it. */
-  public void resize(long memoryBytes, SpareMemory newSpare, double keptPart) {
-    spare = newSpare;
-    ownFrames = (int) Math.max(MIN_FRAMES, memoryBytes / PAGE_BYTES);
-    int kept = Math.min(frameCount, ownFrames);
-    while (kept < frameCount * keptPart && spare.take(PAGE_BYTES)) {
-      kept++;
-    }
-    while (frameCount > kept) {
-      int page = pageIn[--frameCount];
-      writeBack(page);
-      places[page] = 0;
-    }
-    pageIn = Arrays.copyOf(pageIn, (int) (ownFrames + spare.bytes() / PAGE_BYTES));
-    slabs = Arrays.copyOf(slabs, (pageIn.length >> (SLAB_SHIFT - PAGE_SHIFT)) + 1);
-    for (int i = 0; i < slabs.length; i++) {
-      long words = ((long) kept << PAGE_SHIFT) - ((long) i << SLAB_SHIFT);
-      if (words < SLAB_WORDS) {
-        slabs[i] = words <= 0 ? new long[0] : Arrays.copyOf(slabs[i], (int) words);
-      }
-    }
+  Scratch(Pager pager, long number, PageTable table) {
+    this.pager = pager;
+    this.number = number;
+    this.table = table;
+    cache = pager.cache();
   }
 
   public long get(long address) {
-    int place = places[pageOf(address)];
-    if ((place & USED) == 0) {
-      place = use(pageOf(address));
-    }
-    return slabs[place >>> SLAB_SHIFT][inSlab(place, address)];
+    int page = pageOf(address);
+    long entry = places[page & (places.length - 1)];
+    int place = (int) (entry >>> Integer.SIZE) == page ? (int) entry : use(page, false);
+    return cache.slabs[place >>> SLAB_SHIFT][inSlab(place, address)];
   }
 
-  /** The word, or 0 if its page is not in memory. */
+  /** The word, or 0 if its page has not been used lately. */
   long peek(long address) {
-    int place = places[pageOf(address)];
-    return place == 0 ? 0 : slabs[place >>> SLAB_SHIFT][inSlab(place, address)];
+    int page = pageOf(address);
+    long entry = places[page & (places.length - 1)];
+    return entry >>> Integer.SIZE == Integer.toUnsignedLong(page) && entry != NO_PLACE
+        ? cache.slabs[(int) entry >>> SLAB_SHIFT][inSlab((int) entry, address)]
+        : 0;
   }
 
   public void set(long address, long value) {
-    int place = places[pageOf(address)];
-    if ((place & MARKS) != (IN_MEMORY | USED | DIRTY)) {
-      place = useForWriting(pageOf(address));
-    }
-    slabs[place >>> SLAB_SHIFT][inSlab(place, address)] = value;
+    int page = pageOf(address);
+    long entry = places[page & (places.length - 1)];
+    boolean ready = (int) (entry >>> Integer.SIZE) == page && (entry & WRITABLE) != 0;
+    int place = ready ? (int) entry : use(page, true);
+    cache.slabs[place >>> SLAB_SHIFT][inSlab(place, address)] = value;
   }
 
   private static int pageOf(long address) {
@@ -120,7 +90,7 @@ public final class Scratch {
     return (place & (SLAB_WORDS - PAGE_WORDS)) | ((int) address & (PAGE_WORDS - 1));
   }
 
-  @SuppressWarnings("EnumOrdinal") // An array beats a map here, and the checkpoint has a version.
+  @SuppressWarnings("EnumOrdinal") // An array beats a map here, and a snapshot has a version.
   public long allocate(Arena arena, long words) {
     if (words >= PAGE_WORDS) {
       return newPages((words + PAGE_WORDS - 1) >> PAGE_SHIFT);
@@ -133,14 +103,19 @@ public final class Scratch {
     return address;
   }
 
-  /** The allocation will never be used again. If it has pages of its own, their disk is reused. */
-  void release(long address, long words) {
-    for (long left = words / PAGE_WORDS; left > 0; left--) {
-      int page = (int) ((address >>> PAGE_SHIFT) + left - 1);
-      pay(page);
-      places[page] &= ~(USED | DIRTY);
-      file.discard(page);
+  /** Gives up a page that will never be used again, or returns false if it cannot just now. */
+  boolean release(long address) {
+    if (!pager.isSealed()) {
+      return false;
     }
+    int page = pageOf(address);
+    int frame = frames.get(page);
+    if (frame != NO_FRAME) {
+      evicted(page);
+      cache.release(frame);
+    }
+    table.discard(page);
+    return true;
   }
 
   public static int wordsFor(String text) {
@@ -172,42 +147,50 @@ public final class Scratch {
     return new String(chars);
   }
 
-  /** How many times a page had to be brought into memory. */
-  public long misses() {
-    return misses;
+  /** What {@link Pager#scratch} knows it by. */
+  public long number() {
+    return number;
   }
 
-  /** Keeps the words as they are now, for {@link #saveFrozen}, however they are changed later. */
-  Saver freeze() {
-    for (int frame = 0; frame < frameCount; frame++) {
-      places[pageIn[frame]] |= (places[pageIn[frame]] & DIRTY) == 0 ? 0 : OWED;
+  /** Frees its memory, and its disk as soon as no snapshot needs that. Do not use it again. */
+  public void close() {
+    closed = true;
+    Arrays.fill(places, NO_PLACE);
+    pager.close(this);
+  }
+
+  /** Makes it as new, with all its pages freed; or returns false if it cannot just now. */
+  public boolean clear() {
+    if (!pager.isSealed()) {
+      return false;
     }
-    nextOwing = 0;
-    file.freeze();
-    return new Saver().put(pageCount).put(arenaNext, arenaNext.length);
+    pager.free(this);
+    table = pager.newTable();
+    pageCount = 1;
+    Arrays.fill(arenaNext, NULL);
+    return true;
   }
 
-  /** Writes up to so many frozen pages, and returns whether there may be more. */
-  boolean writeFrozen(int pages) {
-    for (int left = pages; left > 0 && nextOwing < frameCount; nextOwing++) {
-      left -= pay(pageIn[nextOwing]) ? 1 : 0;
-    }
-    return nextOwing < frameCount;
+  PageTable table() {
+    return table;
   }
 
-  void saveFrozen(Saver out) {
-    file.saveFrozen(out);
+  void releaseMemory() {
+    frames.forEachInt((page, frame) -> cache.release(frame));
+    frames.clear();
+    frames.compact();
+    places = new long[] {NO_PLACE};
+    table.close();
   }
 
-  public void load(Loader in) {
-    file.load(in);
+  void freeze(Saver out) {
+    Arrays.fill(places, NO_PLACE);
+    out.put(pageCount).put(arenaNext, arenaNext.length);
+  }
+
+  void load(Loader in) {
     pageCount = in.nextInt();
-    places = new int[pageCount];
     arenaNext = in.nextLongs();
-  }
-
-  public void checkpointStored() {
-    file.checkpointStored();
   }
 
   private static long pack(String text, int word) {
@@ -222,74 +205,35 @@ public final class Scratch {
   private long newPages(long count) {
     long address = (long) pageCount << PAGE_SHIFT;
     pageCount = Math.toIntExact(pageCount + count);
-    if (pageCount > places.length) {
-      places = Arrays.copyOf(places, pageCount + pageCount / 2);
-    }
     return address;
   }
 
-  private int use(int page) {
-    places[page] = (places[page] == 0 ? bringIn(page) : places[page]) | USED;
-    return places[page];
-  }
-
-  private int useForWriting(int page) {
-    pay(page);
-    places[page] = use(page) | DIRTY;
-    return places[page];
-  }
-
-  private int bringIn(int page) {
-    misses++;
-    int frame = frameCount < ownFrames || spare.take(PAGE_BYTES) ? addFrame() : evict();
-    int place = frame << PAGE_SHIFT;
-    file.read(page, slabs[place >>> SLAB_SHIFT], inSlab(place, 0));
-    pageIn[frame] = page;
-    return place | IN_MEMORY;
-  }
-
-  /** The first slab starts small, since most runs are. */
-  private int addFrame() {
-    int place = frameCount << PAGE_SHIFT;
-    long[] slab = slabs[place >>> SLAB_SHIFT];
-    if (inSlab(place, 0) == slab.length) {
-      int words = Math.min(SLAB_WORDS, Math.max(MIN_FRAMES * PAGE_WORDS, 2 * place));
-      slabs[place >>> SLAB_SHIFT] = Arrays.copyOf(slab, words);
+  private int use(int page, boolean writing) {
+    if (closed) {
+      throw new IllegalStateException("the scratch has been closed");
     }
-    return frameCount++;
-  }
-
-  /** The clock algorithm: takes the first frame not used since the hand last passed it. */
-  private int evict() {
-    while (true) {
-      hand = (hand + 1) % frameCount;
-      int page = pageIn[hand];
-      if ((places[page] & USED) == 0) {
-        writeBack(page);
-        places[page] = 0;
-        return hand;
+    int frame = frames.get(page);
+    if (frame == NO_FRAME) {
+      frame = pager.bringIn(this, page);
+      frames.put(page, frame);
+      if (2 * frames.size() > places.length) {
+        places = new long[2 * places.length];
+        Arrays.fill(places, NO_PLACE);
       }
-      places[page] &= ~USED;
     }
+    int place = frame << PAGE_SHIFT | (cache.use(frame, writing) ? WRITABLE : 0);
+    places[page & (places.length - 1)] = (long) page << Integer.SIZE | place;
+    return place;
   }
 
-  /** Writes the page, and returns true, if a snapshot is waiting for it. */
-  private boolean pay(int page) {
-    boolean owed = (places[page] & OWED) != 0;
-    if (owed) {
-      writeBack(page);
-    }
-    return owed;
+  /** Has the next use of the page go by way of the {@link PageCache}. */
+  void forgetPlace(int page) {
+    int index = page & (places.length - 1);
+    places[index] = places[index] >>> Integer.SIZE == page ? NO_PLACE : places[index];
   }
 
-  private void writeBack(int page) {
-    int place = places[page];
-    if ((place & DIRTY) != 0) {
-      file.write(page, slabs[place >>> SLAB_SHIFT], inSlab(place, 0));
-      if ((place & OWED) != 0) {
-        file.freeze(page);
-      }
-      places[page] &= ~(DIRTY | OWED);
-    }
+  void evicted(int page) {
+    forgetPlace(page);
+    frames.remove(page);
   }
 }

@@ -1,46 +1,42 @@
 package io.cutwatch.checker.scratch;
 
+import io.cutwatch.checker.PageFile;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A checkpoint of one moment, whose pages are written a few at a time while work goes on. Finish
- * and store one before starting the next. Use it only while no task uses a scratch.
+ * A checker's state at one moment. The pages that have changed since the last are written a few at
+ * a time, while work goes on. Finish and store one before starting the next. Use it only while no
+ * task uses a scratch.
  *
  * <pre>
- * checkpoint:  how many scratches, {@link Regions}, each scratch, the rest
+ * state:  how many pagers, each {@link Pager}, the rest
  * </pre>
  */
 public final class Snapshot {
   /** About a millisecond's worth. */
-  private static final int PAGES_AT_A_TIME = 256;
+  private static final int PAGES_AT_A_TIME = 128;
 
-  private final Regions file;
-  private final List<Scratch> scratches;
-  private final List<Saver> tables;
+  private final PageFile file;
+  private final List<Pager> pagers;
   private final Saver heap = new Saver();
 
-  public Snapshot(Regions file, List<Scratch> scratches, Consumer<Saver> rest) {
+  Snapshot(PageFile file, List<Pager> pagers, Consumer<Saver> rest) {
     this.file = file;
-    this.scratches = scratches;
-    tables = scratches.stream().map(Scratch::freeze).toList();
+    this.pagers = pagers;
+    pagers.forEach(Pager::freeze);
     rest.accept(heap);
   }
 
   /** Returns whether there is more to write. */
   public boolean writeSome() {
-    return scratches.stream().anyMatch(scratch -> scratch.writeFrozen(PAGES_AT_A_TIME));
+    return pagers.stream().anyMatch(pager -> pager.writeFrozen(PAGES_AT_A_TIME));
   }
 
-  /** Writes any pages that are left, and returns the rest. Sync the file before storing that. */
+  /** Writes any pages that are left, and returns the state. Sync the file before storing that. */
   public byte[] finish() {
-    scratches.forEach(scratch -> scratch.writeFrozen(Integer.MAX_VALUE));
-    Saver out = new Saver().put(scratches.size());
-    file.save(out);
-    for (int i = 0; i < scratches.size(); i++) {
-      scratches.get(i).saveFrozen(out);
-      out.append(tables.get(i));
-    }
+    Saver out = new Saver().put(pagers.size());
+    pagers.forEach(pager -> pager.saveFrozen(out));
     out.append(heap);
     return out.finish();
   }

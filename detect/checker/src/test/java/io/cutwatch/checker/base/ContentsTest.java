@@ -13,7 +13,8 @@ class ContentsTest {
     Contents migrated = read(formatOne(7));
     var entry = new Contents.HistoryEntry(new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of());
     assertThat(migrated)
-        .isEqualTo(new Contents(7, true, Map.of(5L, 30L), Map.of(5L, entry), Map.of()));
+        .isEqualTo(
+            new Contents(7, true, Map.of(5L, 30L), Counts.NONE, Map.of(5L, entry), Map.of()));
     assertThat(read(migrated.encode(0))).isEqualTo(migrated);
   }
 
@@ -24,6 +25,8 @@ class ContentsTest {
 
   private static Contents read(byte[] bytes) {
     return Contents.read(
-        (at, length) -> Arrays.copyOfRange(bytes, (int) at, (int) at + length), bytes.length);
+        (base, at, length) -> Arrays.copyOfRange(bytes, (int) at, (int) at + length),
+        1,
+        bytes.length);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -15,11 +16,37 @@ class ReleasedBaseTest {
   private static final String VERSION_1 =
       "AQAAAgEGZ2FwcGVkBHVwQGEBAWMMaXQgdG9vayBwYXJ0AYwBAAABBQoBAwIFd2hvbGUEdXBAYgABeAEAAQQAAAAAAAAAAA==";
 
+  /**
+   * Release 0.1.0 wrote these. Two processes held key k, in turn, k % 3 + 1 times each. Then came
+   * the base, the same turns again, and a clash on two keys.
+   */
+  @Test
+  void aRunThatWasTrimmedInVersionOneKeepsItsNumbersThroughLaterBases() throws IOException {
+    byte[] a = resource("a");
+    byte[] b = resource("b");
+    var expected = Map.of("7", List.of(5L, 5L), "50", List.of(7L, 7L));
+    var run = new TrimmedRun(new MemoryBase(1, Map.of(), resource("base")));
+    assertThat(run.stored.base().cutoff(1).offset()).isGreaterThan(a.length / 3);
+    run.check(a, b);
+    assertThat(run.clashes).isEqualTo(expected);
+
+    run.checkAndTrim(Arrays.copyOf(a, a.length * 3 / 4), Arrays.copyOf(b, b.length * 3 / 4));
+    assertThat(run.stored.allBytes()).isEqualTo(run.stored.ownBytes());
+    run.clashes.clear();
+    run.check(a, b);
+    assertThat(run.clashes).isEqualTo(expected);
+  }
+
+  private static byte[] resource(String name) throws IOException {
+    try (var in = ReleasedBaseTest.class.getResourceAsStream("/base-1/" + name)) {
+      return in.readAllBytes();
+    }
+  }
+
   @Test
   void versionOneOpensWhole() {
     byte[] bytes = Base64.getDecoder().decode(VERSION_1);
-    Base base =
-        Base.read((at, n) -> Arrays.copyOfRange(bytes, (int) at, (int) at + n), bytes.length);
+    Base base = new MemoryBase(1, Map.of(), bytes).base();
 
     List<Gap> missed = List.of(Gap.trimmed("c", "it took part", 70L));
     assertThat(base.standing(new Arming(1, new WatchSpec("gapped", "up@a", null), null)))

@@ -1,11 +1,9 @@
 package io.cutwatch.checker.scratch;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.scratch.Scratch.Arena;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,15 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each structure against its counterpart in the heap, with only four pages of memory. */
 class ScratchTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final MemoryPageFile file = new MemoryPageFile();
-  private final Regions regions = new Regions(file);
-  private final Scratch scratch = new Scratch(regions.add(), 0, new SpareMemory(0));
+  private final ScratchFile scratchFile = new ScratchFile(file);
+  private final Scratch scratch = scratchFile.newPager(0, new SpareMemory(0)).newScratch();
 
   @Test
   void allocationsAreZeroedAndNeverOverlap() {
@@ -50,90 +47,6 @@ class ScratchTest {
       assertThat(texts).filteredOn(other -> scratch.hasText(address, other)).containsExactly(text);
       assertThat(new Loader(new Saver().put(text).finish()).nextText()).isEqualTo(text);
     }
-  }
-
-  @Test
-  void theLastStoredCheckpointSurvivesLaterWritesAndCheckpoints() {
-    long[] words = new long[20 * Scratch.PAGE_WORDS];
-    long first = scratch.allocate(Arena.INDEX, words.length);
-    for (int round = 0; round < 10; round++) {
-      scribble(first, words);
-      byte[] stored = checkpoint();
-      long[] expected = words.clone();
-      scratch.checkpointStored();
-      scribble(first, words);
-      checkpoint();
-      scribble(first, words);
-
-      Scratch restored = restore(new Loader(stored));
-      for (int i = 0; i < expected.length; i++) {
-        assertThat(restored.get(first + i)).isEqualTo(expected[i]);
-      }
-    }
-  }
-
-  @Test
-  void aSnapshotKeepsItsMomentWhileWordsChangeAndTablesAreReplaced() {
-    Regions own = new Regions(file);
-    Scratch roomy = new Scratch(own.add(), 0, new SpareMemory(8L * Scratch.PAGE_BYTES));
-    HashIndex index = new HashIndex(roomy);
-    for (long size = 100; size < 10_000; size *= 2) {
-      long kept = size;
-      LongStream.rangeClosed(1, kept).forEach(value -> put(index, value));
-      Snapshot snapshot = new Snapshot(own, List.of(roomy), index::save);
-      LongStream.rangeClosed(kept + 1, 2 * kept).forEach(value -> put(index, value));
-      Loader stored = new Loader(snapshot.finishAndSync());
-      roomy.checkpointStored();
-      LongStream.rangeClosed(1, 2 * kept).forEach(value -> assertThat(has(index, value)).isTrue());
-
-      HashIndex then = new HashIndex(restore(stored));
-      then.load(stored);
-      for (long value = 1; value <= 2 * kept; value++) {
-        assertThat(has(then, value)).isEqualTo(value <= kept);
-      }
-    }
-  }
-
-  private static void put(HashIndex index, long value) {
-    if (!has(index, value)) {
-      index.add(new SplittableRandom(value).nextLong(), value);
-    }
-  }
-
-  private static boolean has(HashIndex index, long value) {
-    return index.find(new SplittableRandom(value).nextLong(), found -> found == value) == value;
-  }
-
-  private void scribble(long first, long[] words) {
-    for (int left = 30; left > 0; left--) {
-      int i = random.nextInt(words.length);
-      words[i] = random.nextLong();
-      scratch.set(first + i, words[i]);
-    }
-  }
-
-  private Scratch restore(Loader in) {
-    assertThat(in.nextInt()).as("scratches").isOne();
-    Regions loaded = new Regions(file);
-    Scratch restored = new Scratch(loaded.add(), 0, new SpareMemory(0));
-    loaded.load(in);
-    restored.load(in);
-    return restored;
-  }
-
-  private byte[] checkpoint() {
-    return new Snapshot(regions, List.of(scratch), rest -> {}).finishAndSync();
-  }
-
-  @Test
-  void aDamagedPageIsNeverRead() {
-    long address = scratch.allocate(Arena.INDEX, 1);
-    scratch.set(address, 17);
-    Scratch restored = restore(new Loader(checkpoint()));
-    file.write(0, ByteBuffer.allocate(Scratch.PAGE_WORDS * Long.BYTES));
-    assertThatIllegalStateException()
-        .isThrownBy(() -> restored.get(address))
-        .withMessageContaining("damaged");
   }
 
   @Test
@@ -168,6 +81,18 @@ class ScratchTest {
       long value = i + 1;
       assertThat(index.find(hashes[i / 2], found -> found == value)).isEqualTo(value);
     }
+  }
+
+  @Test
+  void noAdditionToAHashIndexTouchesMoreThanAFewPages() {
+    Pager pager = scratchFile.newPager(0, new SpareMemory(0));
+    HashIndex index = new HashIndex(pager.newScratch());
+    for (long value = 1; value < 50_000; value++) {
+      long before = pager.misses();
+      index.add(random.nextLong(), value);
+      assertThat(pager.misses() - before).isLessThan(10);
+    }
+    assertThat(file.bytes()).as("a table of 2 MiB, and none before it").isLessThan(3_300_000);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.ThreadedRunner;
 import io.cutwatch.node.checkpoints.DiskPageFile;
 import io.cutwatch.os.Daemons;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -59,16 +60,19 @@ public final class ReplayRun implements Findings {
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]));
     long memoryBytes = Long.parseLong(args[3]) << 20;
-    Path scratch = Files.createTempFile("cutwatch-replay", "");
+    Path scratch = Files.createTempDirectory("cutwatch-replay");
     long before = cpuNanos();
     try (DiskPageFile file = new DiskPageFile(scratch)) {
       var resources = new Checker.Resources(replay::read, file, memoryBytes, runner);
       Checker checker = Checker.at(Base.START, resources, replay);
       replay.play(checker, args[1].equals("live"));
-      replay.print(checker, cpuNanos() - before - replay.pagingNanos, scratch.toFile().length());
+      replay.print(
+          checker,
+          cpuNanos() - before - replay.pagingNanos,
+          file.lengths().values().stream().mapToLong(Long::longValue).sum());
       replay.checkAnswers();
     } finally {
-      Files.deleteIfExists(scratch);
+      Directories.deleteTree(scratch);
     }
   }
 

@@ -1,0 +1,70 @@
+package io.cutwatch.checker.base;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Changes of counts that have yet to be sorted into a {@link CountLayer}. Up to about 25 MB. */
+final class CountBuffer {
+  private static final int INDEX_BITS = Long.SIZE - 1 - CountKey.HASH_BITS;
+  private static final int MAX_ENTRIES = 1 << 19;
+  private static final int MAX_KEY_BYTES = 1 << 23;
+
+  /** By some bits of a hash, one more than the latest entry with them: hot keys take one entry. */
+  private final int[] latest = new int[1 << 15];
+
+  private byte[] keys = new byte[2 * CountKey.MAX_BYTES];
+  private int[] starts = new int[2];
+  private long[] counts = new long[2];
+
+  /** Hash and index, in one word that sorts by the hash. */
+  private long[] order = new long[2];
+
+  private int size;
+  private long firstHistory = Long.MAX_VALUE;
+  private long lastHistory = Long.MIN_VALUE;
+
+  void add(long history, long table, String binding, long more) {
+    makeRoom();
+    int from = starts[size];
+    int to = CountKey.write(table, binding, keys, from);
+    long hash = CountKey.hash(keys, from, to);
+    int slot = (int) hash & (latest.length - 1);
+    int same = latest[slot] - 1;
+    if (same >= 0 && Arrays.equals(keys, starts[same], starts[same + 1], keys, from, to)) {
+      counts[same] += more;
+      return;
+    }
+    order[size] = hash << INDEX_BITS | size;
+    counts[size++] = more;
+    starts[size] = to;
+    latest[slot] = size;
+    firstHistory = Math.min(firstHistory, history);
+    lastHistory = Math.max(lastHistory, history);
+  }
+
+  private void makeRoom() {
+    if (size + 1 == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * starts.length);
+      counts = Arrays.copyOf(counts, starts.length);
+      order = Arrays.copyOf(order, starts.length);
+    }
+    if (starts[size] + CountKey.MAX_BYTES > keys.length) {
+      keys = Arrays.copyOf(keys, 2 * keys.length);
+    }
+  }
+
+  boolean isFull() {
+    return size == MAX_ENTRIES - 1 || starts[size] + CountKey.MAX_BYTES > MAX_KEY_BYTES;
+  }
+
+  /** Writes it out, once, as a layer that starts at this offset of the new base. */
+  CountLayer writeLayer(long at, Consumer<byte[]> sink) {
+    Arrays.sort(order, 0, size);
+    var writer = new CountLayer.Writer(sink);
+    for (int i = 0; i < size; i++) {
+      int index = (int) order[i] & ((1 << INDEX_BITS) - 1);
+      writer.add(keys, starts[index], starts[index + 1], counts[index]);
+    }
+    return new CountLayer(CountLayer.OWN_BASE, at, writer.finish(), firstHistory, lastHistory);
+  }
+}

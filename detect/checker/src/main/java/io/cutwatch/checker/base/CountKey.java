@@ -1,0 +1,47 @@
+package io.cutwatch.checker.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * The key of one count: its table's number, then its binding in UTF-8. A long binding is replaced
+ * by 0xff and its SHA-256, so that every entry fits a block. This and the hash are a stored format.
+ */
+final class CountKey {
+  static final int HASH_BITS = 42;
+  static final int MAX_BYTES = 127;
+  private static final int MAX_TEXT_BYTES = 100;
+
+  private CountKey() {}
+
+  /** Writes a key, and returns the index after it. */
+  static int write(long table, String binding, byte[] into, int at) {
+    int next = Packing.number(table, into, at);
+    byte[] text = binding.getBytes(UTF_8);
+    if (text.length > MAX_TEXT_BYTES) {
+      into[next++] = (byte) 0xff;
+      text = digest(text);
+    }
+    System.arraycopy(text, 0, into, next, text.length);
+    return next + text.length;
+  }
+
+  private static byte[] digest(byte[] text) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(text);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+  }
+
+  /** FNV-1a, whose top bits are then mixed once more. */
+  static long hash(byte[] bytes, int from, int to) {
+    long hash = 0xcbf29ce484222325L;
+    for (int i = from; i < to; i++) {
+      hash = (hash ^ bytes[i]) * 0x100000001b3L;
+    }
+    return ((hash ^ (hash >>> 29)) * 0xbf58476d1ce4e5b9L) >>> (Long.SIZE - HASH_BITS);
+  }
+}

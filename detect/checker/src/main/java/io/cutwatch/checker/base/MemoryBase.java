@@ -1,0 +1,49 @@
+package io.cutwatch.checker.base;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A base in the heap, with the earlier bytes that it refers to, for trimming with no ledger. */
+public final class MemoryBase {
+  public static final MemoryBase START = new MemoryBase(0, Map.of(), new byte[0]);
+
+  private final long number;
+  private final Map<Long, byte[]> stored;
+  private final Base base;
+
+  MemoryBase(long number, Map<Long, byte[]> sources, byte[] own) {
+    this.number = number;
+    Map<Long, byte[]> all = new HashMap<>(sources);
+    all.put(number, own);
+    stored = all;
+    BaseBytes bytes =
+        (of, at, length) ->
+            Arrays.copyOfRange(requireNonNull(all.get(of)), (int) at, (int) at + length);
+    base = Base.read(bytes, number, own.length);
+  }
+
+  /** What a maker writes that has this base as its parent. */
+  public MemoryBase next(BaseMaker maker, Map<String, Long> watchIds) {
+    var out = new ByteArrayOutputStream();
+    Map<Long, byte[]> sources = new HashMap<>(stored);
+    sources.keySet().retainAll(maker.write(watchIds, out::writeBytes));
+    return new MemoryBase(number + 1, sources, out.toByteArray());
+  }
+
+  public Base base() {
+    return base;
+  }
+
+  /** How much was written for this base. */
+  public long ownBytes() {
+    return requireNonNull(stored.get(number)).length;
+  }
+
+  public long allBytes() {
+    return stored.values().stream().mapToLong(bytes -> bytes.length).sum();
+  }
+}
