@@ -18,6 +18,18 @@ refuses a conclusion without gaps while the roster or any host's list is missing
 
 The price is that one dead shipper holds up the verdicts of every run, until it returns or a user abandons it.
 
+## Forgetting a host
+
+A killed shipper stayed on the list, and the only way off was `abandon`, which costs a run its `never-held`.
+
+| option | why not |
+| --- | --- |
+| Leave out the hosts that are away when a run starts | A timeout would decide an answer: a paused shipper's host may take part |
+| Excuse a host from a started run if it shipped nothing to it | That is just how a host looks whose processes ran while its shipper was dead. A second history under a name of the roster, whose stamps nobody received, leaves no other trace. `OperationsIT` plays that case |
+| **`forget` takes the host off the list for later runs only** | Chosen. The host is then like one that never had a shipper |
+
+A shipper registers again whenever it regains the cluster, so a host that was only cut off does not stay forgotten.
+
 ## What went wrong
 
 - A header that said "ended and released" could outlive a later restart in a power loss, and pass for a whole history.

@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.Names;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,12 @@ final class Catalog {
     hosts.forEach(run::hostRegistered);
     lastRunId++;
     runs.put(name, run);
+  }
+
+  void forget(String host) {
+    if (!hosts.remove(host)) {
+      throw new BadInputException("the cluster has no host " + Names.excerpt(host));
+    }
   }
 
   void remember(UUID request, String outcome) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RearmWatch.class),
   @JsonSubTypes.Type(Command.RegisterHost.class),
   @JsonSubTypes.Type(Command.RetireHost.class),
+  @JsonSubTypes.Type(Command.ForgetHost.class),
   @JsonSubTypes.Type(Command.ListHistories.class),
   @JsonSubTypes.Type(Command.Lose.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
@@ -94,6 +95,12 @@ public sealed interface Command {
 
   /** Says that every history of the host has ended, is confirmed and is listed, in every run. */
   record RetireHost(String host) implements Command {}
+
+  /**
+   * Leaves a host out of the runs to come, unless it registers again. Runs that have started still
+   * wait for it, since only its shipper can tell what its spools hold.
+   */
+  record ForgetHost(String host) implements Command {}
 
   /**
    * Lists histories whose bytes are confirmed. Lists add up; of one history, the longest counts.

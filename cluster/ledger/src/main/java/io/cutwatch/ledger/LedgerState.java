@@ -124,6 +124,9 @@ public final class LedgerState implements LedgerView {
         news.add(listener -> listener.runChanged(run.name));
       }
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.ForgetHost forget) {
+      catalog.forget(forget.host());
+      news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.PutMember put) {
       change(new Command.PutMembers(List.of(put.member())), news);
     } else if (command instanceof Command.PutMembers put) {
@@ -269,6 +272,12 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized List<String> hosts() {
     return List.copyOf(catalog.hosts);
+  }
+
+  @Override
+  public synchronized List<String> awaitedHosts(String run) {
+    RunRecord record = catalog.runs.get(run);
+    return record == null ? List.of() : record.awaitedHosts();
   }
 
   @Override

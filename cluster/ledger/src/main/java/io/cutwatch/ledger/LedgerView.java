@@ -35,6 +35,9 @@ public interface LedgerView {
   /** The shippers that are registered and not retired, by name. */
   List<String> hosts();
 
+  /** The hosts whose lists the run needs and lacks so far; none if there is no such run. */
+  List<String> awaitedHosts(String run);
+
   /** The nodes of the cluster, by name. */
   List<Member> members();
 

@@ -313,14 +313,14 @@ final class RunRecord {
     watches.values().forEach(WatchRecord::reopenAll);
   }
 
+  List<String> awaitedHosts() {
+    return hosts.keySet().stream().filter(host -> hosts.get(host).awaited()).toList();
+  }
+
   private RunFacts facts() {
     if (facts == null) {
       boolean finished = finishedMicros != null;
-      List<String> unconfirmed =
-          hosts.entrySet().stream()
-              .filter(host -> finished && host.getValue().awaited())
-              .map(Map.Entry::getKey)
-              .toList();
+      List<String> unconfirmed = finished ? awaitedHosts() : List.of();
       facts =
           new RunFacts(
               factsVersion,

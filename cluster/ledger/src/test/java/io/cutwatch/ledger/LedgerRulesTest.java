@@ -134,6 +134,21 @@ class LedgerRulesTest {
   }
 
   @Test
+  void aForgottenHostIsLeftOutOfLaterRunsOnly() {
+    commit(new Command.RegisterHost("idle"));
+    start(ROSTER);
+    commit(new Command.ForgetHost("idle"));
+    refused(new Command.ForgetHost("idle"), "has no host");
+    commit(new Command.FinishRun(RUN, null, List.of(), 2));
+    refused(conclusion(0, 1), "lacks the gaps");
+
+    commit(new Command.StartRun("later", ROSTER, List.of(), List.of(BOTH), 3));
+    assertThat(view.awaitedHosts("later")).isEmpty();
+    commit(new Command.RegisterHost("idle"));
+    assertThat(view.awaitedHosts("later")).containsExactly("idle");
+  }
+
+  @Test
   void aRunMayLeaveTheRegisteredHostsOut() {
     commit(new Command.RegisterHost("before"));
     commit(new Command.StartRun(RUN, ROSTER, List.of("player"), List.of(BOTH), 1, true, null));

@@ -136,7 +136,7 @@ public final class Node implements AutoCloseable {
                 new DetectionStream(debugger, () -> quorum(ledger.status()).inTouch()),
                 new PeerRoutes(local),
                 new LivePage(),
-                new Metrics(debugger))));
+                new Metrics(debugger, ledger.view()))));
     resources.add(changes);
   }
 

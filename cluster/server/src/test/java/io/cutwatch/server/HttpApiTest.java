@@ -181,6 +181,20 @@ class HttpApiTest {
   }
 
   @Test
+  void aCounterOfDetectionsOutlivesItsRunsEnd() throws IOException {
+    cluster.client.startRun("over", RunStart.watching(List.of(new WatchSpec("w", "up@a", null))));
+    String counter = "cutwatch_detections_total{run=\"over\",watch=\"w\"} ";
+    assertThat(ask("GET /metrics", "")).contains(counter + "0.0");
+    try (Probe a = cluster.probe("over", "a")) {
+      a.flag("up").set(true);
+    }
+    cluster.client.finishRun("over", RunFinish.of(List.of("a")));
+    cluster.finalReport("over");
+    assertThat(ask("GET /metrics", ""))
+        .contains("# TYPE cutwatch_detections_total counter", counter + "1.0");
+  }
+
+  @Test
   void aLiveProcessHasALag() throws IOException {
     cluster.client.startRun("live", RunStart.watching(List.of()));
     try (Probe probe = cluster.probe("live", "b")) {

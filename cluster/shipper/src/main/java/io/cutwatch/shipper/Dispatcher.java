@@ -252,6 +252,8 @@ public final class Dispatcher {
       forgetCluster();
       cluster = storesCluster;
       register();
+    } else if (registered && !leaving && !router.isConnected()) {
+      register(); // A user may have had the host forgotten while it was away.
     }
     routeSoon();
     return true;

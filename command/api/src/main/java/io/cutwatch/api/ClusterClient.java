@@ -164,6 +164,11 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public void forgetHost(String host) {
+    change("DELETE", "/api/hosts", null, "host", host);
+  }
+
+  @Override
   public void removeMember(Address node) {
     change("DELETE", "/api/members", null, "address", node);
   }

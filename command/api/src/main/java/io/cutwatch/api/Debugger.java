@@ -109,6 +109,12 @@ public interface Debugger extends AutoCloseable {
   /** What stands for the start of each history that has been trimmed. Mostly there is none. */
   List<Prelude> preludes(String run);
 
+  /**
+   * Leaves a host whose shipper is away out of the runs that start from now on. It is a host again
+   * once its shipper returns. Runs that have started still wait for it.
+   */
+  void forgetHost(String host);
+
   /** Takes a node out of the cluster. A node gets in by being started with the order to join. */
   void removeMember(Address node);
 

@@ -1,6 +1,8 @@
 package io.cutwatch.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -11,6 +13,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cutwatch.model.Gap;
 
 /** The JSON form of everything that users see: snake_case names, and no field for a null. */
 public final class Json {
@@ -26,7 +29,16 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .addMixIn(Gap.class, WithAdvice.class)
           .build();
+
+  /** A gap's advice follows from its other fields, so it is written but never read. */
+  @JsonIgnoreProperties(value = "advice", allowGetters = true)
+  private interface WithAdvice {
+    @JsonProperty
+    @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
+    String advice();
+  }
 
   private Json() {}
 }

@@ -7,6 +7,38 @@ import org.jspecify.annotations.Nullable;
  * A run, in a list of runs.
  *
  * @param roster null until it is given
+ * @param historyBytes of one copy. Null while only the stores know: until every history is listed
+ *     and checked, and in a run with a retention or a gap
+ * @param awaitedHosts those whose lists of histories it needs and lacks so far
  */
 public record RunInfo(
-    String name, boolean finished, @Nullable List<String> roster, int watches, long detections) {}
+    String name,
+    boolean finished,
+    @Nullable List<String> roster,
+    int watches,
+    long detections,
+    long startedMicros,
+    @Nullable Long finishedMicros,
+    @Nullable Long historyBytes,
+    List<String> awaitedHosts) {
+  public RunInfo withHistoryBytes(long bytes) {
+    return with(roster, bytes);
+  }
+
+  public RunInfo withoutRoster() {
+    return with(null, historyBytes);
+  }
+
+  private RunInfo with(@Nullable List<String> processes, @Nullable Long bytes) {
+    return new RunInfo(
+        name,
+        finished,
+        processes,
+        watches,
+        detections,
+        startedMicros,
+        finishedMicros,
+        bytes,
+        awaitedHosts);
+  }
+}

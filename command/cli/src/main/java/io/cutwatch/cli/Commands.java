@@ -48,7 +48,9 @@ final class Commands implements Runnable {
           "delete",
           "watch",
           "abandon",
+          "forget",
           "report",
+          "notify",
           "explain",
           "status",
           "verify",
@@ -80,7 +82,7 @@ final class Commands implements Runnable {
     for (String name : alone ? List.of(asked) : NAMES) {
       CommandLine subcommand = new CommandLine(create(name));
       // What follows the name of the user's program is that program's.
-      subcommand.setStopAtPositional(name.equals("run"));
+      subcommand.setStopAtPositional(name.equals("run") || name.equals("notify"));
       parser.addSubcommand(name, subcommand);
     }
     return parser;
@@ -100,6 +102,8 @@ final class Commands implements Runnable {
       case "delete" -> new DeleteCommand();
       case "watch" -> new WatchCommand();
       case "abandon" -> new AbandonCommand();
+      case "forget" -> new ForgetCommand();
+      case "notify" -> new NotifyCommand();
       case "report" -> new ReportCommand();
       case "explain" -> new ExplainCommand();
       case "status" -> new StatusCommand();

@@ -38,7 +38,7 @@ final class Program implements AutoCloseable {
   }
 
   /** The launcher script sets LC_ALL for the JVM's own sake. */
-  private static void restoreLocale(Map<String, String> environment) {
+  static void restoreLocale(Map<String, String> environment) {
     String users = System.getProperty("cutwatch.userLcAll");
     if (users != null) {
       environment.compute("LC_ALL", (name, ours) -> users.isEmpty() ? null : users);

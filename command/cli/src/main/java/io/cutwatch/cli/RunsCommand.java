@@ -1,10 +1,13 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Prelude;
 import io.cutwatch.api.RunInfo;
+import io.cutwatch.api.StoredHistory;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
 import java.io.IOException;
@@ -16,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    description = "List a cluster's runs.",
+    description = "List a cluster's runs, with their dates and sizes.",
     footerHeading = "%nExample:%n",
     footer = "  cutwatch runs --cluster 127.0.0.1:7400 --json")
 final class RunsCommand implements Callable<Integer> {
@@ -28,7 +31,7 @@ final class RunsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Debugger debugger = cluster.connect()) {
-      List<RunInfo> runs = debugger.runs();
+      List<RunInfo> runs = debugger.runs().stream().map(run -> measured(run, debugger)).toList();
       if (json) {
         Terminal.printJson(Map.of("runs", runs));
       } else {
@@ -38,12 +41,31 @@ final class RunsCommand implements Callable<Integer> {
     return ExitStatus.OK;
   }
 
+  /** Only the stores know the size of a run that is growing or has been trimmed. */
+  private static RunInfo measured(RunInfo run, Debugger debugger) {
+    if (run.historyBytes() != null) {
+      return run;
+    }
+    try {
+      long trimmed = debugger.preludes(run.name()).stream().mapToLong(Prelude::trimmedBytes).sum();
+      long all = debugger.histories(run.name()).stream().mapToLong(StoredHistory::length).sum();
+      return run.withHistoryBytes(Math.max(0, all - trimmed));
+    } catch (BadInputException justDeleted) {
+      return run;
+    }
+  }
+
   private static Table table(List<RunInfo> runs) {
-    Table table = new Table("run", "state", "roster", "watches", "detections");
+    Table table =
+        new Table(
+            "run", "state", "started", "finished", "history", "roster", "watches", "detections");
     for (RunInfo run : runs) {
       table.add(
           run.name(),
           run.finished() ? "finished" : "running",
+          Units.date(run.startedMicros()),
+          run.finishedMicros() == null ? "" : Units.date(run.finishedMicros()),
+          run.historyBytes() == null ? "" : Units.bytes(run.historyBytes()),
           run.roster() == null ? "not given" : Units.count(run.roster().size(), "process"),
           Units.number(run.watches()),
           Units.number(run.detections()));

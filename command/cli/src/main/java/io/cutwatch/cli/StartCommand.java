@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
@@ -72,8 +73,26 @@ final class StartCommand implements Callable<Integer> {
           new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList())
               .retaining(retention)
               .withSpread(spread));
+      mentionHostsAway(debugger);
     }
     Terminal.tell("started; give each process CUTWATCH_RUN=" + run);
     return ExitStatus.OK;
+  }
+
+  /** It is better to learn of them now than at the end of a long run. */
+  private static void mentionHostsAway(Debugger debugger) {
+    try {
+      List<String> away = ForgetCommand.hostsAway(debugger);
+      if (!away.isEmpty()) {
+        Terminal.tell(
+            "the run will wait for the shipper of "
+                + away.get(0)
+                + (away.size() == 1 ? "" : " and " + (away.size() - 1) + " more")
+                + ", which is away. For a host that is gone, `cutwatch forget` it and start a new"
+                + " run");
+      }
+    } catch (DebuggerException e) {
+      Terminal.tell("cannot tell whether every shipper is connected: " + e.getMessage());
+    }
   }
 }

@@ -104,6 +104,7 @@ final class Layout {
     }
     page.table(table);
     more(page, gaps.size() - maxRows);
+    gaps.stream().sorted(lostFirst).map(Gap::advice).distinct().forEach(page::sentence);
   }
 
   void terms(List<TermCount> terms) {

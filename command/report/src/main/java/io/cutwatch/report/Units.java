@@ -26,6 +26,11 @@ public final class Units {
     return DATE_AND_TIME.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
   }
 
+  /** To the second, for a list of runs. */
+  public static String date(long micros) {
+    return Instant.ofEpochSecond(micros / 1_000_000).toString().replace('T', ' ');
+  }
+
   /** A time without its date, if that is the date of the earlier time that stands beside it. */
   static String timeAfter(@Nullable Long earlierMicros, long micros) {
     String time = time(micros);

@@ -49,6 +49,8 @@ class ReportsTest {
               1 gap
                 process   what is missing       state
                 worker-7  history not finished  late
+                End the process or close its probe, with its host's shipper running; in a trace, \
+            give it an `end`. If its host is gone, run `cutwatch abandon RUN --history ID`.
 
               How often each term held
                 term        held   hint

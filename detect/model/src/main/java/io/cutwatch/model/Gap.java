@@ -29,6 +29,11 @@ public record Gap(
     return new Gap(process, reason, true, null, null, toMicros);
   }
 
+  /** What a user can do about it. */
+  public String advice() {
+    return GapAdvice.of(this);
+  }
+
   /** False only for {@link #trimmed} history that is all older than the watch's {@code since}. */
   public boolean concerns(WatchSpec watch) {
     Long since = watch.sinceMicros();

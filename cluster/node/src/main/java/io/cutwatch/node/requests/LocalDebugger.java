@@ -33,6 +33,7 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.verify.FinalOverlaps;
+import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import java.lang.System.Logger.Level;
@@ -122,16 +123,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<RunInfo> runs() {
-    return caughtUp().runs().stream()
-        .map(
-            run ->
-                new RunInfo(
-                    run.name(),
-                    run.facts().finished(),
-                    run.facts().roster(),
-                    run.watches().size(),
-                    run.detections()))
-        .toList();
+    return RunList.of(caughtUp());
   }
 
   @Override
@@ -310,6 +302,16 @@ public class LocalDebugger implements Debugger {
 
   private Trimmings trimmings(String run) {
     return new Trimmings(ledger.view(), ledger.view().run(run));
+  }
+
+  @Override
+  public void forgetHost(String host) {
+    caughtUp();
+    if (StatusSurvey.isConnected(host, peers)) {
+      throw new BadInputException(
+          "the shipper of host " + Names.excerpt(host) + " is connected; stop it with SIGTERM");
+    }
+    commit(new Command.ForgetHost(host));
   }
 
   @Override

@@ -51,6 +51,12 @@ final class StatusSurvey {
             .toList());
   }
 
+  static boolean isConnected(String host, Peers peers) {
+    return peers.ask(peers.addresses(), Peer::inventory).values().stream()
+        .flatMap(inventory -> inventory.hosts().stream())
+        .anyMatch(shipper -> shipper.host().equals(host));
+  }
+
   private Status.Node node(Address address) {
     NodeHealth node = health.get(address);
     if (node == null) {

@@ -104,6 +104,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get(
         "/api/history", onceServing(r -> Routes.answerWithHistory(r, debugger::readHistory)));
+    routes.delete("/api/hosts", change((d, r) -> d.forgetHost(text(r, "host"))));
     routes.delete(
         "/api/members", change((d, r) -> d.removeMember(Address.parse(text(r, "address")))));
   }

@@ -2,6 +2,7 @@ package io.cutwatch.server.http;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Status;
+import io.cutwatch.ledger.LedgerView;
 import io.javalin.config.RoutesConfig;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -15,8 +16,10 @@ import java.util.Map;
 /** The cluster's status for Prometheus. */
 public final class Metrics implements Routes {
   private final Debugger debugger;
+  private final LedgerView ledger;
 
-  public Metrics(Debugger debugger) {
+  public Metrics(Debugger debugger, LedgerView ledger) {
+    this.ledger = ledger;
     this.debugger = debugger;
   }
 
@@ -27,6 +30,7 @@ public final class Metrics implements Routes {
         request -> {
           var text = new ByteArrayOutputStream();
           PrometheusTextFormatWriter.create().write(text, of(debugger.status()));
+          PrometheusTextFormatWriter.create().write(text, DetectionCounters.of(ledger));
           request.contentType(PrometheusTextFormatWriter.CONTENT_TYPE).result(text.toByteArray());
         });
   }

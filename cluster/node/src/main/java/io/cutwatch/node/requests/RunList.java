@@ -1,0 +1,40 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.api.RunInfo;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.RunFacts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the runs from the ledger alone, so that months of them cost no question to a store. */
+final class RunList {
+  private RunList() {}
+
+  static List<RunInfo> of(LedgerView ledger) {
+    return ledger.runs().stream().map(run -> info(run, ledger.awaitedHosts(run.name()))).toList();
+  }
+
+  private static RunInfo info(Run run, List<String> awaitedHosts) {
+    return new RunInfo(
+        run.name(),
+        run.facts().finished(),
+        run.facts().roster(),
+        run.watches().size(),
+        run.detections(),
+        run.startedMicros(),
+        run.finishedMicros(),
+        listedBytes(run),
+        awaitedHosts);
+  }
+
+  /** Null unless the hosts' lists are known to cover all that is stored. */
+  private static @Nullable Long listedBytes(Run run) {
+    boolean whole =
+        run.retention() == null
+            && run.watches().stream()
+                .anyMatch(
+                    watch -> watch.conclusion() != null && watch.conclusion().gaps().isEmpty());
+    return whole ? run.facts().listed().stream().mapToLong(RunFacts.Listed::length).sum() : null;
+  }
+}

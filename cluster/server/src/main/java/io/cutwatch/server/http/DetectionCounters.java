@@ -1,0 +1,32 @@
+package io.cutwatch.server.http;
+
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+
+/**
+ * Counts detections until their run is deleted. The gauges go when a run's checking ends, so a
+ * detection in its last seconds would never be scraped from them.
+ */
+final class DetectionCounters {
+  private DetectionCounters() {}
+
+  static MetricSnapshots of(LedgerView ledger) {
+    CounterSnapshot.Builder counters =
+        CounterSnapshot.builder().name("cutwatch_detections").help("Detections of a watch");
+    for (Run run : ledger.runs()) {
+      for (Watch watch : run.watches()) {
+        counters.dataPoint(
+            CounterDataPointSnapshot.builder()
+                .labels(Labels.of("run", run.name(), "watch", watch.name()))
+                .value((double) watch.detections())
+                .build());
+      }
+    }
+    return MetricSnapshots.of(counters.build());
+  }
+}

@@ -1,0 +1,109 @@
+package io.cutwatch.model;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * What to do about each kind of gap. Ledgers store a gap's reason only as text, so the kinds are
+ * told apart by that. Advice quotes no name: many gaps share one, and its commands are safe to
+ * copy.
+ */
+final class GapAdvice {
+  private record Rule(Pattern reason, String advice) {}
+
+  private static final String FOR_GOOD =
+      " This run cannot end never-held, but its detections stand.";
+
+  private static final List<Rule> RULES =
+      List.of(
+          rule("run not finished", "When the application has ended, run `cutwatch finish RUN`."),
+          rule(
+              "roster not known",
+              "Give the roster: `cutwatch finish RUN --roster A,B,...`, or `--roster-seen`."),
+          rule(
+              "still being checked|history not yet checked",
+              "Wait for the checkers, as with `cutwatch report RUN --wait 5m`."
+                  + " `cutwatch status` shows how far behind they are."),
+          rule(
+              "host .* has not listed its histories",
+              "Start `cutwatch ship` on that host again. If the host is gone for good,"
+                  + " `cutwatch abandon RUN --host NAME` ends the wait, and leaves it out of"
+                  + " later runs."),
+          rule(
+              "process has not appeared",
+              "Check the process's name, its CUTWATCH_RUN, and that a shipper reads its spool."
+                  + " If it never ran, `cutwatch abandon RUN --process NAME` says so."),
+          rule(
+              "history not finished",
+              "End the process or close its probe, with its host's shipper running; in a trace,"
+                  + " give it an `end`. If its host is gone, run"
+                  + " `cutwatch abandon RUN --history ID`."),
+          rule(
+              "a stamp came from a history that has not arrived|no host has listed this history"
+                  + "|history went on after its host listed it",
+              "Run `cutwatch ship` on that process's host, with the process's spool directory."
+                  + " If the spool is gone, run `cutwatch abandon RUN --history ID`."),
+          rule(
+              "no process has declared the flag .*",
+              "Check the flag's spelling in the watch, or declare it as the process starts, with"
+                  + " `probe.flag(NAME)`."),
+          rule(
+              "the roster has no process for .*",
+              "Correct the process's name in the watch, and add the watch again."),
+          rule(
+              "spool space ran out",
+              "Keep the host's shipper running, and raise CUTWATCH_SPOOL_LIMIT or free its disk."
+                  + FOR_GOOD),
+          rule(
+              "the log lacks events",
+              "Check the whole log of every host, with a pattern that matches each event."),
+          rule(
+              "(a stamp|[0-9]+ stamps) could not be read",
+              "Find what cuts or alters stamps on their way to this process, or which sender"
+                  + " opened its probe after the finish."
+                  + FOR_GOOD),
+          rule(
+              "it died unseen.*",
+              "Keep a shipper running beside each process, so that it sees the time of death."
+                  + FOR_GOOD),
+          rule(
+              "its host restarted before .*",
+              "Stop the shipper with SIGTERM, and let it finish, before its host restarts."
+                  + FOR_GOOD),
+          rule(
+              "(host .* was )?abandoned",
+              "What was abandoned stays lost: repeat the run for a full answer." + FOR_GOOD),
+          rule(
+              "history was trimmed before the watch was added",
+              "Add watches as the run starts, or use a longer `--retain`. For a verdict on what"
+                  + " is kept, add the watch with `--since`."),
+          rule(
+              "it took part before it had heard of trimmed history",
+              "Use a longer `--retain`, or have a new process receive a stamp before it raises a"
+                  + " flag."
+                  + FOR_GOOD),
+          rule(
+              "too many separate processes share names.*",
+              "Keep each process's spool directory across its restarts, or give each start a name"
+                  + " of its own."),
+          rule(
+              "some candidates could not be checked",
+              "Mend the watch's other gaps: these candidates depend on what is missing there."));
+
+  private GapAdvice() {}
+
+  static String of(Gap gap) {
+    for (Rule rule : RULES) {
+      if (rule.reason().matcher(gap.reason()).matches()) {
+        return rule.advice();
+      }
+    }
+    return gap.lost()
+        ? "Repeat the run for a full answer." + FOR_GOOD
+        : "It may still arrive. `cutwatch status` shows what is awaited.";
+  }
+
+  private static Rule rule(String reason, String advice) {
+    return new Rule(Pattern.compile(reason, Pattern.DOTALL), advice);
+  }
+}
