@@ -8,7 +8,7 @@
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>cutwatch-kafka</artifactId>
-  <description>Stamps Kafka records through their headers.</description>
+  <description>Stamps Kafka records, and the partitions that move in a rebalance.</description>
 
   <properties>
     <kafka.version>4.4.0</kafka.version>
@@ -77,7 +77,7 @@
             </goals>
             <configuration>
               <reportNameSuffix>oldest</reportNameSuffix>
-              <excludedGroups>kafka-4</excludedGroups>
+              <excludedGroups>kafka-4,crash</excludedGroups>
               <systemPropertyVariables>
                 <library.version>${kafka.oldest}</library.version>
               </systemPropertyVariables>

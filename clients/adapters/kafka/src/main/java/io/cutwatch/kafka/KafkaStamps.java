@@ -44,14 +44,7 @@ public final class KafkaStamps {
    */
   private static Map<String, Object> withInterceptor(
       Probe probe, Map<?, ?> settings, String setting, Class<?> interceptor) {
-    Map<String, Object> copy = new HashMap<>();
-    if (settings instanceof Properties properties) {
-      // Its defaults are not among its entries.
-      properties
-          .stringPropertyNames()
-          .forEach(name -> copy.put(name, properties.getProperty(name)));
-    }
-    settings.forEach((name, value) -> copy.put(name.toString(), value));
+    Map<String, Object> copy = copyOf(settings);
     if (probe.isEnabled()) {
       Object given = copy.getOrDefault(setting, List.of());
       List<Object> interceptors =
@@ -60,6 +53,18 @@ public final class KafkaStamps {
       copy.put(setting, interceptors);
       copy.put(PROBE, probe);
     }
+    return copy;
+  }
+
+  static Map<String, Object> copyOf(Map<?, ?> settings) {
+    Map<String, Object> copy = new HashMap<>();
+    if (settings instanceof Properties properties) {
+      // Its defaults are not among its entries.
+      properties
+          .stringPropertyNames()
+          .forEach(name -> copy.put(name, properties.getProperty(name)));
+    }
+    settings.forEach((name, value) -> copy.put(name.toString(), value));
     return copy;
   }
 

@@ -21,6 +21,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 
 /** A real broker on loopback, in a process of its own. A client with no probe has no adapter. */
 final class Broker implements AutoCloseable {
@@ -54,11 +57,34 @@ final class Broker implements AutoCloseable {
     admin = Admin.create(Map.of("bootstrap.servers", address));
   }
 
+  /** Gives every test class's {@code Broker} parameter the same one, and closes it at the end. */
+  static final class Shared extends TypeBasedParameterResolver<Broker> {
+    @Override
+    public Broker resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .getOrComputeIfAbsent(Broker.class);
+    }
+  }
+
+  String address() {
+    return address;
+  }
+
+  Admin admin() {
+    return admin;
+  }
+
+  String newTopic(int partitions) throws Exception {
+    String topic = "topic-" + UUID.randomUUID();
+    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    return topic;
+  }
+
   /** The one partition of a new topic. */
   TopicPartition newPartition() throws Exception {
-    String topic = "topic-" + UUID.randomUUID();
-    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
-    return new TopicPartition(topic, 0);
+    return new TopicPartition(newTopic(1), 0);
   }
 
   KafkaProducer<String, String> producer(@Nullable Probe probe, Map<String, Object> extra) {

@@ -2,6 +2,7 @@ package io.cutwatch.kafka;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.HashMap;
 import java.util.Map;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -26,16 +27,22 @@ final class BrokerProcess {
         .setControllerListenerName("CONTROLLER")
         .run();
     Map<String, String> settings =
-        Map.of(
-            "process.roles", "broker,controller",
-            "node.id", "1",
-            "log.dirs", directory,
-            "listeners", "PLAINTEXT://" + address + ",CONTROLLER://" + controller,
-            "controller.listener.names", "CONTROLLER",
-            "controller.quorum.voters", "1@" + controller,
-            "offsets.topic.replication.factor", "1",
-            "offsets.topic.num.partitions", "1",
-            "log.cleaner.enable", "false");
+        new HashMap<>(
+            Map.of(
+                "process.roles", "broker,controller",
+                "node.id", "1",
+                "log.dirs", directory,
+                "listeners", "PLAINTEXT://" + address + ",CONTROLLER://" + controller,
+                "controller.listener.names", "CONTROLLER",
+                "controller.quorum.voters", "1@" + controller,
+                "offsets.topic.replication.factor", "1",
+                "offsets.topic.num.partitions", "1",
+                "log.cleaner.enable", "false"));
+    settings.put("group.initial.rebalance.delay.ms", "0");
+    settings.put("group.min.session.timeout.ms", "1000");
+    settings.put("group.consumer.min.session.timeout.ms", "1000");
+    settings.put("group.consumer.min.heartbeat.interval.ms", "100");
+    settings.put("group.consumer.heartbeat.interval.ms", "100");
     KafkaRaftServer server = new KafkaRaftServer(new KafkaConfig(settings), Time.SYSTEM);
     server.startup();
     System.out.println("ready");

@@ -22,28 +22,22 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 @Timeout(120)
+@ExtendWith(Broker.Shared.class)
 class KafkaStampsTest {
   /** Makes all that is sent before the producer closes into one compressed batch. */
   private static final Map<String, Object> ONE_BATCH =
       Map.of("linger.ms", 10_000, "compression.type", "gzip");
 
-  private static Broker broker;
+  private final Broker broker;
 
-  @BeforeAll
-  static void startBroker() throws Exception {
-    broker = new Broker();
-  }
-
-  @AfterAll
-  static void stopBroker() throws Exception {
-    broker.close();
+  KafkaStampsTest(Broker broker) {
+    this.broker = broker;
   }
 
   @Test
@@ -187,7 +181,7 @@ class KafkaStampsTest {
   }
 
   /** Ten records, with the release before the sixth. */
-  private static void oneBatch(Handover handover, @Nullable Probe atProducer, long takenAt)
+  private void oneBatch(Handover handover, @Nullable Probe atProducer, long takenAt)
       throws Exception {
     TopicPartition partition = produce(atProducer, 10, 5, handover::release);
     try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
@@ -203,7 +197,7 @@ class KafkaStampsTest {
   }
 
   /** The consumer starts once the producer has gone, and has fetched far more than it has read. */
-  private static void lagging(Handover handover, long takenAt) throws Exception {
+  private void lagging(Handover handover, long takenAt) throws Exception {
     TopicPartition partition = produce(handover.giver(), 5_000, 4_000, handover::release);
     try (var consumer =
         broker.consumer(handover.taker(), partition, Map.of("max.poll.records", 7))) {
@@ -211,7 +205,7 @@ class KafkaStampsTest {
     }
   }
 
-  private static TopicPartition produce(
+  private TopicPartition produce(
       @Nullable Probe probe, int records, int releaseBefore, Runnable release) throws Exception {
     TopicPartition partition = broker.newPartition();
     try (var producer = broker.producer(probe, ONE_BATCH)) {

@@ -1,0 +1,114 @@
+package io.cutwatch.kafka;
+
+import io.cutwatch.harness.Holder;
+import io.cutwatch.probe.Probe;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.RangeAssignor;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/**
+ * A consumer in the group that is named after its topic. The adapter keeps its flag {@code owns},
+ * and its own listener keeps {@code works}, as an application would.
+ */
+final class Member implements AutoCloseable, ConsumerRebalanceListener {
+  enum Protocol {
+    EAGER,
+    COOPERATIVE,
+    /** Kafka 4's, whose timeouts are the group's settings. */
+    CONSUMER
+  }
+
+  final KafkaConsumer<String, String> consumer;
+  private final Probe probe;
+  private final Set<TopicPartition> assigned = new HashSet<>();
+
+  Member(Probe probe, Map<String, Object> settings) {
+    this.probe = probe;
+    consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    consumer.subscribe(
+        List.of(settings.get("group.id").toString()),
+        new PartitionOwnership(probe, "owns", settings).listener(consumer, this));
+  }
+
+  static Map<String, Object> settings(
+      String address, String topic, Protocol protocol, int sessionTimeoutMs) {
+    Map<String, Object> settings = new HashMap<>();
+    settings.put("bootstrap.servers", address);
+    settings.put("group.id", topic);
+    settings.put("enable.auto.commit", false);
+    settings.put("retry.backoff.ms", 10);
+    settings.put("fetch.max.wait.ms", 10);
+    if (protocol == Protocol.CONSUMER) {
+      settings.put("group.protocol", "consumer");
+    } else {
+      Class<?> assignor =
+          protocol == Protocol.EAGER ? RangeAssignor.class : CooperativeStickyAssignor.class;
+      settings.put("partition.assignment.strategy", assignor.getName());
+      settings.put("session.timeout.ms", sessionTimeoutMs);
+      settings.put("heartbeat.interval.ms", 100);
+    }
+    return settings;
+  }
+
+  /** Polls until the members have this many partitions each. */
+  static void settle(int partitions, Member... members) {
+    do {
+      Arrays.stream(members).forEach(Member::poll);
+    } while (!Arrays.stream(members).allMatch(member -> member.assigned.size() == partitions));
+  }
+
+  void poll() {
+    consumer.poll(Duration.ofMillis(20));
+  }
+
+  @Override
+  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+    assigned.addAll(partitions);
+    partitions.forEach(partition -> probe.keyedFlag("works").set(partition.partition(), true));
+  }
+
+  @Override
+  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    assigned.removeAll(partitions);
+    partitions.forEach(partition -> probe.keyedFlag("works").set(partition.partition(), false));
+  }
+
+  @Override
+  public void close() {
+    consumer.close();
+  }
+
+  /** The program of a {@link Holder}: address, topic, protocol and session timeout. */
+  public static void main(String[] arguments) throws Exception {
+    FutureTask<byte[]> input = new FutureTask<>(System.in::readAllBytes);
+    new Thread(input).start();
+    Map<String, Object> settings =
+        settings(
+            arguments[0],
+            arguments[1],
+            Protocol.valueOf(arguments[2]),
+            Integer.parseInt(arguments[3]));
+    try (Probe probe = Probe.open(Holder.NAME);
+        Member member = new Member(probe, settings)) {
+      while (!input.isDone()) {
+        int before = member.assigned.size();
+        member.poll();
+        if (member.assigned.size() != before) {
+          System.out.println("owns " + member.assigned.size());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.cutwatch.kafka;
+
+import static io.cutwatch.kafka.Member.settle;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.harness.Overlaps;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.kafka.Member.Protocol;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rebalances among healthy members, and callbacks in the orders that only faults bring about. */
+@Timeout(120)
+@ExtendWith(Broker.Shared.class)
+class PartitionOwnershipTest {
+  private static final List<WatchSpec> WATCHES = List.of(Overlaps.of("owns"), Overlaps.of("works"));
+
+  private final Broker broker;
+  private final String topic;
+  private final List<TopicPartition> first;
+  private final List<KafkaConsumer<?, ?>> idle = new ArrayList<>();
+
+  PartitionOwnershipTest(Broker broker) throws Exception {
+    this.broker = broker;
+    this.topic = broker.newTopic(2);
+    this.first = List.of(new TopicPartition(topic, 0));
+  }
+
+  @AfterEach
+  void closeIdleConsumers() {
+    idle.forEach(KafkaConsumer::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EAGER, DIRECT", "COOPERATIVE, VECTOR"})
+  void healthyMembersNeverOverlap(Protocol protocol, StampKind kind) {
+    try (TestRun run = TestRun.start(WATCHES, kind)) {
+      TopicPartition partition = first.get(0);
+      OffsetAndMetadata committed = new OffsetAndMetadata(0, "the application's");
+      Member a = new Member(run.probe("a"), settings(protocol));
+      settle(2, a);
+      a.consumer.commitSync(Map.of(partition, committed));
+      try (Member b = new Member(run.probe("b"), settings(protocol))) {
+        settle(1, a, b);
+        a.consumer.wakeup();
+        a.close();
+        settle(2, b);
+        b.consumer.unsubscribe();
+      }
+      try (Member c = new Member(run.probe("c"), settings(protocol))) {
+        settle(2, c);
+        assertThat(c.consumer.committed(Set.of(partition, new TopicPartition(topic, 1))).values())
+            .filteredOn(offset -> offset != null)
+            .containsExactly(committed);
+      }
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+      assertThat(Overlaps.found(run, "works")).isEmpty();
+    }
+  }
+
+  @Test
+  @Tag("kafka-4")
+  void healthyMembersOfTheConsumerProtocolNeverOverlap() {
+    healthyMembersNeverOverlap(Protocol.CONSUMER, StampKind.DIRECT);
+  }
+
+  @Test
+  void anExpelledMemberDoesNotEraseItsSuccessorsStamp() {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = listener(run.probe("a"));
+      ConsumerRebalanceListener b = listener(run.probe("b"));
+      a.onPartitionsAssigned(first);
+      b.onPartitionsAssigned(first);
+      b.onPartitionsRevoked(first);
+      a.onPartitionsLost(first);
+      listener(run.probe("c")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).containsExactly(key() + " a+b");
+    }
+  }
+
+  @Test
+  void aProcessOwnsAPartitionWhileAnyOfItsConsumersDoes() {
+    try (TestRun run = start()) {
+      PartitionOwnership ownership = ownership(run.probe("a"));
+      ConsumerRebalanceListener expelled = ownership.listener(idleConsumer());
+      expelled.onPartitionsAssigned(first);
+      ownership.listener(idleConsumer()).onPartitionsAssigned(first);
+      expelled.onPartitionsLost(first);
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).containsExactly(key() + " a+b");
+    }
+  }
+
+  @Test
+  void aNewListenerThatFailsOnAnInterruptedThreadStillHandsOver() {
+    try (TestRun run = start()) {
+      PartitionOwnership ownership = ownership(run.probe("a"));
+      KafkaConsumer<?, ?> consumer = idleConsumer();
+      ownership.listener(consumer).onPartitionsAssigned(first);
+      ConsumerRebalanceListener failing =
+          new ConsumerRebalanceListener() {
+            @Override
+            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+
+            @Override
+            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+              Thread.currentThread().interrupt();
+              throw new IllegalStateException("the application's");
+            }
+          };
+      assertThatThrownBy(() -> ownership.listener(consumer, failing).onPartitionsRevoked(first))
+          .hasMessage("the application's");
+      assertThat(Thread.interrupted()).isTrue();
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  @Test
+  void stampsThatCannotBeReadAreCountedAndTheRebalanceGoesOn() {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = listener(run.probe("a"));
+      a.onPartitionsAssigned(first);
+      a.onPartitionsRevoked(first);
+      new PartitionOwnership(run.probe("b"), "owns", Map.of("group.id", topic))
+          .listener(idleConsumer())
+          .onPartitionsAssigned(first);
+      assertThat(run.finish().watches().get(0).detections().get(0).detection().cut())
+          .extracting(entry -> entry.process() + " " + entry.unstamped())
+          .containsExactlyInAnyOrder("a 0", "b 1");
+    }
+  }
+
+  @Test
+  void settingsWithNoGroupAreRefused() {
+    try (TestRun run = start()) {
+      assertThatThrownBy(() -> new PartitionOwnership(run.probe("a"), "owns", Map.of()))
+          .hasMessageContaining("group.id");
+    }
+  }
+
+  private static TestRun start() {
+    return TestRun.start(List.of(Overlaps.of("owns")));
+  }
+
+  private Map<String, Object> settings(Protocol protocol) {
+    return Member.settings(broker.address(), topic, protocol, 45_000);
+  }
+
+  private String key() {
+    return topic + "/" + topic + "-0";
+  }
+
+  private PartitionOwnership ownership(Probe probe) {
+    return new PartitionOwnership(probe, "owns", settings(Protocol.EAGER));
+  }
+
+  private ConsumerRebalanceListener listener(Probe probe) {
+    return ownership(probe).listener(idleConsumer());
+  }
+
+  private KafkaConsumer<?, ?> idleConsumer() {
+    KafkaConsumer<?, ?> consumer =
+        new KafkaConsumer<>(
+            settings(Protocol.EAGER), new StringDeserializer(), new StringDeserializer());
+    idle.add(consumer);
+    return consumer;
+  }
+}
