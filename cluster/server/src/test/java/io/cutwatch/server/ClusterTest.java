@@ -93,9 +93,7 @@ class ClusterTest {
 
       Report end = app.finish();
       assertThat(verdicts(end)).containsExactly(DETECTED, NEVER_HELD);
-      assertThat(end.watches().get(0).detections())
-          .extracting(Reported::detection)
-          .containsExactly(live);
+      assertKept(end, List.of(new Reported(1, live)));
     }
     List<StoredHistory> histories = client.histories("live");
     assertThat(histories).extracting(StoredHistory::process).isEqualTo(ROSTER);
@@ -126,7 +124,7 @@ class ClusterTest {
       assertThat(seen)
           .extracting(found -> found.detection().bindings().get("k"))
           .containsExactly("0", "1", "2");
-      assertThat(end.watches().get(0).detections()).isEqualTo(seen);
+      assertKept(end, seen);
       assertThat(app.detections).isEmpty();
     }
   }
@@ -140,7 +138,7 @@ class ClusterTest {
       app.clash(2);
       IntStream.range(0, 3).forEach(node -> cluster.start(node, NodeConfig.Start.RESTART));
       Reported after = app.nextDetection();
-      assertThat(app.finish().watches().get(0).detections()).containsExactly(before, after);
+      assertKept(app.finish(), List.of(before, after));
     }
     awaitHealthy();
   }
@@ -245,6 +243,16 @@ class ClusterTest {
           .withThrowableThat()
           .withMessageContaining("was deleted");
     }
+  }
+
+  /** They are stored as they were made. The report differs at most in what it has settled. */
+  private void assertKept(Report end, List<Reported> made) {
+    assertThat(client.detections(end.run(), null, 0, 100)).isEqualTo(made);
+    assertThat(end.watches().get(0).detections())
+        .usingRecursiveComparison()
+        .ignoringFieldsMatchingRegexes(".*\\.(overlappedOnWallClock|open|exited|endMicros|until)")
+        .withEqualsForFieldsMatchingRegexes(Object::equals, ".*\\.clock")
+        .isEqualTo(made);
   }
 
   private Status.Run statusOf(String run) {

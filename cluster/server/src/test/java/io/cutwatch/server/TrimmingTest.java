@@ -105,7 +105,7 @@ class TrimmingTest {
         .extracting(WatchReport::verdict)
         .containsExactly(DETECTED, NEVER_HELD, INCOMPLETE);
     assertThat(end.get(0).detections()).hasSize(3);
-    assertThat(end.get(0).detections().get(0).detection()).isEqualTo(first);
+    assertThat(client.detections("faults", null, 0, 1).get(0).detection()).isEqualTo(first);
     assertThat(end.get(1).terms().get(0).held()).isEqualTo(app.rounds);
     assertThat(end.get(2).gaps())
         .extracting(Gap::reason)

@@ -6,19 +6,31 @@ import static io.cutwatch.audit.Findings.Promise.NEVER_HELD_ONLY_IF_WHOLE;
 import static io.cutwatch.audit.Findings.Promise.NO_STALE_ANSWER;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutwatch.audit.Recorder.Entry;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 
 /** Checks that all answers of all nodes tell one story that only grows. It needs no truth. */
 final class Consistency {
+  private static final String WALL_VERDICT = "overlapped_on_wall_clock";
+  private static final List<String> ENDS = List.of("until", "open", "exited", "end_micros");
+
   private final Findings findings;
   private final long wholeFromMicros;
   private final ObjLongConsumer<JsonNode> firstSighting;
   private final Map<Long, Integer> digests = new HashMap<>();
+
+  /** Of the detections that were made with no wall-clock verdict, without their ends. */
+  private final Map<Long, Integer> unsettledDigests = new HashMap<>();
+
+  private final List<JsonNode> inFinalReports = new ArrayList<>();
   private final NavigableMap<Long, Long> highestByTime = new TreeMap<>(Map.of(0L, 0L));
   private final Map<String, Long> positions = new HashMap<>();
   private final Map<String, JsonNode> lastReports = new TreeMap<>();
@@ -46,7 +58,26 @@ final class Consistency {
     long listed = positions.getOrDefault("final " + node, 0L);
     long shown = highestByTime.lastEntry().getValue();
     findings.require(listed == shown, NEVER_CHANGED_OR_RETRACTED, node, listed, "of", shown);
+    inFinalReports.forEach(this::requireAsMadeOrSettled);
+    inFinalReports.clear();
     return lastReports.getOrDefault(node, Http.JSON.nullNode());
+  }
+
+  /** A final report may add the ends of intervals, where the wall-clock verdict was unknown. */
+  private void requireAsMadeOrSettled(JsonNode detection) {
+    long sequence = detection.path("sequence").asLong();
+    findings.require(
+        Objects.equals(digests.get(sequence), detection.toString().hashCode())
+            || Objects.equals(unsettledDigests.get(sequence), digestWithoutEnds(detection)),
+        NEVER_CHANGED_OR_RETRACTED,
+        detection);
+  }
+
+  private static int digestWithoutEnds(JsonNode detection) {
+    ObjectNode copy = detection.deepCopy();
+    copy.remove(WALL_VERDICT);
+    copy.path("cut").forEach(entry -> ((ObjectNode) entry).remove(ENDS));
+    return copy.toString().hashCode();
   }
 
   private void next(Entry entry, JsonNode detection) {
@@ -62,6 +93,9 @@ final class Consistency {
     Integer earlier = digests.putIfAbsent(sequence, digest);
     if (earlier == null) {
       firstSighting.accept(detection, entry.answeredMicros());
+      if (!detection.has(WALL_VERDICT)) {
+        unsettledDigests.put(sequence, digestWithoutEnds(detection));
+      }
     }
     findings.require(
         earlier == null || earlier == digest, NEVER_CHANGED_OR_RETRACTED, entry.node(), detection);
@@ -81,7 +115,11 @@ final class Consistency {
     shown(entry, sequence);
     lastReports.put(entry.node(), entry.body());
     for (JsonNode watch : entry.body().path("watches")) {
-      watch.path("detections").forEach(detection -> see(entry, detection));
+      if (entry.body().path("finished").asBoolean()) {
+        watch.path("detections").forEach(inFinalReports::add);
+      } else {
+        watch.path("detections").forEach(detection -> see(entry, detection));
+      }
       String name = watch.path("name").asText();
       String verdict = watch.path("verdict").asText();
       if (!verdict.equals("incomplete")) {
