@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.wire.DetectionCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +17,7 @@ import java.io.UncheckedIOException;
  * (binary JSON). Detections within it have a {@link DetectionCodec} of their own.
  */
 public final class Codec {
-  static final String UNKNOWN_VERSION =
+  private static final String UNKNOWN_VERSION =
       "not a version of the ledger's format that this program knows";
 
   private static final byte VERSION = 5;

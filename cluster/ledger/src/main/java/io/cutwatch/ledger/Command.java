@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Lose.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
   @JsonSubTypes.Type(Command.RecordDetections.class),
+  @JsonSubTypes.Type(Command.RecordAll.class),
   @JsonSubTypes.Type(Command.Conclude.class),
   @JsonSubTypes.Type(Command.ConcludeAll.class),
   @JsonSubTypes.Type(Command.RaiseSpread.class),
@@ -125,6 +126,9 @@ public sealed interface Command {
     /** A detection as it is stored, so that no node has to decode it in order to keep it. */
     public record Encoded(String instance, byte[] bytes) {}
   }
+
+  /** Made by {@link DetectionBatches}. If a part is refused, the others stand. */
+  record RecordAll(List<RecordDetections> parts) implements Command {}
 
   /**
    * Concludes one share of a watch. Submit it only once the share's detections are committed. It is

@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import io.cutwatch.ledger.Command.RecordDetections;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Detection;
+import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

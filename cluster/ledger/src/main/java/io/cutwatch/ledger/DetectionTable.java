@@ -7,6 +7,7 @@ import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,37 +38,76 @@ final class DetectionTable {
     this.table = table;
   }
 
-  /** Adds the detections of instances that have none. Returns how many, for the caller to count. */
-  int add(RunRecord run, WatchRecord watch, Command.RecordDetections command) {
-    long watchId = command.watchId();
-    List<Encoded> detections = watch.arming(watchId).whileArmed(command.detections());
-    List<byte[]> keys =
-        detections.stream().map(found -> instanceKey(run.id, watchId, found.instance())).toList();
+  /** One watch's part of a command. Making it throws if that is malformed. */
+  static final class Part {
+    final RunRecord run;
+    final WatchRecord watch;
+    final int largestBytes;
+
+    /** Those whose instances had none, once the part has been added. */
+    final List<Encoded> fresh = new ArrayList<>();
+
+    private final long watchId;
+    private final List<Encoded> detections;
+    private final List<byte[]> keys;
+
+    Part(RunRecord run, WatchRecord watch, Command.RecordDetections command) {
+      this.run = run;
+      this.watch = watch;
+      watchId = command.watchId();
+      detections = watch.arming(watchId).whileArmed(command.detections());
+      keys = new ArrayList<>(detections.size());
+      int largest = 0;
+      for (Encoded found : detections) {
+        keys.add(instanceKey(run.id, watchId, found.instance()));
+        largest = Math.max(largest, found.bytes().length);
+      }
+      largestBytes = largest;
+    }
+  }
+
+  /** Adds the detections of instances that have none, in one write. The caller counts them. */
+  void add(List<Part> parts) {
+    List<byte[]> keys = new ArrayList<>();
+    parts.forEach(part -> keys.addAll(part.keys));
     boolean[] known = table.containsEach(keys);
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
-    List<Encoded> fresh = new ArrayList<>();
-    Set<String> seen = new HashSet<>();
-    for (int i = 0; i < known.length; i++) {
-      if (!known[i] && seen.add(detections.get(i).instance())) {
-        fresh.add(detections.get(i));
-        entries.add(Map.entry(keys.get(i), bytes(run.detections + fresh.size())));
+    Set<ByteBuffer> seen = new HashSet<>();
+    Map<RunRecord, Long> sequences = new HashMap<>();
+    Map<WatchRecord, Long> ordinals = new HashMap<>();
+    int next = 0;
+    for (Part part : parts) {
+      long sequence = sequences.getOrDefault(part.run, part.run.detections);
+      long ordinal = ordinals.getOrDefault(part.watch, part.watch.detections);
+      for (Encoded found : part.detections) {
+        byte[] key = keys.get(next);
+        if (!known[next++] && seen.add(ByteBuffer.wrap(key))) {
+          part.fresh.add(found);
+          entries.add(Map.entry(key, bytes(sequence + part.fresh.size())));
+        }
       }
-    }
-
-    for (int from = 0, to; from < fresh.size(); from = to) {
-      to = endOfBlock(fresh, from);
-      long sequence = run.detections + from + 1;
-      Encoder block = new Encoder().number(sequence).number(to - from).number(watchId);
-      fresh.subList(from, to).forEach(found -> block.text(found.instance()).bytes(found.bytes()));
-      entries.add(
-          Map.entry(key(run.id, BY_SEQUENCE, 0, bytes(run.detections + to)), block.toBytes()));
-      Encoder pointer =
-          new Encoder().number(watch.detections + from + 1).number(sequence).number(to - from);
-      byte[] ordinalKey = key(run.id, BY_WATCH, watch.series(), bytes(watch.detections + to));
-      entries.add(Map.entry(ordinalKey, pointer.toBytes()));
+      addBlocks(part, sequence, ordinal, entries);
+      sequences.put(part.run, sequence + part.fresh.size());
+      ordinals.put(part.watch, ordinal + part.fresh.size());
     }
     table.putAll(entries);
-    return fresh.size();
+  }
+
+  private static void addBlocks(
+      Part part, long lastSequence, long lastOrdinal, List<Map.Entry<byte[], byte[]>> entries) {
+    List<Encoded> fresh = part.fresh;
+    long run = part.run.id;
+    for (int from = 0, to; from < fresh.size(); from = to) {
+      to = endOfBlock(fresh, from);
+      long sequence = lastSequence + from + 1;
+      Encoder block = new Encoder().number(sequence).number(to - from).number(part.watchId);
+      fresh.subList(from, to).forEach(found -> block.text(found.instance()).bytes(found.bytes()));
+      entries.add(Map.entry(key(run, BY_SEQUENCE, 0, bytes(lastSequence + to)), block.toBytes()));
+      Encoder pointer =
+          new Encoder().number(lastOrdinal + from + 1).number(sequence).number(to - from);
+      byte[] ordinalKey = key(run, BY_WATCH, part.watch.series(), bytes(lastOrdinal + to));
+      entries.add(Map.entry(ordinalKey, pointer.toBytes()));
+    }
   }
 
   private static int endOfBlock(List<Encoded> detections, int from) {
@@ -80,6 +120,7 @@ final class DetectionTable {
 
   void deleteRun(long run) {
     table.deleteRange(bytes(run), bytes(run + 1));
+    table.reclaim(bytes(run), bytes(run + 1));
   }
 
   /** Returns the sequence number of the instance's detection, or 0. */
@@ -151,9 +192,10 @@ final class DetectionTable {
           block.skip();
         }
         for (; next < end && hasRoom(); next++) {
-          String instance = DetectionCodec.text(block);
-          bytes += block.length();
-          found.add(new RecordedDetection(next, watchId, DetectionCodec.decode(instance, block)));
+          String instance = block.text(Integer.MAX_VALUE);
+          byte[] stored = block.bytes();
+          bytes += stored.length;
+          found.add(new RecordedDetection(next, watchId, instance, stored));
         }
       }
     }

@@ -4,6 +4,7 @@ import io.cutwatch.model.BadInputException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,7 +43,9 @@ public final class LedgerState implements LedgerView {
   /** Applies a command and tells the listeners. Returns the reason if it is refused. */
   public Optional<String> apply(UUID request, Command command) {
     if (command instanceof Command.RecordDetections found) {
-      return addDetections(request, found);
+      return addDetections(request, List.of(found));
+    } else if (command instanceof Command.RecordAll all) {
+      return addDetections(request, all.parts());
     }
     List<Consumer<LedgerListener>> news = new ArrayList<>();
     String outcome;
@@ -69,30 +72,37 @@ public final class LedgerState implements LedgerView {
   }
 
   /** Writes to the table without the lock, so that a flood does not hold up readers. */
-  private Optional<String> addDetections(UUID request, Command.RecordDetections found) {
-    RunRecord run;
-    WatchRecord watch;
-    synchronized (this) {
-      run = catalog.runs.get(found.run());
-      watch = run == null ? null : run.findWatch(found.watchId());
-    }
-    int added = 0;
+  private Optional<String> addDetections(UUID request, List<Command.RecordDetections> commands) {
+    List<DetectionTable.Part> parts = new ArrayList<>();
     Optional<String> refusal = Optional.empty();
-    try {
-      added = run == null || watch == null ? 0 : detections.add(run, watch, found);
-    } catch (RuntimeException e) {
-      refusal = Optional.of(malformed(found, e));
-    }
-    synchronized (this) {
-      countCommand(request);
-      if (run != null && watch != null) {
-        run.detections += added;
-        watch.detections += added;
+    for (Command.RecordDetections found : commands) {
+      RunRecord run;
+      WatchRecord watch;
+      synchronized (this) {
+        run = catalog.runs.get(found.run());
+        watch = run == null ? null : run.findWatch(found.watchId());
+      }
+      try {
+        if (run != null && watch != null) {
+          parts.add(new DetectionTable.Part(run, watch, found));
+        }
+      } catch (RuntimeException e) {
+        refusal = Optional.of(malformed(found, e));
       }
     }
-    if (added > 0) {
-      tell(List.of(listener -> listener.detectionsAdded(found.run())));
+    detections.add(parts);
+    Set<String> grown = new LinkedHashSet<>();
+    synchronized (this) {
+      countCommand(request);
+      for (DetectionTable.Part part : parts) {
+        if (!part.fresh.isEmpty()) {
+          part.run.countDetections(part.fresh.size(), part.largestBytes);
+          part.watch.detections += part.fresh.size();
+          grown.add(part.run.name);
+        }
+      }
     }
+    grown.forEach(listeners::detectionsAdded);
     return refusal;
   }
 
@@ -252,6 +262,11 @@ public final class LedgerState implements LedgerView {
   public synchronized long factsVersion(String run) {
     RunRecord record = catalog.runs.get(run);
     return record == null ? 0 : record.factsVersion();
+  }
+
+  @Override
+  public synchronized DetectionExtent extent(String run) {
+    return catalog.run(run).extent();
   }
 
   @Override

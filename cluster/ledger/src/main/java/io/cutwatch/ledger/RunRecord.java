@@ -46,6 +46,10 @@ final class RunRecord {
   final long id;
   final String name;
   long detections;
+
+  /** It is 0 in a catalog from before version 5, whatever the run has. */
+  private int largestDetectionBytes;
+
   @Nullable RetentionRecord retention;
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
   private final long startedMicros;
@@ -296,6 +300,17 @@ final class RunRecord {
     if (finishedMicros != null) {
       factsChanged();
     }
+  }
+
+  void countDetections(int added, int largestBytes) {
+    largestDetectionBytes = Math.max(extent().largestBytes(), largestBytes);
+    detections += added;
+  }
+
+  DetectionExtent extent() {
+    boolean unknown = detections > 0 && largestDetectionBytes == 0;
+    return new DetectionExtent(
+        detections, unknown ? DetectionExtent.MAX_BYTES : largestDetectionBytes);
   }
 
   long factsVersion() {

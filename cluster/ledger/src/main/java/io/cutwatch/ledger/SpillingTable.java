@@ -51,6 +51,11 @@ final class SpillingTable implements Table {
   }
 
   @Override
+  public void reclaim(byte[] from, byte[] to) {
+    current.reclaim(from, to);
+  }
+
+  @Override
   public void close() {
     current.close();
   }

@@ -19,6 +19,9 @@ public interface Table extends AutoCloseable {
   /** Deletes the keys in [from, to), compared as unsigned bytes. */
   void deleteRange(byte[] from, byte[] to);
 
+  /** Asks that the space of a range that was deleted for good be given back soon. */
+  default void reclaim(byte[] from, byte[] to) {}
+
   @Override
   void close();
 }

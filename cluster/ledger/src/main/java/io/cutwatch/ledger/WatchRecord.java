@@ -8,7 +8,7 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,7 +77,7 @@ final class WatchRecord {
   }
 
   private boolean isArmedFor(Encoded found) {
-    return DetectionCodec.decode(found.instance(), new Decoder(found.bytes())).cut().stream()
+    return DetectionCodec.decode(found.instance(), found.bytes()).cut().stream()
         .map(CutEntry::startMicros)
         .noneMatch(start -> start != null && toArming().endedBefore(start));
   }

@@ -6,6 +6,7 @@ import io.cutwatch.ledger.Command.RecordDetections;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,19 +17,21 @@ import java.util.UUID;
 public final class DetectionPages {
   private static final List<String> WATCHES = List.of("one", "two");
 
+  private record Found(long sequence, long watchId, Detection detection) {}
+
   private DetectionPages() {}
 
   public static void check(Table table) {
     var state = new LedgerState(table);
     var random = new Random(1);
-    List<RecordedDetection> all = fill(state, random);
+    List<Found> all = fill(state, random);
     for (int trial = 0; trial < 60; trial++) {
       int skip = random.nextInt(all.size() / 2 + 100);
       int limit = random.nextInt(500);
       String watch = WATCHES.get(trial % 2);
-      assertThat(state.detections("r", 2L * skip, limit))
+      assertThat(decoded(state.detections("r", 2L * skip, limit)))
           .isEqualTo(all.stream().skip(2L * skip).limit(limit).toList());
-      assertThat(state.detections("r", watch, skip, limit))
+      assertThat(decoded(state.detections("r", watch, skip, limit)))
           .isEqualTo(
               all.stream()
                   .filter(found -> found.detection().watch().equals(watch))
@@ -39,13 +42,18 @@ public final class DetectionPages {
     assertThat(state.detections("r", Long.MAX_VALUE, 1)).isEmpty();
   }
 
-  /** Two watches take turns, with batches of all sizes that have repeats in them. */
-  private static List<RecordedDetection> fill(LedgerState state, Random random) {
+  private static List<Found> decoded(List<RecordedDetection> page) {
+    return page.stream().map(d -> new Found(d.sequence(), d.watchId(), d.detection())).toList();
+  }
+
+  /** Two watches take turns, alone or in one command, with batches that have repeats in them. */
+  private static List<Found> fill(LedgerState state, Random random) {
     List<WatchSpec> specs =
         WATCHES.stream().map(name -> new WatchSpec(name, "up[$key]@a", null)).toList();
     state.apply(new UUID(0, 1), new Command.StartRun("r", null, List.of(), specs, 1));
-    List<RecordedDetection> all = new ArrayList<>();
+    List<Found> all = new ArrayList<>();
     var seen = new HashSet<Detection>();
+    List<RecordDetections> parts = new ArrayList<>();
     for (int batch = 0; batch < 30; batch++) {
       String watch = WATCHES.get(random.nextInt(2));
       long watchId = state.run("r").watch(watch).id();
@@ -54,10 +62,15 @@ public final class DetectionPages {
         Detection detection = Findings.of(watch, random.nextInt(4000), 2, true);
         encoded.add(new Encoded(detection.instance(), DetectionCodec.encode(detection)));
         if (seen.add(detection)) {
-          all.add(new RecordedDetection(all.size() + 1L, watchId, detection));
+          all.add(new Found(all.size() + 1L, watchId, detection));
         }
       }
-      state.apply(new UUID(1, batch), new RecordDetections("r", watchId, encoded));
+      parts.add(new RecordDetections("r", watchId, encoded));
+      if (batch % 6 <= 1 || batch % 6 == 5) {
+        state.apply(
+            new UUID(1, batch), parts.size() == 1 ? parts.get(0) : new Command.RecordAll(parts));
+        parts.clear();
+      }
     }
     return all;
   }

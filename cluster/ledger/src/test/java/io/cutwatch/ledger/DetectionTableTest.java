@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
-import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.DetectionCodec;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,8 +24,10 @@ class DetectionTableTest {
         List.of(
             new Detection("w", "x", Map.of("k", "", "a", "b"), cut, null, null, gaps),
             new Detection("w", "y", Map.of(), cut, clock, false, List.of()))) {
-      var bytes = new Decoder(DetectionCodec.encode(detection));
-      assertThat(DetectionCodec.decode(detection.instance(), bytes)).isEqualTo(detection);
+      byte[] bytes = DetectionCodec.encode(detection);
+      Detection decoded = DetectionCodec.decode(detection.instance(), bytes);
+      assertThat(decoded).isEqualTo(detection);
+      assertThat(DetectionCodec.encode(decoded)).as("from clocks in arrays").isEqualTo(bytes);
     }
   }
 

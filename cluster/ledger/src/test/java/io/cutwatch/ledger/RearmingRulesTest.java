@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
@@ -38,7 +39,9 @@ class RearmingRulesTest {
     ledger.record("r", 2, List.of(found)).join();
     ledger.record("r", 2, List.of(found)).join();
     assertThat(ledger.view().detections("r", "w", 0, 10))
-        .containsExactly(new RecordedDetection(1, 2, found));
+        .extracting(
+            RecordedDetection::sequence, RecordedDetection::watchId, RecordedDetection::detection)
+        .containsExactly(tuple(1L, 2L, found));
   }
 
   @Test

@@ -33,6 +33,7 @@ import io.cutwatch.server.http.HttpServer;
 import io.cutwatch.server.http.LivePage;
 import io.cutwatch.server.http.Metrics;
 import io.cutwatch.server.http.PeerRoutes;
+import io.cutwatch.server.http.RequestMemory;
 import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.RaftLedgerConfig;
@@ -126,14 +127,15 @@ public final class Node implements AutoCloseable {
     var debugger =
         new LocalDebugger(
             new LocalDebugger.Parts(ledger, changes, peers, removal), UUID::randomUUID);
+    var memory = new RequestMemory();
     resources.add(
         new HttpServer(
             self,
             config.listen(),
             config.credential(),
             List.of(
-                new ApiRoutes(debugger, serving::get),
-                new DetectionStream(debugger, () -> quorum(ledger.status()).inTouch()),
+                new ApiRoutes(debugger, memory, serving::get),
+                new DetectionStream(debugger, memory, () -> quorum(ledger.status()).inTouch()),
                 new PeerRoutes(local),
                 new LivePage(),
                 new Metrics(debugger, ledger.view()))));

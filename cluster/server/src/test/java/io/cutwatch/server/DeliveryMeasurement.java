@@ -2,16 +2,23 @@ package io.cutwatch.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Subscription;
 import io.cutwatch.ledger.Findings;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,12 +29,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
  * Times the way from a checker's finding to a subscriber, with three nodes in this JVM, and counts
  * their threads' CPU; not a test. Arguments: an empty directory, then any of {@code idle}, {@code
- * status}, {@code trickle}, {@code flood} and {@code wide}.
+ * status}, {@code trickle}, {@code flood}, {@code wide} and {@code readers}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The subscriber shows each outcome.
 final class DeliveryMeasurement {
@@ -75,6 +83,7 @@ final class DeliveryMeasurement {
               case "trickle" -> () -> find(200, 1, 80, 2);
               case "flood" -> () -> find(1_500, 10, 10, 2);
               case "wide" -> () -> find(10, 1, 700, 600);
+              case "readers" -> this::readAtOnce;
               default -> throw new IllegalArgumentException(name);
             });
       }
@@ -85,6 +94,42 @@ final class DeliveryMeasurement {
     long startNanos = Objects.requireNonNull(foundNanos.remove(detection.instance()));
     delayNanos.add(System.nanoTime() - startNanos);
     delivered.release();
+  }
+
+  /** Each of 64 readers takes 30 detections over 600 processes from one node, as JSON. */
+  private void readAtOnce() throws InterruptedException {
+    long first = next;
+    find(30, 1, 100, 600);
+    var refusals = new AtomicInteger();
+    List<Thread> readers = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < 64; i++) {
+      readers.add(Daemons.start("reader", () -> read(first, refusals)));
+    }
+    for (Thread reader : readers) {
+      reader.join();
+    }
+    System.out.printf(
+        "all were read in %.1f s, with %s refusals%n",
+        (System.nanoTime() - startNanos) / 1e9, refusals);
+  }
+
+  private void read(long first, AtomicInteger refusals) {
+    for (long after = first; after < next; ) {
+      String target = HttpNode.target("/api/detections", "run", RUN, "after", after, "limit", 2);
+      URI uri = URI.create("http://" + cluster.addresses.get(0) + target);
+      try {
+        var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (http.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
+          refusals.incrementAndGet();
+        } else {
+          http.getInputStream().transferTo(OutputStream.nullOutputStream());
+          after += 2;
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void pollStatus() throws InterruptedException {

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.ledger.Findings;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
 import io.cutwatch.probe.Probe;
@@ -92,6 +96,23 @@ class HttpApiTest {
         .hasSize(10)
         .allMatch(found -> Boolean.TRUE.equals(found.detection().overlappedOnWallClock()));
     assertThat(cluster.client.detections("idle", null, 0, 10)).isEqualTo(asMade);
+  }
+
+  @Test
+  void wideDetectionsAreAlikePackedAndInJson() throws IOException {
+    List<WatchSpec> watch = List.of(new WatchSpec("w", "ALL up@*", null));
+    cluster.client.startRun("wide", RunStart.watching(watch));
+    List<Detection> found =
+        IntStream.range(0, 3).mapToObj(i -> Findings.of("w", i, 100, true)).toList();
+    cluster.ledger(0).record("wide", 1, found).join();
+
+    List<Reported> packed = cluster.client.detections("wide", null, 0, 10);
+    assertThat(packed).extracting(Reported::detection).isEqualTo(found);
+    assertThat(cluster.client.report("wide", 10).watches().get(0).detections()).isEqualTo(packed);
+    var plain = new HttpNode(node, null);
+    assertThat(plain.get(Reported[].class, "/api/detections?run=wide", Patience.PATIENCE))
+        .containsExactlyElementsOf(packed);
+    assertThat(ask("GET /api/detections?run=wide&after=3", "")).endsWith("[]");
   }
 
   @Test

@@ -108,7 +108,7 @@ public final class ClusterClient implements Debugger {
     String target =
         target(
             "/api/detections", "run", run, "watch", watch, "after", afterSequence, "limit", limit);
-    return List.of(get(Reported[].class, target));
+    return failover.call(node -> node.detections(target, SILENCE));
   }
 
   @Override

@@ -1,12 +1,7 @@
 package io.cutwatch.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -19,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 final class DetectionStreams {
   private static final int MAX_STREAMS = 2;
 
-  /** Nodes send a comment every second. */
+  /** Nodes send a sign of life every second. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
 
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
@@ -60,30 +55,12 @@ final class DetectionStreams {
 
   private void read(HttpNode node) throws IOException {
     String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
-    try (BufferedReader events = lines(node.stream(target, SILENCE))) {
-      String id = "0";
-      for (String line; !delivery.ended().isDone() && (line = events.readLine()) != null; ) {
-        if (line.startsWith("id: ")) {
-          id = line.substring("id: ".length());
-        } else if (line.startsWith("data: ") && Long.parseLong(id) > delivery.lastSequence()) {
-          delivery.offer(Json.MAPPER.readValue(line.substring("data: ".length()), Reported.class));
-        }
+    try (InputStream body = node.stream(target, PackedDetections.MEDIA_TYPE, SILENCE)) {
+      var reader = new PackedDetections.Reader(body);
+      boolean more = true;
+      while (more && !delivery.ended().isDone()) {
+        more = reader.next(sequence -> sequence > delivery.lastSequence(), delivery::offer);
       }
     }
-  }
-
-  /**
-   * A reader asks what is available, on which the JDK's chunked stream decodes the socket's whole
-   * backlog in quadratic time: seconds, once a subscriber has fallen behind a flood.
-   */
-  static BufferedReader lines(InputStream chunked) {
-    InputStream piecemeal =
-        new FilterInputStream(chunked) {
-          @Override
-          public int available() {
-            return 0;
-          }
-        };
-    return new BufferedReader(new InputStreamReader(piecemeal, UTF_8));
   }
 }

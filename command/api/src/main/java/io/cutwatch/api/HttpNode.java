@@ -89,6 +89,24 @@ public final class HttpNode {
     return answer(open("GET", target, silence));
   }
 
+  InputStream stream(String target, String mediaType, Duration silence) throws IOException {
+    HttpURLConnection http = open("GET", target, silence);
+    http.setRequestProperty("Accept", mediaType);
+    return answer(http);
+  }
+
+  List<Reported> detections(String target, Duration silence) throws IOException {
+    List<Reported> page = new ArrayList<>();
+    try (InputStream body = stream(target, PackedDetections.MEDIA_TYPE, silence)) {
+      var reader = new PackedDetections.Reader(body);
+      boolean more = true;
+      while (more) {
+        more = reader.next(sequence -> true, page::add);
+      }
+    }
+    return page;
+  }
+
   void change(String method, String target, UUID key, @Nullable Object body, Duration silence)
       throws IOException {
     HttpURLConnection http = open(method, target, silence);

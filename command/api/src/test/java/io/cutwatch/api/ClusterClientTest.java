@@ -10,6 +10,9 @@ import com.sun.net.httpserver.HttpServer;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.DetectionCodec;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -76,12 +79,16 @@ class ClusterClientTest {
         request -> {
           int after =
               Integer.parseInt(request.getRequestURI().getQuery().replaceAll(".*after=", ""));
-          var events = new StringBuilder();
-          for (int id = after + 1; id <= Math.min(count, after + 3); id++) {
-            events.append(
-                "id: " + id + "\ndata: " + Json.MAPPER.writeValueAsString(reported(id)) + "\n\n");
+          request.sendResponseHeaders(200, 0);
+          try (var events = new DataOutputStream(request.getResponseBody())) {
+            for (int id = after + 1; id <= Math.min(count, after + 3); id++) {
+              PackedDetections.write(
+                  events, id, "i", DetectionCodec.encode(reported(id).detection()));
+            }
+            var fourth = new ByteArrayOutputStream();
+            PackedDetections.write(new DataOutputStream(fourth), after + 4L, "i", new byte[9]);
+            events.write(fourth.toByteArray(), 0, fourth.size() - 1);
           }
-          answer(request, 200, events + "id: " + (after + 4) + "\ndata: {\"seq");
         };
     var nodes = List.of(pausedNode(), node(breaksInTheFourthEvent), node(breaksInTheFourthEvent));
     BlockingQueue<Reported> seen = new LinkedBlockingQueue<>();

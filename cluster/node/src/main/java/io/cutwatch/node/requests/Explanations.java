@@ -42,7 +42,7 @@ final class Explanations {
       String name = run.watch(watch).name();
       Insight insight = askShares(plan, name, question);
       WatchReport report =
-          reports.report(run.name(), 0).watches().stream()
+          reports.report(run.name()).watches().stream()
               .filter(each -> each.name().equals(name))
               .findFirst()
               .orElseThrow(() -> new BadInputException("the watch has just been removed"));

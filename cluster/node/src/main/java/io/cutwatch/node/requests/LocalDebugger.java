@@ -16,8 +16,10 @@ import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.Subscription;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.DetectionExtent;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.BadInputException;
@@ -53,7 +55,7 @@ public class LocalDebugger implements Debugger {
   private static final Duration READ_PATIENCE = Duration.ofSeconds(2);
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
   private static final Duration WAIT_SLICE = Duration.ofMillis(500);
-  private static final int STREAM_PAGE = 500;
+  public static final int STREAM_PAGE = 500;
 
   /** A node reads this much history well within the time that a client waits for a report. */
   private static final int OVERLAPS_MEBIBYTES = 128;
@@ -66,6 +68,7 @@ public class LocalDebugger implements Debugger {
   private final Ledger ledger;
   private final Peers peers;
   private final Reports reports;
+  private final ExpansionLimit expansion;
   private final Supplier<UUID> requestIds;
 
   public LocalDebugger(Parts parts, Supplier<UUID> requestIds) {
@@ -74,6 +77,7 @@ public class LocalDebugger implements Debugger {
     ledger = parts.ledger();
     peers = parts.peers();
     reports = new Reports(ledger.view(), peers);
+    expansion = new ExpansionLimit(this::caughtUp, Runtime.getRuntime().maxMemory());
   }
 
   /** For one change that its client may send again, to this node or another. */
@@ -88,12 +92,15 @@ public class LocalDebugger implements Debugger {
       throw new BadInputException("a spread run cannot be trimmed: give a spread or a retention");
     }
     int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
+    List<String> roster = Inputs.roster(start.roster());
+    List<WatchSpec> watches = Inputs.watches(start.watches());
+    expansion.check(run, roster, watches);
     commit(
         new Command.StartRun(
             run,
-            Inputs.roster(start.roster()),
+            roster,
             start.hosts(),
-            Inputs.watches(start.watches()),
+            watches,
             Clock.SYSTEM.wallMicros(),
             start.onlyTheseHosts(),
             start.retainMillis()));
@@ -116,9 +123,9 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void finishRun(String run, RunFinish finish) {
-    commit(
-        new Command.FinishRun(
-            run, Inputs.roster(finish.roster()), finish.hosts(), Clock.SYSTEM.wallMicros()));
+    List<String> roster = Inputs.roster(finish.roster());
+    expansion.check(run, roster, List.of());
+    commit(new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros()));
   }
 
   @Override
@@ -133,7 +140,9 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void addWatches(String run, List<WatchSpec> watches) {
-    commit(new Command.AddWatches(run, Inputs.watches(watches)));
+    List<WatchSpec> added = Inputs.watches(watches);
+    expansion.check(run, null, added);
+    commit(new Command.AddWatches(run, added));
   }
 
   @Override
@@ -161,7 +170,7 @@ public class LocalDebugger implements Debugger {
     }
     var known =
         new Losses(
-            caughtUp().run(run), peers.histories(run, peers.addresses()), reports.report(run, 0));
+            caughtUp().run(run), peers.histories(run, peers.addresses()), reports.report(run));
     for (RunFacts.Loss loss :
         what.kind() == Abandon.Kind.HISTORY
             ? known.ofHistory(what.name())
@@ -172,20 +181,29 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public Report report(String run, int detectionsPerWatch) {
+    Report report = lazyReport(run, detectionsPerWatch, Integer.MAX_VALUE);
+    return report.with(List.copyOf(report.watches()));
+  }
+
+  /** A report that reads a watch's detections whenever that watch is taken from its list. */
+  public Report lazyReport(String run, int detectionsPerWatch, int gapsPerWatch) {
     Inputs.checkRange("the limit", detectionsPerWatch, 0, MAX_PAGE);
     caughtUp();
-    Report report = reports.report(run, detectionsPerWatch);
-    if (!report.finished()) {
-      return report;
-    }
+    Report bare = reports.report(run).withGapsUpTo(gapsPerWatch);
     var overlaps =
         new FinalOverlaps(this, run, OVERLAPS_MEBIBYTES, why -> LOG.log(Level.INFO, why));
-    return report.with(
-        report.watches().stream().map(w -> w.showing(overlaps.settle(w, w.detections()))).toList());
+    return reports.showing(
+        bare, detectionsPerWatch, bare.finished() ? overlaps::settle : (watch, page) -> page);
   }
 
   @Override
   public List<Reported> detections(
+      String run, @Nullable String watch, long afterSequence, int limit) {
+    return Reports.reported(storedDetections(run, watch, afterSequence, limit));
+  }
+
+  /** The same page, with nothing decoded yet. */
+  public List<RecordedDetection> storedDetections(
       String run, @Nullable String watch, long afterSequence, int limit) {
     Inputs.checkRange("the limit", limit, 1, MAX_PAGE);
     Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
@@ -220,7 +238,10 @@ public class LocalDebugger implements Debugger {
         () -> {
           try {
             while (!delivery.ended().isDone()) {
-              nextDetections(run, delivery.lastSequence(), WAIT_SLICE).forEach(delivery::offer);
+              if (awaitDetections(run, delivery.lastSequence(), WAIT_SLICE)) {
+                Reports.reported(nextDetections(run, delivery.lastSequence()))
+                    .forEach(delivery::offer);
+              }
             }
           } catch (UnavailableException stopped) {
             delivery.close();
@@ -232,16 +253,23 @@ public class LocalDebugger implements Debugger {
     return delivery;
   }
 
-  /**
-   * The next detections of a stream, or none if the time runs out. A node that is behind has only a
-   * part of the same sequence, so it need not catch up first.
-   */
-  public List<Reported> nextDetections(String run, long afterSequence, Duration timeout) {
+  /** Waits until this node has a later detection. Returns false if the time ran out. */
+  public boolean awaitDetections(String run, long afterSequence, Duration timeout) {
     Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
-    LedgerView view = ledger.view().findRun(run).isPresent() ? ledger.view() : caughtUp();
-    return parts.changes().await(() -> view.run(run).detections() > afterSequence, timeout)
-        ? reports.page(run, null, afterSequence, STREAM_PAGE)
-        : List.of();
+    return parts.changes().await(() -> extent(run).count() > afterSequence, timeout);
+  }
+
+  /**
+   * The next detections of a stream. A node that is behind has only a part of the same sequence, so
+   * it need not catch up first.
+   */
+  public List<RecordedDetection> nextDetections(String run, long afterSequence) {
+    return reports.page(run, null, afterSequence, STREAM_PAGE);
+  }
+
+  /** As this node has it, which catches up only if it does not know the run. */
+  public DetectionExtent extent(String run) {
+    return (ledger.view().factsVersion(run) > 0 ? ledger.view() : caughtUp()).extent(run);
   }
 
   @Override

@@ -18,9 +18,11 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes reports. A verdict comes from the ledger alone; checkers only add what is missing now. */
@@ -40,12 +42,12 @@ final class Reports {
     return run.concluded() && run.facts().unconfirmedHosts().isEmpty();
   }
 
-  Report report(String name, int detectionsPerWatch) {
+  /** Without detections. */
+  Report report(String name) {
     Map<String, WatchProgress> progress = ledger.run(name).concluded() ? Map.of() : progress(name);
     Run run = ledger.run(name);
-    int limit = Math.min(detectionsPerWatch, MAX_DETECTIONS / Math.max(1, run.watches().size()));
     List<WatchReport> watches =
-        run.watches().stream().map(w -> report(run, w, progress.get(w.name()), limit)).toList();
+        run.watches().stream().map(w -> report(run, w, progress.get(w.name()))).toList();
     RunFacts facts = run.facts();
     List<String> offRoster = facts.offRoster(facts.listed().stream().map(RunFacts.Listed::process));
     return new Report(name, facts.finished(), isSettled(run), run.detections(), watches, offRoster);
@@ -60,7 +62,7 @@ final class Reports {
     return peers.progress(run, allHere ? List.of(peers.self()) : peers.addresses());
   }
 
-  private WatchReport report(Run run, Watch watch, @Nullable WatchProgress progress, int limit) {
+  private WatchReport report(Run run, Watch watch, @Nullable WatchProgress progress) {
     List<Gap> gaps = new ArrayList<>();
     List<TermCount> terms = List.of();
     Conclusion conclusion = watch.conclusion();
@@ -78,7 +80,6 @@ final class Reports {
         gaps.add(Gap.late(Gap.WHOLE_RUN, "run not finished"));
       }
     }
-    int shown = (int) Math.min(limit, watch.detections());
     return new WatchReport(
         watch.name(),
         watch.spec().condition(),
@@ -87,14 +88,43 @@ final class Reports {
         gaps,
         terms,
         watch.detections(),
-        shown == 0 ? List.of() : reported(ledger.detections(run.name(), watch.name(), 0, shown)));
+        List.of());
   }
 
-  List<Reported> page(String run, @Nullable String watch, long afterSequence, int limit) {
-    return reported(
-        watch == null
-            ? ledger.detections(run, afterSequence, limit)
-            : ledger.detections(run, watch, countUpTo(run, watch, afterSequence), limit));
+  /**
+   * The report with each watch's first detections. A watch's are read whenever it is taken from the
+   * list, so that writing the report needs memory for only one.
+   */
+  Report showing(
+      Report bare,
+      int detectionsPerWatch,
+      BiFunction<WatchReport, List<Reported>, List<Reported>> amend) {
+    List<WatchReport> watches = bare.watches();
+    int limit = Math.min(detectionsPerWatch, MAX_DETECTIONS / Math.max(1, watches.size()));
+    return bare.with(
+        new AbstractList<>() {
+          @Override
+          public WatchReport get(int index) {
+            WatchReport watch = watches.get(index);
+            int shown = (int) Math.min(limit, watch.detectionCount());
+            return shown == 0
+                ? watch
+                : watch.showing(
+                    amend.apply(
+                        watch, reported(ledger.detections(bare.run(), watch.name(), 0, shown))));
+          }
+
+          @Override
+          public int size() {
+            return watches.size();
+          }
+        });
+  }
+
+  List<RecordedDetection> page(String run, @Nullable String watch, long afterSequence, int limit) {
+    return watch == null
+        ? ledger.detections(run, afterSequence, limit)
+        : ledger.detections(run, watch, countUpTo(run, watch, afterSequence), limit);
   }
 
   List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
@@ -102,7 +132,7 @@ final class Reports {
         watch == null
             ? ledger.detections(run, skip, limit)
             : ledger.detections(run, watch, skip, limit);
-    return reported(page).stream().map(Headline::of).toList();
+    return page.stream().map(Reports::reported).map(Headline::of).toList();
   }
 
   /** How many of a watch's detections have at most this sequence number. */
@@ -120,7 +150,11 @@ final class Reports {
     return low;
   }
 
-  private static List<Reported> reported(List<RecordedDetection> page) {
-    return page.stream().map(found -> new Reported(found.sequence(), found.detection())).toList();
+  static List<Reported> reported(List<RecordedDetection> page) {
+    return page.stream().map(Reports::reported).toList();
+  }
+
+  private static Reported reported(RecordedDetection found) {
+    return new Reported(found.sequence(), found.detection());
   }
 }

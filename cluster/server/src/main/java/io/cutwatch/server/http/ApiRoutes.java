@@ -14,6 +14,7 @@ import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Settled;
+import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Question;
@@ -27,6 +28,7 @@ import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.Header;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,13 +37,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /** {@link Debugger} over HTTP. {@link io.cutwatch.api.ClusterClient} is the other end. */
 public final class ApiRoutes implements Routes {
   private static final int DEFAULT_LIMIT = 100;
   private static final long MAX_WAIT_MS = 20_000;
+  private static final int EXPLANATION_COPIES = 2;
+
+  /** As bytes, as objects, and as an entry of the ledger. */
+  private static final int HEAP_PER_BODY_BYTE = 6;
 
   private final LocalDebugger debugger;
+  private final RequestMemory memory;
   private final BooleanSupplier serving;
 
   private interface Query {
@@ -52,7 +60,8 @@ public final class ApiRoutes implements Routes {
     void make(Debugger debugger, Context request) throws IOException;
   }
 
-  public ApiRoutes(LocalDebugger debugger, BooleanSupplier serving) {
+  public ApiRoutes(LocalDebugger debugger, RequestMemory memory, BooleanSupplier serving) {
+    this.memory = memory;
     this.debugger = debugger;
     this.serving = serving;
   }
@@ -81,32 +90,57 @@ public final class ApiRoutes implements Routes {
 
     routes.get(
         "/api/report",
-        query(
+        granted(
+            r -> pageBytes(r, limit(r)),
             r ->
-                debugger
-                    .report(run(r), limit(r))
-                    .withGapsUpTo(count(r, "gaps", Integer.MAX_VALUE))));
-    routes.get(
-        "/api/detections",
-        query(
-            r ->
-                debugger.detections(
-                    run(r), r.queryParam("watch"), number(r, "after", 0), limit(r))));
+                answer(
+                    r,
+                    debugger.lazyReport(run(r), limit(r), count(r, "gaps", Integer.MAX_VALUE)))));
+    routes.get("/api/detections", onceServing(this::detections));
     routes.get(
         "/api/headlines",
-        query(
+        granted(
+            r -> pageBytes(r, limit(r)),
             r ->
-                debugger.headlines(run(r), r.queryParam("watch"), number(r, "skip", 0), limit(r))));
-    routes.get("/api/explain", onceServing(this::explain));
+                answer(
+                    r,
+                    debugger.headlines(
+                        run(r), r.queryParam("watch"), number(r, "skip", 0), limit(r)))));
+    routes.get("/api/explain", granted(r -> pageBytes(r, EXPLANATION_COPIES), this::explain));
     routes.get("/api/settled", query(this::settled));
 
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get(
-        "/api/history", onceServing(r -> Routes.answerWithHistory(r, debugger::readHistory)));
+        "/api/history",
+        granted(r -> number(r, "length"), r -> Routes.answerWithHistory(r, debugger::readHistory)));
     routes.delete("/api/hosts", change((d, r) -> d.forgetHost(text(r, "host"))));
     routes.delete(
         "/api/members", change((d, r) -> d.removeMember(Address.parse(text(r, "address")))));
+  }
+
+  private void detections(Context request) throws IOException {
+    try (RequestMemory.Grant grant = memory.grant(pageBytes(request, limit(request)))) {
+      List<RecordedDetection> page =
+          debugger.storedDetections(
+              run(request),
+              request.queryParam("watch"),
+              number(request, "after", 0),
+              limit(request));
+      grant.shrinkTo(RequestMemory.ofPage(page));
+      new DetectionWriter(request).writePage(page);
+    }
+  }
+
+  private long pageBytes(Context request, int limit) {
+    return RequestMemory.ofPage(debugger.extent(run(request)), 0, limit);
+  }
+
+  private static long bodyBytes(Context request) {
+    boolean chunked = request.header(Header.TRANSFER_ENCODING) != null;
+    return chunked
+        ? HttpServer.MAX_BODY_BYTES
+        : Math.min(request.req().getContentLengthLong(), HttpServer.MAX_BODY_BYTES);
   }
 
   private void explain(Context request) {
@@ -135,7 +169,8 @@ public final class ApiRoutes implements Routes {
   }
 
   private Handler change(Change change) {
-    return onceServing(
+    return granted(
+        request -> HEAP_PER_BODY_BYTE * bodyBytes(request),
         request -> {
           String key = request.header(HttpNode.IDEMPOTENCY_KEY);
           change.make(
@@ -144,6 +179,16 @@ public final class ApiRoutes implements Routes {
                   : debugger.forRequest(UUID.nameUUIDFromBytes(key.getBytes(UTF_8))),
               request);
           request.status(HttpStatus.NO_CONTENT);
+        });
+  }
+
+  private Handler granted(ToLongFunction<Context> heapBytes, Handler handler) {
+    return onceServing(
+        request -> {
+          try (RequestMemory.Grant unused =
+              memory.grant(Math.max(0, heapBytes.applyAsLong(request)))) {
+            handler.handle(request);
+          }
         });
   }
 

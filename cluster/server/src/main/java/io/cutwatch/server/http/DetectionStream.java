@@ -1,23 +1,18 @@
 package io.cutwatch.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.cutwatch.api.Json;
-import io.cutwatch.api.Reported;
+import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
-/** A run's detections as server-sent events, whose ids are their sequence numbers. */
+/** A run's detections as server-sent events, whose ids are their sequence numbers, or packed. */
 public final class DetectionStream implements Routes {
   /** Each stream keeps one of the server's threads. */
   static final int MAX_STREAMS = 128;
@@ -25,10 +20,12 @@ public final class DetectionStream implements Routes {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
   private final LocalDebugger debugger;
+  private final RequestMemory memory;
   private final BooleanSupplier inTouch;
   private final Semaphore places = new Semaphore(MAX_STREAMS);
 
-  public DetectionStream(LocalDebugger debugger, BooleanSupplier inTouch) {
+  public DetectionStream(LocalDebugger debugger, RequestMemory memory, BooleanSupplier inTouch) {
+    this.memory = memory;
     this.inTouch = inTouch;
     this.debugger = debugger;
   }
@@ -46,13 +43,12 @@ public final class DetectionStream implements Routes {
             ? Routes.number(request, "after", 0)
             : Routes.parseNumber("Last-Event-ID", lastEventId);
     // Until the first byte is sent, a refusal can still have its status.
-    List<Reported> first = debugger.nextDetections(run, after, Duration.ZERO);
+    debugger.awaitDetections(run, after, Duration.ZERO);
     if (!places.tryAcquire()) {
       throw new UnavailableException("it serves " + MAX_STREAMS + " streams already");
     }
     try {
-      request.contentType("text/event-stream; charset=utf-8");
-      stream(run, after, first, request.res().getOutputStream());
+      stream(run, after, new DetectionWriter(request));
     } catch (IOException | BadInputException | UnavailableException ended) {
       // The client has gone, the run is deleted, or the node is stopping. A client that comes back
       // is told why.
@@ -61,22 +57,28 @@ public final class DetectionStream implements Routes {
     }
   }
 
-  private void stream(String run, long after, List<Reported> first, OutputStream out)
-      throws IOException {
+  private void stream(String run, long after, DetectionWriter out) throws IOException {
+    out.beginStream();
     long sent = after;
-    for (List<Reported> page = first; ; page = debugger.nextDetections(run, sent, HEARTBEAT)) {
-      var events = new ByteArrayOutputStream();
-      for (Reported detection : page) {
-        sent = detection.sequence();
-        events.writeBytes(("id: " + sent + "\ndata: ").getBytes(UTF_8));
-        Json.MAPPER.writeValue(events, detection);
-        events.writeBytes("\n\n".getBytes(UTF_8));
-      }
-      out.write(page.isEmpty() ? ":\n\n".getBytes(UTF_8) : events.toByteArray());
-      out.flush();
-      if (page.isEmpty() && !inTouch.getAsBoolean()) {
+    while (true) {
+      if (debugger.awaitDetections(run, sent, HEARTBEAT)) {
+        sent = sendPage(run, sent, out);
+      } else if (inTouch.getAsBoolean()) {
+        out.writeEvents(List.of());
+      } else {
         return; // Cut off, it would look alive and never have news. The client moves on.
       }
+    }
+  }
+
+  /** Returns the last sequence number that has now been sent. */
+  private long sendPage(String run, long after, DetectionWriter out) throws IOException {
+    long bytes = RequestMemory.ofPage(debugger.extent(run), after, LocalDebugger.STREAM_PAGE);
+    try (RequestMemory.Grant grant = memory.grantToStream(bytes)) {
+      List<RecordedDetection> page = debugger.nextDetections(run, after);
+      grant.shrinkTo(RequestMemory.ofPage(page));
+      out.writeEvents(page);
+      return after + page.size();
     }
   }
 }

@@ -12,6 +12,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.util.JavalinException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's HTTP server. With a credential, it speaks only TLS, and only to holders of the same. */
 public final class HttpServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(HttpServer.class.getName());
-  private static final int MAX_BODY_BYTES = 8 << 20;
+  static final int MAX_BODY_BYTES = 8 << 20;
 
   /** Room for two names of the greatest length, with every byte escaped. */
   private static final int MAX_HEADER_BYTES = 16 << 10;
@@ -84,6 +85,8 @@ public final class HttpServer implements AutoCloseable {
         UncheckedIOException.class,
         (e, r) -> refuse(r, HttpStatus.SERVICE_UNAVAILABLE.getCode(), e));
     routes.exception(
+        IOException.class, (e, r) -> refuse(r, HttpStatus.SERVICE_UNAVAILABLE.getCode(), e));
+    routes.exception(
         Exception.class,
         (e, r) -> {
           LOG.log(Level.ERROR, "Failed to serve " + r.path(), e);
@@ -92,6 +95,10 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static void refuse(Context request, int status, Exception cause) {
+    if (request.res().isCommitted()) {
+      return; // The answer breaks off, which its reader sees.
+    }
+    request.res().resetBuffer();
     Routes.answer(
         request.status(status),
         new Problem(Objects.requireNonNullElseGet(cause.getMessage(), cause::toString)));

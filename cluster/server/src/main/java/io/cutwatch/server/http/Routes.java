@@ -1,6 +1,8 @@
 package io.cutwatch.server.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import io.cutwatch.api.Json;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
@@ -16,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A group of HTTP routes. Names travel in the query, never in the path, so any name will do. */
 interface Routes {
+  /** Leaves it to the server when bytes are sent, and so when a status can no longer change. */
+  ObjectWriter UNFLUSHED_JSON =
+      Json.MAPPER.writer().without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM.mappedFeature());
+
   void addTo(RoutesConfig routes);
 
   static String text(Context request, String name) {
@@ -79,10 +85,12 @@ interface Routes {
     return value;
   }
 
+  /** Writes it as it goes, so that no buffer has to hold the whole answer. */
   static void answer(Context request, Object value) {
     try {
-      request.contentType(ContentType.JSON).result(Json.MAPPER.writeValueAsBytes(value));
-    } catch (JsonProcessingException e) {
+      UNFLUSHED_JSON.writeValue(
+          request.contentType(ContentType.JSON).res().getOutputStream(), value);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
@@ -92,12 +100,12 @@ interface Routes {
     byte[] read(String run, long history, long offset, int length);
   }
 
-  static void answerWithHistory(Context request, HistoryReader reader) {
+  static void answerWithHistory(Context request, HistoryReader reader) throws IOException {
     long history = HistoryIds.parse(text(request, "history"));
     long offset = number(request, "offset", 0);
     long length = number(request, "length");
     Inputs.checkStretch(offset, length);
     byte[] bytes = reader.read(run(request), history, offset, (int) length);
-    request.contentType(ContentType.OCTET_STREAM).result(bytes);
+    request.contentType(ContentType.OCTET_STREAM).res().getOutputStream().write(bytes);
   }
 }

@@ -131,7 +131,8 @@ final class Leadership {
    * disk would slow the whole cluster. If it is often a whole look behind a follower, hand over.
    */
   void checkOwnDisk() throws IOException {
-    Optional<Progress> best = voter.leads() ? bestFollower() : Optional.empty();
+    boolean syncing = voter.leads() && voter.flushed() < voter.lastLogged().index();
+    Optional<Progress> best = syncing ? bestFollower() : Optional.empty();
     long now = System.nanoTime();
     slowLookNanos.removeIf(then -> now - then > SLOW_MEMORY.toNanos());
     if (best.isPresent() && voter.flushed() < othersHad) {

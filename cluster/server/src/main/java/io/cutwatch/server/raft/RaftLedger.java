@@ -3,6 +3,7 @@ package io.cutwatch.server.raft;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.ConclusionBatches;
+import io.cutwatch.ledger.DetectionBatches;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
@@ -47,6 +48,8 @@ public final class RaftLedger implements Ledger {
   private final Replica replica;
   private final PacedListeners listeners = new PacedListeners();
   private final ConclusionBatches conclusions;
+  private final DetectionBatches detections;
+  private final EarlyElection election;
   private final Acquaintances acquaintances;
   private final Supervisor supervisor;
   private final List<Thread> threads = new ArrayList<>();
@@ -56,17 +59,19 @@ public final class RaftLedger implements Ledger {
     this.self = config.self();
     this.lock = lock;
     rpc = new Rpc(config.credential(), dial);
-    submitter = new Submitter(this::send);
+    submitter = new Submitter(this::send, this::checkLeader);
+    election = new EarlyElection(rpc);
     forwarder = new Forwarder(rpc);
     var courier = new Courier(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
     replica.state().addListener(listeners);
     conclusions = new ConclusionBatches(replica.state(), this::submit);
+    detections = new DetectionBatches(batch -> commit(UUID.randomUUID(), batch), submitter.timer());
     acquaintances = new Acquaintances(config, rpc);
     supervisor =
         new Supervisor(config, replica, acquaintances, rpc, courier, submitter::resendAll, stop);
-    reception = new Reception(supervisor, acquaintances, submitter, courier);
+    reception = new Reception(supervisor, acquaintances, submitter, courier, election);
   }
 
   /** Returns once the ledger listens. It finds its cluster in the background. */
@@ -108,7 +113,13 @@ public final class RaftLedger implements Ledger {
   public CompletableFuture<Void> submit(UUID request, Command command) {
     if (command instanceof Command.Conclude conclude) {
       return conclusions.submit(conclude);
+    } else if (command instanceof Command.RecordDetections found) {
+      return detections.submit(found);
     }
+    return commit(request, command);
+  }
+
+  private CompletableFuture<Void> commit(UUID request, Command command) {
     byte[] entry = Codec.encode(new LogEntry(request, command));
     if (entry.length > LogEntry.MAX_BYTES) {
       return CompletableFuture.failedFuture(
@@ -185,6 +196,10 @@ public final class RaftLedger implements Ledger {
     return forwarder.send(hop, append);
   }
 
+  private void checkLeader() {
+    supervisor.voter().ifPresent(election::checkLeader);
+  }
+
   private void bearWitness() {
     try {
       while (true) {
@@ -200,6 +215,7 @@ public final class RaftLedger implements Ledger {
   public void close() {
     stop.raise();
     submitter.close();
+    detections.close();
     listeners.close();
     rpc.close();
     Optional.ofNullable(acceptor).ifPresent(Acceptor::close);

@@ -40,8 +40,10 @@ final class RatisSettings {
   }
 
   private static void failOverQuickly(RaftProperties properties) {
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(150));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(300));
+    // Heartbeats go at half of the least, and are most of an idle ledger's cost. An entry does not
+    // wait this long for a silent leader: see EarlyElection.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(300));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(600));
     // A leader that lost its majority would sit out elections for 10 s, though it may be needed.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
     // A server would shut down after a pause of a minute.

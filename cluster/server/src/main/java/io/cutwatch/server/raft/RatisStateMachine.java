@@ -153,7 +153,9 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   boolean wantsSnapshot() {
-    return bytesSinceSnapshot.get() >= snapshotAfterBytes && applied() == replica.applied();
+    long bytes = bytesSinceSnapshot.get();
+    return (bytes >= snapshotAfterBytes || (bytes > 0 && replica.hasShrunk()))
+        && applied() == replica.applied();
   }
 
   @Override

@@ -17,9 +17,15 @@ final class Reception implements Acceptor.Handler {
   private final Acquaintances acquaintances;
   private final Submitter submitter;
   private final Courier courier;
+  private final EarlyElection election;
 
   Reception(
-      Supervisor supervisor, Acquaintances acquaintances, Submitter submitter, Courier courier) {
+      Supervisor supervisor,
+      Acquaintances acquaintances,
+      Submitter submitter,
+      Courier courier,
+      EarlyElection election) {
+    this.election = election;
     this.supervisor = supervisor;
     this.acquaintances = acquaintances;
     this.submitter = submitter;
@@ -53,6 +59,12 @@ final class Reception implements Acceptor.Handler {
         throw new IOException("this is another cluster");
       }
       return courier.answer();
+    } else if (request instanceof Request.Ping ping) {
+      return CompletableFuture.completedFuture(voter.isElected(ping.leader()));
+    } else if (request instanceof Request.CheckLeader check) {
+      return election.answer(voter, check);
+    } else if (request instanceof Request.Stand stand) {
+      return CompletableFuture.completedFuture(voter.stand(stand));
     } else if (request instanceof Request.Fetch fetch) {
       return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
     } else if (request instanceof Request.ReadSnapshot read) {

@@ -42,6 +42,11 @@ final class Replica implements AutoCloseable {
     return table.hasFailed();
   }
 
+  /** The last snapshot and the log hold much that has been deleted since. */
+  boolean hasShrunk() {
+    return table.hasShrunk();
+  }
+
   /** Applies a committed entry; an empty one is Raft's own. */
   synchronized void apply(long index, byte[] bytes) {
     if (index <= applied) {

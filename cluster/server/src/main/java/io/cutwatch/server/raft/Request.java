@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Append.class),
   @JsonSubTypes.Type(Request.AppendAll.class),
   @JsonSubTypes.Type(Request.Collect.class),
+  @JsonSubTypes.Type(Request.Ping.class),
+  @JsonSubTypes.Type(Request.CheckLeader.class),
+  @JsonSubTypes.Type(Request.Stand.class),
   @JsonSubTypes.Type(Request.Fetch.class),
   @JsonSubTypes.Type(Request.ReadSnapshot.class),
   @JsonSubTypes.Type(Request.Apply.class),
@@ -41,6 +44,23 @@ sealed interface Request {
 
   /** The answer to {@link Collect}. */
   record Collected(List<byte[]> entries) {}
+
+  /** Answered with whether the voter has this id and leads. It waits for no lock or disk. */
+  record Ping(String leader) implements Request {}
+
+  /** Asks a follower to ping its leader, which has this id. Answered with {@link Checked}. */
+  record CheckLeader(String leader) implements Request {}
+
+  /**
+   * The answer to {@link CheckLeader}.
+   *
+   * @param silent the leader neither answered nor sent anything meanwhile
+   * @param last the end of the follower's log
+   */
+  record Checked(String follower, boolean silent, Position last) {}
+
+  /** Asks a follower to stand for election, if its leader and its log are still these. */
+  record Stand(String leader, Position last) implements Request {}
 
   /**
    * Asks a voter for committed entries. It waits a moment for some, then answers {@link Fetched}.

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,11 @@ final class Snapshots implements StateMachineStorage {
   /** The one before the latest stays, since another node may be copying it. */
   private static final int KEPT = 2;
 
+  /** After this long, nobody should still be copying the one before the latest. */
+  static final Duration COPYING_TIME = Duration.ofSeconds(60);
+
   private final Path root;
+  private volatile @Nullable Long supersededNanos;
   private volatile @Nullable SnapshotInfo latest;
 
   /** A snapshot's files, with their sizes. */
@@ -102,6 +107,16 @@ final class Snapshots implements StateMachineStorage {
       }
     }
     latest = new FileListSnapshotInfo(files, position.term(), position.index());
+    supersededNanos = System.nanoTime();
+  }
+
+  /** Call now and then. The snapshot before the latest may hold the files of a deleted run. */
+  void dropSuperseded(long nowNanos) throws IOException {
+    Long sinceNanos = supersededNanos;
+    if (sinceNanos != null && nowNanos - sinceNanos >= COPYING_TIME.toNanos()) {
+      supersededNanos = null;
+      deleteOlder(0);
+    }
   }
 
   @Nullable Listing listLatest() {
@@ -149,10 +164,19 @@ final class Snapshots implements StateMachineStorage {
   }
 
   @Override
-  public synchronized void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+    deleteOlder(KEPT - 1);
+  }
+
+  /** Deletes the snapshots before the one that is published, but for so many. */
+  private synchronized void deleteOlder(int kept) throws IOException {
+    SnapshotInfo published = latest;
     try {
-      List<Position> all = positions();
-      for (Position old : all.subList(0, Math.max(0, all.size() - KEPT))) {
+      List<Position> older =
+          positions().stream()
+              .filter(held -> published != null && held.index() < published.getIndex())
+              .toList();
+      for (Position old : older.subList(0, Math.max(0, older.size() - kept))) {
         Directories.deleteTree(directory(old));
       }
     } catch (UncheckedIOException e) {

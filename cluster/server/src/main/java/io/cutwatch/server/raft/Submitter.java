@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.ledger.DetectionBatches;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks handle every outcome.
 final class Submitter implements AutoCloseable {
-  private static final long FIRST_RETRY_MILLIS = 5;
+  private static final long FIRST_RETRY_MILLIS = 2;
   private static final long LAST_RETRY_MILLIS = 100;
 
   /** Far above a usual commit. Too short a time would cost only a repeated entry. */
@@ -28,12 +29,17 @@ final class Submitter implements AutoCloseable {
 
   private static final long OVERDUE_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A few usual commits. Too short a time would cost only a ping. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   private final Route route;
+  private final Runnable late;
   private final Map<UUID, List<Open>> open = new HashMap<>();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
           1, Daemons.named("ledger-submit"), new ThreadPoolExecutor.DiscardPolicy());
   private boolean closed;
+  private boolean watching;
 
   /** The way to the leader. The future completes once the entry is committed. */
   interface Route {
@@ -45,6 +51,7 @@ final class Submitter implements AutoCloseable {
     final byte[] entry;
     final CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
 
+    final long openedNanos = System.nanoTime();
     volatile long dueNanos = System.nanoTime() + OVERDUE_NANOS;
 
     /** The leader has answered, and only this node is behind. */
@@ -53,14 +60,34 @@ final class Submitter implements AutoCloseable {
     /** Only the submitter's thread uses it. */
     int attempts;
 
+    /** Since the route last changed. Only the submitter's thread uses it. */
+    int failures;
+
     Open(UUID request, byte[] entry) {
       this.request = request;
       this.entry = entry;
     }
   }
 
-  Submitter(Route route) {
+  /** {@code late} is called again and again while an entry takes longer than it should. */
+  Submitter(Route route, Runnable late) {
     this.route = route;
+    this.late = late;
+  }
+
+  /** Its tasks share the submitter's thread, so that what they submit wakes no other. */
+  DetectionBatches.Timer timer() {
+    return new DetectionBatches.Timer() {
+      @Override
+      public long nowNanos() {
+        return System.nanoTime();
+      }
+
+      @Override
+      public void after(long delayNanos, Runnable task) {
+        thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+      }
+    };
   }
 
   /** Completes with the refusal, if any. Completing the future from outside ends the retries. */
@@ -71,10 +98,30 @@ final class Submitter implements AutoCloseable {
         return CompletableFuture.failedFuture(closedFailure());
       }
       open.computeIfAbsent(request, id -> new ArrayList<>()).add(item);
+      if (!watching) {
+        watching = true;
+        thread.schedule(this::lookForLateEntries, LATE_NANOS, TimeUnit.NANOSECONDS);
+      }
     }
     item.refusal.whenComplete((refusal, failure) -> forget(item));
     thread.execute(() -> send(item));
     return item.refusal;
+  }
+
+  private void lookForLateEntries() {
+    long ageNanos;
+    synchronized (this) {
+      long now = System.nanoTime();
+      watching = !open.isEmpty();
+      ageNanos = allOpen().stream().mapToLong(item -> now - item.openedNanos).max().orElse(0);
+      if (watching) {
+        long waitNanos = ageNanos < LATE_NANOS ? LATE_NANOS - ageNanos : LATE_NANOS;
+        thread.schedule(this::lookForLateEntries, waitNanos, TimeUnit.NANOSECONDS);
+      }
+    }
+    if (ageNanos >= LATE_NANOS) {
+      late.run();
+    }
   }
 
   void applied(UUID request, Optional<String> refusal) {
@@ -92,6 +139,7 @@ final class Submitter implements AutoCloseable {
         () -> {
           for (Open item : allOpen()) {
             item.dueNanos = System.nanoTime() + OVERDUE_NANOS;
+            item.failures = 0;
             send(item);
           }
         });
@@ -117,6 +165,7 @@ final class Submitter implements AutoCloseable {
       return;
     }
     int attempt = ++item.attempts;
+    long pause = Math.min(FIRST_RETRY_MILLIS * (item.failures + 1), LAST_RETRY_MILLIS);
     CompletableFuture<?> sent;
     try {
       sent = route.send(item.request, item.entry);
@@ -128,7 +177,6 @@ final class Submitter implements AutoCloseable {
           if (failure == null) {
             item.committed = true;
           } else {
-            long pause = Math.min(FIRST_RETRY_MILLIS * attempt, LAST_RETRY_MILLIS);
             thread.schedule(() -> retry(item, attempt), pause, TimeUnit.MILLISECONDS);
           }
         });
@@ -136,6 +184,7 @@ final class Submitter implements AutoCloseable {
 
   private void retry(Open item, int failedAttempt) {
     if (item.attempts == failedAttempt) {
+      item.failures++;
       send(item);
     }
   }

@@ -21,7 +21,9 @@ import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -29,11 +31,13 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
@@ -58,6 +62,7 @@ final class Voter implements AutoCloseable {
   private final SnapshotReceiver receiver;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final AtomicLong appendsHeard = new AtomicLong();
   private volatile Map.@Nullable Entry<RaftConfiguration, Voters> parsed;
 
   /**
@@ -107,6 +112,9 @@ final class Voter implements AutoCloseable {
 
   /** Answers another voter's message of Raft. */
   byte[] answer(Frame message) throws IOException {
+    if (message.kind() == Frame.Kind.APPEND || message.kind() == Frame.Kind.SNAPSHOT) {
+      appendsHeard.incrementAndGet();
+    }
     return message.kind() == Frame.Kind.SNAPSHOT
         ? receiver.answer(message)
         : answers.answer(message);
@@ -154,6 +162,45 @@ final class Voter implements AutoCloseable {
         .map(Seat::address);
   }
 
+  /** It has this id and has won an election, though it may not be ready for entries yet. */
+  boolean isElected(String id) {
+    return identity.seat().id().equals(id) && division.getInfo().isLeader();
+  }
+
+  /** Empty unless this voter is a follower with a full vote. */
+  Optional<Seat> followedLeader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(id -> division.getInfo().isFollower() && hasFullVote())
+        .flatMap(id -> voters().find(id.toString()));
+  }
+
+  /** Counts the messages of leaders. */
+  long appendsHeard() {
+    return appendsHeard.get();
+  }
+
+  Position lastLogged() {
+    return Position.of(division.getRaftLog().getLastEntryTermIndex());
+  }
+
+  /** Stands as if the leader had handed over. Ratis refuses if that leader's term is over. */
+  boolean stand(Request.Stand request) throws IOException {
+    Position last = request.last();
+    if (followedLeader().isEmpty() || !last.equals(lastLogged())) {
+      return false;
+    }
+    var header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(RaftPeerId.valueOf(request.leader()).toByteString())
+            .setReplyId(server.getId().toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group));
+    var handOver =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto());
+    return server.startLeaderElection(handOver.build()).getServerReply().getSuccess();
+  }
+
   long durable() {
     return machine.applied();
   }
@@ -163,7 +210,6 @@ final class Voter implements AutoCloseable {
   }
 
   PeerState describe(Map<String, Long> seen) {
-    Position logged = Position.of(division.getRaftLog().getLastEntryTermIndex());
     Position applied = Position.of(machine.getLastAppliedTermIndex());
     return new PeerState(
         identity.seat().address(),
@@ -171,7 +217,7 @@ final class Voter implements AutoCloseable {
         identity.seat().id(),
         Standing.VOTING,
         division.getInfo().getCurrentTerm(),
-        Collections.max(List.of(logged, applied)),
+        Collections.max(List.of(lastLogged(), applied)),
         durable(),
         voters(),
         seen,
@@ -214,6 +260,7 @@ final class Voter implements AutoCloseable {
       throw new IOException("it cannot store its vote");
     }
     receiver.dropOvertaken();
+    snapshots.dropSuperseded(System.nanoTime());
     if (machine.wantsSnapshot()) {
       server.snapshotManagementAsync(
           SnapshotManagementRequest.newCreate(

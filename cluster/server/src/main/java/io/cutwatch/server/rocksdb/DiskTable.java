@@ -1,8 +1,12 @@
 package io.cutwatch.server.rocksdb;
 
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
+
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Table;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +22,8 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
@@ -25,6 +31,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -32,14 +39,20 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A table in RocksDB, in about 64 MiB of memory however large it grows. Its directory is scratch:
  * it starts empty, and only what {@link #save} writes is durable.
  */
 public final class DiskTable implements Table {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskTable.class);
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
   private static final long CACHE_BYTES = 32 << 20;
+
+  /** Less is left to the compactions that come anyway. */
+  private static final long WORTH_RECLAIMING_BYTES = 1 << 20;
 
   private final Path files;
   private final Cache cache;
@@ -52,6 +65,7 @@ public final class DiskTable implements Table {
 
   private @Nullable RocksDB database;
   private volatile boolean failed;
+  private volatile boolean shrunk;
 
   private interface Use<T extends @Nullable Object> {
     T of(RocksDB database) throws RocksDBException;
@@ -149,8 +163,45 @@ public final class DiskTable implements Table {
         });
   }
 
+  /** Compacts the range on another thread, since that may take seconds. */
+  @Override
+  public void reclaim(byte[] from, byte[] to) {
+    if (sizeOf(from, to) >= WORTH_RECLAIMING_BYTES) {
+      Daemons.start("ledger-reclaim", () -> compact(from, to));
+    }
+  }
+
+  /** Roughly, and with what has been deleted but not yet compacted. */
+  private long sizeOf(byte[] from, byte[] to) {
+    try (var start = new Slice(from);
+        var end = new Slice(to)) {
+      List<Range> range = List.of(new Range(start, end));
+      return use(db -> db.getApproximateSizes(range, INCLUDE_FILES, INCLUDE_MEMTABLES))[0];
+    }
+  }
+
+  private void compact(byte[] from, byte[] to) {
+    try (var all = new CompactRangeOptions()) {
+      all.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      use(
+          db -> {
+            db.compactRange(db.getDefaultColumnFamily(), from, to, all);
+            return db;
+          });
+      shrunk = true;
+    } catch (UncheckedIOException | IllegalStateException e) {
+      LOG.debug("A deleted range was not compacted", e); // The table has failed, or is closed.
+    }
+  }
+
+  /** Space has been {@linkplain #reclaim reclaimed} since the last {@link #save}. */
+  public boolean hasShrunk() {
+    return shrunk;
+  }
+
   /** Writes a durable copy, mostly of hard links, into a directory that must not exist yet. */
   public void save(Path target) {
+    shrunk = false;
     use(
         db -> {
           try (var flush = new FlushOptions();

@@ -35,7 +35,7 @@ final class PromptAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PromptAppender.class);
 
   /** Twice this is still well below the shortest election timeout. */
-  private static final Duration SLOW_CALL = Duration.ofMillis(50);
+  private static final Duration SLOW_CALL = Duration.ofMillis(100);
 
   private static final int PROMPT_RETRIES = 3;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(60);

@@ -2,6 +2,7 @@ package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
@@ -34,7 +35,8 @@ class VoterTest extends ClusterFixture {
 
   private final UUID group = UUID.randomUUID();
   private final Dialer dialer = new Dialer(null);
-  private final Submitter submitter = new Submitter((request, entry) -> new CompletableFuture<>());
+  private final Submitter submitter =
+      new Submitter((request, entry) -> new CompletableFuture<>(), () -> {});
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private Voter voter;
   private Replica replica;
@@ -99,6 +101,24 @@ class VoterTest extends ClusterFixture {
       cluster.until(voter::leads);
       assertThat(empty.flushed()).isPositive();
     }
+  }
+
+  /** No peer answers, so an election by timeout would end at its pre-vote, in the same term. */
+  @Test
+  void aFollowerStandsAtOnceIfItsLeaderAndLogAreAsTheyWereChecked() throws IOException {
+    Appends leader = startFollower();
+    String id = leader.from().id();
+    append(leader.opening(List.of(leader.to(), leader.from())));
+    var last = new Position(TERM, 0);
+    assertThat(voter.stand(new Request.Stand(id, new Position(TERM, -1)))).isFalse();
+    assertThat(voter.stand(new Request.Stand("an earlier leader", last))).isFalse();
+    assertThat(voter.describe(Map.of()).term()).isEqualTo(TERM);
+
+    voter.answer(leader.heartbeat(1, 0));
+    boolean stands = voter.stand(new Request.Stand(id, last));
+    assumeTrue(stands || voter.followedLeader().isPresent(), "the timeout came first");
+    assertThat(stands).isTrue();
+    cluster.until(() -> voter.describe(Map.of()).term() > TERM);
   }
 
   @Test

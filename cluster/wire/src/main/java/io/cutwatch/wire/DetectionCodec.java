@@ -1,32 +1,32 @@
-package io.cutwatch.ledger;
+package io.cutwatch.wire;
 
+import io.cutwatch.model.ArrayClock;
+import io.cutwatch.model.ArrayClock.Axes;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
-import io.cutwatch.wire.Decoder;
-import io.cutwatch.wire.Encoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of a detection, without its instance: a version, then the fields in their order.
- * A process's name is spelled out once and then given by number, since each clock repeats them all.
+ * The form in which a detection is stored, and sent to clients, without its instance: a version,
+ * then the fields in their order. A process's name is spelled out once and then given by number,
+ * since each clock repeats them all.
  */
-final class DetectionCodec {
+public final class DetectionCodec {
   private static final int VERSION = 1;
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
 
-  static byte[] encode(Detection detection) {
+  public static byte[] encode(Detection detection) {
     var out = new Encoder();
-    Map<String, Integer> names = new HashMap<>();
+    var names = new WrittenNames();
     out.number(VERSION).text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
@@ -51,11 +51,13 @@ final class DetectionCodec {
     return out.toBytes();
   }
 
-  static Detection decode(String instance, Decoder in) {
+  public static Detection decode(String instance, byte[] bytes) {
+    var in = new Decoder(bytes);
     if (in.number() != VERSION) {
-      throw new UncheckedIOException(new IOException(Codec.UNKNOWN_VERSION));
+      throw new UncheckedIOException(
+          new IOException("not a version of a detection's format that this program knows"));
     }
-    List<String> names = new ArrayList<>();
+    var names = new Axes();
     String watch = text(in);
     Map<String, String> bindings = new LinkedHashMap<>();
     for (int left = count(in); left > 0; left--) {
@@ -81,8 +83,8 @@ final class DetectionCodec {
     return new Detection(watch, instance, bindings, cut, join, overlapped, gaps);
   }
 
-  private static void writeEntry(Encoder out, Map<String, Integer> names, CutEntry entry) {
-    writeName(out, names, entry.process());
+  private static void writeEntry(Encoder out, WrittenNames names, CutEntry entry) {
+    names.write(out, entry.process());
     out.text(entry.history()).number(entry.interval()).number(entry.from()).number(entry.until());
     writeClock(out, names, entry.clock());
     out.flag(entry.clockIsBound()).flag(entry.open()).flag(entry.exited());
@@ -92,9 +94,9 @@ final class DetectionCodec {
     out.number(entry.unstamped());
   }
 
-  private static CutEntry readEntry(Decoder in, List<String> names) {
+  private static CutEntry readEntry(Decoder in, Axes names) {
     return new CutEntry(
-        readName(in, names),
+        names.name(readName(in, names)),
         text(in),
         in.number(),
         in.number(),
@@ -109,40 +111,68 @@ final class DetectionCodec {
         in.number());
   }
 
-  private static void writeClock(Encoder out, Map<String, Integer> names, Map<String, Long> clock) {
+  private static void writeClock(Encoder out, WrittenNames names, Map<String, Long> clock) {
     out.number(clock.size());
-    for (Map.Entry<String, Long> entry : clock.entrySet()) {
-      writeName(out, names, entry.getKey());
-      out.number(entry.getValue());
-    }
-  }
-
-  private static Map<String, Long> readClock(Decoder in, List<String> names) {
-    Map<String, Long> clock = new LinkedHashMap<>();
-    for (int left = count(in); left > 0; left--) {
-      clock.put(readName(in, names), in.number());
-    }
-    return clock;
-  }
-
-  private static void writeName(Encoder out, Map<String, Integer> names, String name) {
-    Integer known = names.get(name);
-    if (known == null) {
-      names.put(name, names.size() + 1);
-      out.number(NEW_NAME).text(name);
+    if (clock instanceof ArrayClock array) {
+      for (int place = 0; place < array.size(); place++) {
+        names.write(out, array.axes(), array.axisAt(place));
+        out.number(array.positionAt(place));
+      }
     } else {
-      out.number(known);
+      clock.forEach(
+          (process, position) -> {
+            names.write(out, process);
+            out.number(position);
+          });
     }
   }
 
-  private static String readName(Decoder in, List<String> names) {
-    int known = count(in);
-    if (known != NEW_NAME) {
-      return names.get(known - 1);
+  private static ArrayClock readClock(Decoder in, Axes names) {
+    int[] numbers = new int[count(in)];
+    long[] positions = new long[numbers.length];
+    for (int place = 0; place < numbers.length; place++) {
+      numbers[place] = readName(in, names);
+      positions[place] = in.number();
     }
-    String name = text(in);
-    names.add(name);
-    return name;
+    return new ArrayClock(names, numbers, positions);
+  }
+
+  private static int readName(Decoder in, Axes names) {
+    int known = in.upTo(names.size());
+    return known == NEW_NAME ? names.add(text(in)) : known - 1;
+  }
+
+  /** The names that have been spelled out so far. */
+  private static final class WrittenNames {
+    private final Axes written = new Axes();
+    private @Nullable Axes source;
+
+    /** By axis of the source: how its name is written from now on, or {@link #NEW_NAME}. */
+    private int[] codes = new int[0];
+
+    int write(Encoder out, String name) {
+      int known = written.size();
+      int code = written.add(name) + 1;
+      if (code > known) {
+        out.number(NEW_NAME).text(name);
+      } else {
+        out.number(code);
+      }
+      return code;
+    }
+
+    /** Looks each name up only once for all clocks that share their axes. */
+    void write(Encoder out, Axes axes, int axis) {
+      if (axes != source) {
+        source = axes;
+        codes = new int[axes.size()];
+      }
+      if (codes[axis] == NEW_NAME) {
+        codes[axis] = write(out, axes.name(axis));
+      } else {
+        out.number(codes[axis]);
+      }
+    }
   }
 
   private static void writeOptional(Encoder out, @Nullable Long value) {
@@ -168,7 +198,7 @@ final class DetectionCodec {
   }
 
   /** Of any length: what has been committed must never be refused. */
-  static String text(Decoder in) {
+  private static String text(Decoder in) {
     return in.text(Integer.MAX_VALUE);
   }
 

@@ -1,0 +1,73 @@
+package io.cutwatch.node.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExpansionLimitTest {
+  private static final List<String> ROSTER = roster(600);
+
+  @Test
+  void theLimitCoversAllOpenRunsAndCountsARepeatOnce() {
+    Ledger ledger = LocalLedger.inMemory();
+    var limit = new ExpansionLimit(ledger::view, 6_000 * ExpansionLimit.HEAP_BYTES_PER_TERM);
+    limit.check("one", ROSTER, watches(10));
+    assertThatThrownBy(() -> limit.check("one", ROSTER, watches(11)))
+        .hasMessageContainingAll("6600 terms", "the limit is 6000");
+
+    ledger.submit(new Command.StartRun("one", ROSTER, List.of(), watches(10), 1)).join();
+    limit.check("one", ROSTER, watches(10));
+    limit.check("two", ROSTER, List.of(new WatchSpec("plain", "f@p1 AND f@p2", null)));
+    assertThatThrownBy(() -> limit.check("two", ROSTER, watches(1)))
+        .hasMessageContaining("other open runs stand for 6000");
+
+    ledger.submit(new Command.DeleteRun("one")).join();
+    limit.check("two", ROSTER, watches(10));
+  }
+
+  @Test
+  void whicheverRequestBringsTheTermsIsRefusedAndChangesNothing(@TempDir Path root) {
+    List<String> roster = roster(100_000);
+    List<WatchSpec> watches = watches(10_000);
+    try (var node = EmbeddedNode.scripted(root, unused -> LocalLedger.inMemory())) {
+      node.startRun("roster", new RunStart(roster, List.of(), List.of()));
+      node.startRun("watches", RunStart.watching(watches));
+      for (Runnable request :
+          List.<Runnable>of(
+              () -> node.startRun("both", new RunStart(roster, List.of(), watches)),
+              () -> node.addWatches("roster", watches),
+              () -> node.finishRun("watches", RunFinish.of(roster)))) {
+        assertThatThrownBy(request::run)
+            .isInstanceOf(BadInputException.class)
+            .hasMessageContaining("1000000000 terms");
+      }
+      assertThat(node.watches("roster")).isEmpty();
+      node.deleteRun("roster");
+      node.deleteRun("watches");
+      assertThat(node.runs()).isEmpty();
+    }
+  }
+
+  private static List<String> roster(int size) {
+    return IntStream.range(0, size).mapToObj(i -> "p" + i).toList();
+  }
+
+  private static List<WatchSpec> watches(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new WatchSpec("w" + i, "ALL f@* AND g@p" + i % 600, null))
+        .toList();
+  }
+}
