@@ -1,6 +1,6 @@
 package io.cutwatch.benchmarks.checker;
 
-import io.cutwatch.node.checkpoints.DiskPageFile;
+import io.cutwatch.node.snapshots.DiskPageFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;

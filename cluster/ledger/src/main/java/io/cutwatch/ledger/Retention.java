@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much history a run keeps, and where checking can start.
@@ -8,7 +9,7 @@ import java.util.List;
  * @param bases oldest first, and never empty. History before the first has been trimmed
  */
 public record Retention(long retainMillis, List<StoredBase> bases) {
-  /** Checkers start again at each base, which a shorter retention would leave no time for. */
+  /** A shorter retention would leave no time to make a base, and to start a checker at it. */
   public static final long MIN_MILLIS = 1_000;
 
   /** A hundred years, so that it fits a wall time in microseconds. */
@@ -33,6 +34,17 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
 
   public StoredBase newest() {
     return bases.get(bases.size() - 1);
+  }
+
+  /** Null if it is not kept. */
+  public @Nullable StoredBase find(long number) {
+    return bases.stream().filter(base -> base.number() == number).findAny().orElse(null);
+  }
+
+  /** Whether a checker that started at this base may check the watch, and miss nothing kept. */
+  public boolean serves(long number, Watch watch) {
+    StoredBase base = find(number);
+    return base != null && (base.covers(watch) || base.equals(oldest()));
   }
 
   /** Whether a watch was added since the newest base, and so needs all the history there is. */

@@ -199,8 +199,7 @@ final class RunRecord {
 
   void raiseSpread(int wanted) {
     Refusals.checkCount("shares", wanted, Run.MAX_SPREAD);
-    // A base is made from one checker's needs, so a run that is trimmed is never spread.
-    spread = retention == null ? Math.max(spread, wanted) : spread;
+    spread = Math.max(spread, wanted);
   }
 
   void conclude(long watchId, Conclusion part) {

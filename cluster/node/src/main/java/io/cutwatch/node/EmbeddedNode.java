@@ -10,10 +10,11 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
-import io.cutwatch.node.checking.Checkpoints;
+import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.Setting;
+import io.cutwatch.node.checking.Snapshots;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
@@ -123,18 +124,20 @@ public final class EmbeddedNode extends LocalDebugger {
       Histories histories,
       Checkers checkers,
       Predicate<Run> ready) {
+    var scheduler = resources.add(new ThreadScheduler());
     var saved =
-        new Checkpoints(
-            new Checkpoints.Setting(
-                ledger.view(), histories, data.checkers(), (job, workspace) -> {}, false));
+        new Snapshots(
+            new Snapshots.Setting(
+                ledger.view(),
+                histories,
+                data.checkers(),
+                Donors.NONE,
+                scheduler,
+                Runnable::run,
+                false));
     var setting =
         new Setting(
-            resources.add(new ThreadScheduler()),
-            ledger,
-            histories,
-            saved,
-            MemoryAccount.ofGuest(),
-            Setting::noCensus);
+            scheduler, ledger, histories, saved, MemoryAccount.ofGuest(), Setting::noCensus);
     Function<Run, Set<Job>> jobs =
         run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();
     resources.add(new CheckerHost(checkers, setting, jobs, job -> true)).start();

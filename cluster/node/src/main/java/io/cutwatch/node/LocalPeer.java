@@ -5,26 +5,26 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Checkers;
-import io.cutwatch.node.checking.CheckpointResumption;
-import io.cutwatch.node.checking.Checkpoints;
 import io.cutwatch.node.checking.Insights;
-import io.cutwatch.node.checkpoints.Loan;
+import io.cutwatch.node.checking.Snapshots;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.snapshots.Offer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** This node's own answers. */
 public final class LocalPeer implements Peer {
   private final DataDirectory data;
   private final Histories histories;
   private final Checkers checkers;
-  private final Checkpoints checkpoints;
+  private final Snapshots snapshots;
   private final Insights insights;
   private final ProcessNames names;
   private final Function<String, List<Needs.Hold>> holds;
@@ -34,13 +34,13 @@ public final class LocalPeer implements Peer {
       DataDirectory data,
       Histories histories,
       Checkers checkers,
-      Checkpoints checkpoints,
+      Snapshots snapshots,
       Insights insights,
       LedgerView ledger,
       Function<String, List<Needs.Hold>> holds,
       Supplier<NodeHealth.Quorum> quorum) {
     this.holds = holds;
-    this.checkpoints = checkpoints;
+    this.snapshots = snapshots;
     this.insights = insights;
     this.data = data;
     this.histories = histories;
@@ -77,15 +77,18 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public Loan offer(Job job) {
-    CheckpointResumption checker = checkpoints.find(job);
-    return checker == null ? Loan.NONE : checker.lender().offer();
+  public Offer offer(Job job, long base) {
+    return snapshots.offer(job, base).join();
   }
 
   @Override
-  public byte[] pages(Job job, long edition, long offset) {
-    CheckpointResumption checker = checkpoints.find(job);
-    return checker == null ? new byte[0] : checker.lender().pages(edition, offset);
+  public byte[] chunk(Job job, long base, long lease, long pages, long offset) {
+    return snapshots.chunk(job, base, lease, pages, offset);
+  }
+
+  @Override
+  public @Nullable Survey survey(Job job, long base, long goneBeforeMicros) {
+    return snapshots.survey(job, base, goneBeforeMicros).join();
   }
 
   @Override

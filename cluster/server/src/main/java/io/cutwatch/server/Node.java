@@ -6,15 +6,15 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.LocalPeer;
 import io.cutwatch.node.Resources;
-import io.cutwatch.node.checking.Borrower;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
-import io.cutwatch.node.checking.Checkpoints;
+import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.checking.Holders;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Setting;
+import io.cutwatch.node.checking.Snapshots;
 import io.cutwatch.node.checking.Standby;
 import io.cutwatch.node.checking.StoreCensus;
 import io.cutwatch.node.checking.ThreadScheduler;
@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -89,13 +90,18 @@ public final class Node implements AutoCloseable {
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
 
     var plans = new Plans(self, ledger.view(), cluster::members);
+    var scheduler = resources.add(new ThreadScheduler());
+    Executor background = task -> Daemons.start("snapshots", task);
     var saved =
-        new Checkpoints(
-            new Checkpoints.Setting(
+        new Snapshots(
+            new Snapshots.Setting(
                 ledger.view(),
                 store,
                 data.checkers(),
-                (job, into) -> new Borrower(plans::likelyLenders, peers()).accept(job, into),
+                (job, base, worst) ->
+                    Donors.among(peers(), plans.likelyDonors(job), job, base, worst),
+                scheduler,
+                background,
                 true));
     var local =
         new LocalPeer(
@@ -112,14 +118,16 @@ public final class Node implements AutoCloseable {
     standby = new Standby(ledger.view(), plans);
     var setting =
         new Setting(
-            resources.add(new ThreadScheduler()),
+            scheduler,
             ledger,
             store,
             saved,
             MemoryAccount.ofNode(),
             run -> StoreCensus.take(peers, holders, run));
     host = resources.add(new CheckerHost(checkers, setting, standby::jobs, plans::isFirst));
-    retainer = resources.add(new Retainer(ledger, store, saved, peers, plans::isFirst));
+    retainer =
+        resources.add(
+            new Retainer(new Retainer.Parts(ledger, store, peers, plans, scheduler, background)));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     BiConsumer<UUID, Address> removal =

@@ -15,7 +15,8 @@ import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
 import io.cutwatch.node.checking.Placement;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
@@ -64,14 +65,17 @@ class ExplainTest {
 
       List<Workspace> workspaces =
           NODES.stream()
-              .map(n -> new Workspace(cluster.directory(n).resolve("checkers"), "r"))
+              .map(
+                  n ->
+                      new Workspace(
+                          Job.whole("r").directory(cluster.directory(n).resolve("checkers"), 0)))
               .toList();
-      for (boolean withCheckpoints : new boolean[] {true, false}) {
+      for (boolean withSnapshots : new boolean[] {true, false}) {
         NODES.parallelStream().forEach(cluster::stop);
         assertThat(workspaces)
-            .filteredOn(Workspace::hasCheckpoint)
+            .filteredOn(Workspace::hasSnapshot)
             .hasSizeGreaterThanOrEqualTo(Placement.RACERS);
-        for (Workspace workspace : withCheckpoints ? List.<Workspace>of() : workspaces) {
+        for (Workspace workspace : withSnapshots ? List.<Workspace>of() : workspaces) {
           workspace.erase();
         }
         NODES.forEach(node -> cluster.start(node, NodeConfig.Start.RESTART));

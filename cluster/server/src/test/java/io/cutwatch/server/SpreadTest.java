@@ -20,16 +20,15 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.checking.Borrower;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,10 +77,10 @@ class SpreadTest {
   }
 
   @Test
-  void answersStayRightWhileNodesStopLoseADiskJoinAndLeave(@TempDir Path root) throws Exception {
+  void answersStayRightWhileNodesStopLoseADiskJoinAndLeave() throws Exception {
     try (var app = new App("faults", 3)) {
       app.playRound();
-      assertAShareIsLent(app.run, root);
+      assertAShareIsOffered(app.run);
       cluster.stop(0);
       app.playRound();
       Directories.deleteTree(cluster.directory(0));
@@ -138,22 +137,15 @@ class SpreadTest {
     RunStart start = RunStart.watching(WATCHES);
     assertThatThrownBy(() -> client.startRun("wide", start.withSpread(5_000)))
         .hasMessageContaining("the spread is from");
-    assertThatThrownBy(
-            () -> client.startRun("wide", start.withSpread(2).retaining(Duration.ofHours(1))))
-        .hasMessageContaining("cannot be trimmed");
   }
 
-  private void assertAShareIsLent(String run, Path root) {
+  private void assertAShareIsOffered(String run) {
     var share = new Job(run, 3, 1);
-    Workspace workspace = share.workspace(root);
     Address first = cluster.addresses.get(0);
     try (var peers = new Peers(first, new RemotePeer(new HttpNode(first, null)), List::of, null)) {
       eventually(
-          "a racer lends its checkpoint",
-          () -> {
-            new Borrower(job -> cluster.addresses, peers).accept(share, workspace);
-            return workspace.hasCheckpoint();
-          });
+          "a racer offers its snapshot",
+          () -> Donors.among(peers, cluster.addresses, share, 0, Peer.Index.BEHIND) != null);
     }
   }
 

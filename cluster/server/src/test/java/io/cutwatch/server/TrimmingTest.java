@@ -68,7 +68,7 @@ class TrimmingTest {
   }
 
   @Test
-  void theAnswersOutliveAWipedNodeAndEveryCheckpoint() throws IOException {
+  void theAnswersOutliveAWipedNodeAndEverySnapshot() throws IOException {
     var app = new App("faults", Duration.ofSeconds(1));
     Detection first = app.clash(0);
     app.runPastATrim();
@@ -110,6 +110,19 @@ class TrimmingTest {
     assertThat(end.get(2).gaps())
         .extracting(Gap::reason)
         .containsExactly("history was trimmed before the watch was added");
+  }
+
+  @Test
+  void aSpreadRunIsTrimmedAndKeepsItsNumbers() {
+    var app = new App("spread", Duration.ofSeconds(1), ROSTER, 3);
+    for (int key = 0; key < KEYS; key++) {
+      app.runPastATrim();
+      app.clash(key);
+    }
+
+    List<WatchReport> end = app.finish().watches();
+    assertThat(end).extracting(WatchReport::verdict).containsExactly(DETECTED, NEVER_HELD);
+    assertThat(end.get(1).terms().get(0).held()).isEqualTo(app.rounds);
   }
 
   @Test
@@ -176,7 +189,7 @@ class TrimmingTest {
   @Test
   void trimmingGoesOnOnceAProcessThatWasLostWithItsFlagsUpIsAbandoned(@TempDir Path spool)
       throws InterruptedException {
-    var app = new App("abandoned", Duration.ofSeconds(1), List.of("a", "b"));
+    var app = new App("abandoned", Duration.ofSeconds(1), List.of("a", "b"), 1);
     app.awake = 2;
     List<Address> stores = cluster.addresses.stream().map(Address::store).toList();
     try (Probe lost = Probe.builder("c").run("abandoned").spool(spool).open()) {
@@ -214,13 +227,16 @@ class TrimmingTest {
     long rounds;
 
     App(String run, Duration retention) {
-      this(run, retention, ROSTER);
+      this(run, retention, ROSTER, 1);
     }
 
-    App(String run, Duration retention, List<String> processes) {
+    App(String run, Duration retention, List<String> processes, int spread) {
       this.run = run;
       client.startRun(
-          run, new RunStart(ROSTER, List.of(), List.of(CLASH, SPLIT)).retaining(retention));
+          run,
+          new RunStart(ROSTER, List.of(), List.of(CLASH, SPLIT))
+              .withSpread(spread)
+              .retaining(retention));
       probes = processes.stream().map(name -> cluster.probe(run, name)).toList();
       for (Probe probe : probes) {
         probe.flag("leader");

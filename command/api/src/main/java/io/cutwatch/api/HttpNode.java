@@ -66,18 +66,22 @@ public final class HttpNode {
     }
   }
 
+  public byte[] getBytes(String target, Duration silence) throws IOException {
+    try (InputStream body = stream(target, silence)) {
+      return body.readAllBytes();
+    }
+  }
+
   public byte[] readHistory(
       String path, String run, long history, long offset, int length, Duration silence)
       throws IOException {
     String id = HistoryIds.format(history);
     String target = target(path, "run", run, "history", id, "offset", offset, "length", length);
-    try (InputStream body = stream(target, silence)) {
-      byte[] bytes = body.readAllBytes();
-      if (bytes.length != length) {
-        throw new IOException("the answer broke off");
-      }
-      return bytes;
+    byte[] bytes = getBytes(target, silence);
+    if (bytes.length != length) {
+      throw new IOException("the answer broke off");
     }
+    return bytes;
   }
 
   /** Throws unless the node is in touch with a majority, and can serve. */

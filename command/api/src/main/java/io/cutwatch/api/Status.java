@@ -9,7 +9,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    * A member of the cluster. One that is not {@code up} has 0 for every figure.
    *
    * @param diskUsedBytes by histories
-   * @param checkerDiskBytes by its checkers' scratch files and checkpoints
+   * @param checkerDiskBytes by its checkers' scratch files and snapshots
    * @param missingCopies histories of which it should hold more than it does
    * @param problems what is wrong with it, in plain words
    */

@@ -303,7 +303,7 @@ public final class Checker {
 
   /**
    * Flushes the scratch file, and returns the rest of the state. Store it only once every finding
-   * handed over so far has been committed, and then call {@link #checkpointStored}.
+   * handed over so far has been committed, and then call {@link #releaseOlderSnapshots}.
    */
   public byte[] checkpoint() {
     return snapshot().finishAndSync();
@@ -325,8 +325,10 @@ public final class Checker {
     }
   }
 
-  /** The latest checkpoint has replaced the earlier ones, whose pages may now be reused. */
-  public void checkpointStored() {
+  /**
+   * The latest snapshot is stored, and nobody reads an earlier one, so their pages may be reused.
+   */
+  public void releaseOlderSnapshots() {
     file.releaseOlderSnapshots();
   }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
 /** Scenarios in which nodes fail. While two are healthy, nothing is excused. */
 final class NodeFaults {
   private static final double FAULT_SECONDS = 6;
-  private static final String CHECKPOINT = "checkers/.*/checkpoint";
+  private static final String SNAPSHOT = "checkers/.*/snapshot";
 
   interface Fault {
     void inflictAndUndo(Server node) throws Exception;
@@ -185,7 +185,7 @@ final class NodeFaults {
   /** On all nodes at once, so that no healthy checker can cover for a damaged one. */
   void corruptCheckers(String file) throws Exception {
     stage.begin();
-    Time.await("two checkers have checkpoints", () -> filesOfAll(CHECKPOINT).size() >= 2);
+    Time.await("two checkers have snapshots", () -> filesOfAll(SNAPSHOT).size() >= 2);
     stage.pass(1);
     outage(() -> Disks.corrupt(filesOfAll("checkers/.*/" + file), stage.random));
     recoveredFully();

@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.MemoryAccount;
@@ -41,8 +42,13 @@ final class SimulatedChecking {
   private record Keeper(World world, SimulatedNode node, Histories histories)
       implements Resumption.Keeper {
     @Override
-    public Resumption of(Job job, Runnable wake) {
-      return new SimulatedResumption(world, node, histories, wake);
+    public long firstBase(Run run) {
+      return node.base;
+    }
+
+    @Override
+    public Resumption of(Job job, long base, Runnable wake) {
+      return new SimulatedResumption(world, node, base, histories, wake);
     }
 
     @Override
@@ -52,11 +58,11 @@ final class SimulatedChecking {
 
     @Override
     public boolean hasSaved(Job job) {
-      return node.workspace.checkpoint != null;
+      return node.workspaces.values().stream().anyMatch(each -> each.manifest != null);
     }
 
     @Override
-    public void release(Job job) {}
+    public void release(Job job, long base) {}
 
     @Override
     public void erase(String run) {}

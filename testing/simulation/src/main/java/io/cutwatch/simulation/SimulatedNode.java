@@ -1,12 +1,13 @@
 package io.cutwatch.simulation;
 
-import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.DataPath;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,14 @@ final class SimulatedNode {
   String id;
   Life life;
   FakeDisk disk;
-  SimulatedResumption.Workspace workspace = new SimulatedResumption.Workspace();
-  Base base = Base.START;
+
+  /** By the number of their base. */
+  final Map<Long, SimulatedResumption.Workspace> workspaces = new TreeMap<>();
+
+  /** The numbers of the newest base that it knows, and of the one that it has trimmed to. */
+  int base;
+
+  int trimmed;
   boolean checks;
   boolean slowDisk;
 
@@ -54,7 +61,8 @@ final class SimulatedNode {
     store = null;
     checkers = new Checkers();
     host = null;
-    base = Base.START;
+    base = 0;
+    trimmed = 0;
     seenVersion = -1;
     life.runNow(this::open);
   }
@@ -101,15 +109,16 @@ final class SimulatedNode {
   }
 
   private void followLedger(Store opened, SimulatedReplica replica) {
-    if ((seenVersion != world.ledger.version() || base != world.trimming.base)
+    if ((seenVersion != world.ledger.version() || trimmed < world.trimming.bases.size() - 1)
         && world.random.nextBoolean()
         && world.ledger.isReachableFrom(this)) {
       seenVersion = world.ledger.version();
       opened.viewChanged(world.ledger.view());
       replica.catchUp();
-      if (base != world.trimming.base) {
-        base = world.trimming.base;
-        opened.trim(World.RUN, base.offsets());
+      base = world.trimming.bases.size() - 1;
+      if (trimmed < base && (host == null || world.random.nextInt(20) == 0)) {
+        trimmed = base;
+        opened.trim(World.RUN, world.trimming.base.offsets());
       }
       if (host == null) {
         host = SimulatedChecking.start(world, this, opened, replica, checkers);
@@ -125,13 +134,13 @@ final class SimulatedNode {
   void losePower() {
     life.end();
     disk = disk.afterPowerLoss();
-    workspace.pages = workspace.pages.afterPowerLoss(world.random);
+    workspaces.values().forEach(each -> each.pages = each.pages.afterPowerLoss(world.random));
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
     disk = replacement;
-    workspace = new SimulatedResumption.Workspace();
+    workspaces.clear();
   }
 
   private void dieAndRestart() {

@@ -9,9 +9,9 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Detection;
 import io.cutwatch.node.checking.Resumption;
-import io.cutwatch.node.checkpoints.CheckpointWriter;
-import io.cutwatch.node.checkpoints.Workspace.Checkpoint;
 import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.snapshots.Manifest;
+import io.cutwatch.node.snapshots.SnapshotWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -21,13 +21,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The node's real checkpoint writer on a fake disk, and the bases of {@link SimulatedTrimming}. */
+/** The node's real snapshot writer on a fake disk, and the bases of {@link SimulatedTrimming}. */
 final class SimulatedResumption implements Resumption {
   /** What a checker leaves on its node's disk. */
   static final class Workspace implements PageFile {
     FakeFile pages = new FakeFile();
-    @Nullable Checkpoint checkpoint;
-    Base base = Base.START;
+    @Nullable Manifest manifest;
 
     @Override
     public void read(long offset, ByteBuffer into) {
@@ -52,12 +51,14 @@ final class SimulatedResumption implements Resumption {
     }
   }
 
-  private record Open(Supplies supplies, Checker checker, CheckpointWriter writer) {}
+  private record Open(Supplies supplies, Checker checker, SnapshotWriter writer) {}
 
   private record Draft(BooleanSupplier findingsCommitted, Runnable commit) {}
 
   private final World world;
   private final SimulatedNode node;
+  private final long number;
+  private final Base base;
   private final Workspace workspace;
   private final Histories histories;
   private final Runnable wake;
@@ -66,32 +67,31 @@ final class SimulatedResumption implements Resumption {
   private @Nullable Draft draft;
   private boolean lastBegun;
 
-  SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
+  SimulatedResumption(
+      World world, SimulatedNode node, long number, Histories histories, Runnable wake) {
     this.world = world;
     this.node = node;
     this.histories = histories;
     this.wake = wake;
-    workspace = node.workspace;
+    this.number = number;
+    base = world.trimming.bases.get((int) number);
+    workspace = node.workspaces.computeIfAbsent(number, absent -> new Workspace());
   }
 
   @Override
   public Checker open(Supplies supplies, long nowNanos) {
-    if (workspace.base != node.base) {
-      workspace.base = node.base;
-      workspace.checkpoint = null;
-    }
     var resources =
         new Checker.Resources(
             supplies.source(), workspace, supplies.memoryBytes(), supplies.runner());
-    Checkpoint saved = workspace.checkpoint;
+    Manifest saved = workspace.manifest;
     Checker checker;
     if (saved == null) {
-      checker = Checker.at(workspace.base, resources, supplies.outbox());
+      checker = Checker.at(base, resources, supplies.outbox());
     } else {
-      checker = Checker.restore(saved.state(), workspace.base, resources, supplies.outbox());
+      checker = Checker.restore(saved.state(), base, resources, supplies.outbox());
       saved.watchIds().forEach(supplies.outbox()::open);
     }
-    var writer = new CheckpointWriter(this::store, workspace, this::onDisk, wake);
+    var writer = new SnapshotWriter(this::store, workspace, this::onDisk, wake);
     open = new Open(supplies, checker, writer);
     return checker;
   }
@@ -107,9 +107,9 @@ final class SimulatedResumption implements Resumption {
         });
   }
 
-  /** The worst moment to die is with a new checkpoint, and later findings still on their way. */
-  private void store(Checkpoint checkpoint) {
-    workspace.checkpoint = checkpoint;
+  /** The worst moment to die is with a new snapshot, and later findings still on their way. */
+  private void store(Manifest manifest) {
+    workspace.manifest = manifest;
     if (world.faulty && world.random.nextInt(20) == 0) {
       node.life.execute(
           () -> {
@@ -134,7 +134,7 @@ final class SimulatedResumption implements Resumption {
     }
     makeBase(current, run, busy);
     if (current.writer().isIdle() && world.random.nextInt(world.ticksPerCheckpoint) == 0) {
-      checkpoint(current);
+      beginSnapshot(current);
     }
     return current.writer().step();
   }
@@ -156,7 +156,7 @@ final class SimulatedResumption implements Resumption {
       draft =
           new Draft(
               supplies.outbox().mark(),
-              world.trimming.make(run, workspace.base, supplies.source(), lengths(), needs));
+              world.trimming.make(run, base, supplies.source(), lengths(), needs));
     }
   }
 
@@ -166,22 +166,27 @@ final class SimulatedResumption implements Resumption {
     return lengths;
   }
 
-  private static void checkpoint(Open current) {
+  private static void beginSnapshot(Open current) {
     current
         .writer()
         .begin(
-            new CheckpointWriter.Order(
+            new SnapshotWriter.Order(
                 0,
                 0,
                 current.supplies().outbox().watchIds(),
                 current.checker().snapshot(),
                 current.supplies().outbox().mark(),
-                current.checker()::checkpointStored));
+                current.checker()::releaseOlderSnapshots));
   }
 
   @Override
-  public boolean mustReopen() {
-    return workspace.base != node.base;
+  public long wantedBase(Run run) {
+    return node.base;
+  }
+
+  @Override
+  public boolean hasLostBase(Run run) {
+    return number < node.trimmed;
   }
 
   @Override
@@ -194,7 +199,7 @@ final class SimulatedResumption implements Resumption {
     Open current = Objects.requireNonNull(open);
     if (!lastBegun && current.writer().isIdle()) {
       lastBegun = true;
-      checkpoint(current);
+      beginSnapshot(current);
     }
     current.writer().step();
     return lastBegun && current.writer().isIdle();
@@ -207,7 +212,7 @@ final class SimulatedResumption implements Resumption {
 
   @Override
   public long baseNumber() {
-    return 0;
+    return number;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** The ledger's base, in the runs that have a retention. All that is before it goes at once. */
+/** The ledger's base, in the runs that have a retention. A node may trim all before it at once. */
 final class SimulatedTrimming {
   private final World world;
   private final SplittableRandom random;
@@ -22,6 +23,9 @@ final class SimulatedTrimming {
   private final Map<String, Long> declaredBy = new HashMap<>();
   private MemoryBase stored = MemoryBase.START;
   Base base = Base.START;
+
+  /** Every base so far, by its number. */
+  final List<Base> bases = new ArrayList<>(List.of(Base.START));
 
   SimulatedTrimming(World world, long seed) {
     this.world = world;
@@ -68,6 +72,7 @@ final class SimulatedTrimming {
       if (base == parent && !world.ledger.run().facts().finished()) {
         stored = made;
         base = made.base();
+        bases.add(base);
       }
     };
   }

@@ -251,7 +251,7 @@ final class Host implements Findings {
     } else {
       storedCheckpoint = pendingCheckpoint;
       pendingCheckpoint = null;
-      checker.checkpointStored();
+      checker.releaseOlderSnapshots();
     }
   }
 

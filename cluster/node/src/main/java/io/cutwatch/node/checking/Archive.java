@@ -10,8 +10,8 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.node.checkpoints.DiskPageFile;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.snapshots.DiskPageFile;
+import io.cutwatch.node.snapshots.Workspace;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -32,14 +32,14 @@ final class Archive implements AutoCloseable {
 
   private record Volume(Checker index, DiskPageFile pages) {}
 
-  private final Checkpoints.Setting setting;
+  private final Snapshots.Setting setting;
   private final Workspace workspace;
   private final Findings unused;
   private final Map<Long, Volume> byBase = new TreeMap<>();
   private long askedNanos;
 
   /** Its indexes have no watches, so they tell {@code unused} nothing. */
-  Archive(Checkpoints.Setting setting, Workspace workspace, Findings unused) {
+  Archive(Snapshots.Setting setting, Workspace workspace, Findings unused) {
     this.setting = setting;
     this.workspace = workspace;
     this.unused = unused;
@@ -51,7 +51,7 @@ final class Archive implements AutoCloseable {
    *
    * @throws BadInputException if one of its intervals has been trimmed
    */
-  @Nullable Checker indexFor(Run run, Retention retention, StoredBase own, Detection detection) {
+  @Nullable Checker indexFor(Run run, Retention retention, long own, Detection detection) {
     Map<Long, Long> firstNeeded =
         firstNeeded(
             HistoryUnreadable.base(setting.ledger(), run.name(), retention.oldest()), detection);
@@ -60,7 +60,7 @@ final class Archive implements AutoCloseable {
       Base base = HistoryUnreadable.base(setting.ledger(), run.name(), stored);
       if (firstNeeded.entrySet().stream()
           .allMatch(at -> base.cutoff(at.getKey()).position() < at.getValue())) {
-        if (stored.equals(own)) {
+        if (stored.number() == own) {
           return null;
         }
         chosen = stored;

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a checker: it is kept in step with the ledger, fed, and asked. For one thread. */
@@ -65,11 +64,7 @@ final class CheckSession {
 
   private void follow(Run state) {
     Map<String, Long> checked = outbox.watchIds();
-    Map<String, Long> current =
-        state.watches().stream()
-            .flatMap(watch -> Split.sharesOf(job, watch).stream())
-            .map(Assignment::arming)
-            .collect(Collectors.toMap(Arming::key, Arming::id));
+    Map<String, Long> current = Split.armingIds(job, state);
     checked.forEach(
         (name, id) -> {
           if (!id.equals(current.get(name))) {

@@ -34,7 +34,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   /** Stopped, but perhaps still saving. A job's saved state has one user at a time. */
-  private final Map<Job, CompletableFuture<Void>> ending = new HashMap<>();
+  private final Map<RunChecker, CompletableFuture<Void>> ending = new HashMap<>();
 
   private final Map<Job, Long> askedNanos = new HashMap<>();
   private final Set<String> erased = new HashSet<>();
@@ -106,13 +106,18 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     checkers.jobs().stream().filter(job -> !wanted.contains(job)).forEach(this::stop);
     releaseEnded();
     wanted.removeAll(checkers.jobs());
-    wanted.removeAll(ending.keySet());
-    wanted.forEach(this::begin);
+    ending.keySet().forEach(each -> wanted.remove(each.job));
     for (Run run : runs) {
-      checkers.of(run.name()).forEach(each -> each.runIsNow(run, isFirst.test(each.job)));
+      wanted.stream().filter(job -> job.run().equals(run.name())).forEach(job -> begin(job, run));
+      checkers.of(run.name()).stream()
+          .filter(this::isInCharge)
+          .forEach(each -> followBases(each, run));
+      checkers
+          .of(run.name())
+          .forEach(each -> each.runIsNow(run, isInCharge(each) && isFirst.test(each.job)));
     }
     Set<String> inUse =
-        Stream.concat(ending.keySet().stream(), checkers.jobs().stream())
+        Stream.concat(ending.keySet().stream().map(each -> each.job), checkers.jobs().stream())
             .map(Job::run)
             .collect(Collectors.toSet());
     for (String run : view.deletedRuns()) {
@@ -138,26 +143,77 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     return wanted;
   }
 
-  private void begin(Job job) {
+  private void begin(Job job, Run run) {
     setting.histories().mirror(job.run(), true);
-    checkers.add(new RunChecker(job, setting));
+    checkers.add(new RunChecker(job, setting.saved().firstBase(run), setting, null));
   }
 
+  private boolean isInCharge(RunChecker checker) {
+    return checker.equals(checkers.find(checker.job));
+  }
+
+  /**
+   * Hands a job over to a checker from another base, which has no state of trimmed history, or goes
+   * back for a late watch. The old one goes on until the new one has caught up, so nothing waits.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
+  private void followBases(RunChecker current, Run run) {
+    Job job = current.job;
+    long wanted = current.resumption.wantedBase(run);
+    boolean stays = wanted == current.resumption.baseNumber();
+    RunChecker successor = checkers.successorOf(job);
+    if (successor != null && (stays || isOfNoUse(successor, run))) {
+      stopSuccessor(job);
+      return;
+    }
+    if (successor == null) {
+      if (stays || ending.keySet().stream().anyMatch(each -> each.job.equals(job))) {
+        return;
+      }
+      successor = new RunChecker(job, wanted, setting, current);
+      successor.caughtUp.thenRun(wake);
+      checkers.addSuccessor(successor);
+    }
+    boolean outrun = !current.caughtUp.isDone() && wanted > current.resumption.baseNumber();
+    if (successor.caughtUp.isDone() || outrun || current.resumption.hasLostBase(run)) {
+      checkers.promote(successor);
+      awaitEnd(current, current.retire(successor));
+    }
+  }
+
+  /** One that has only been overtaken by a newer base goes on, or it might never catch up. */
+  private static boolean isOfNoUse(RunChecker successor, Run run) {
+    return successor.resumption.hasLostBase(run)
+        || !run.watches().stream().allMatch(watch -> successor.resumption.admits(run, watch));
+  }
+
   private void stop(Job job) {
-    CompletableFuture<Void> ended = checkers.remove(job).stop();
-    ending.put(job, ended);
-    ended.thenRun(wake);
+    stopSuccessor(job);
+    RunChecker stopped = checkers.remove(job);
+    awaitEnd(stopped, stopped.stop());
     if (checkers.of(job.run()).isEmpty()) {
       setting.histories().mirror(job.run(), false);
     }
   }
 
+  private void stopSuccessor(Job job) {
+    RunChecker stopped = checkers.removeSuccessor(job);
+    if (stopped != null) {
+      awaitEnd(stopped, stopped.stop());
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
+  private void awaitEnd(RunChecker checker, CompletableFuture<Void> ended) {
+    ending.put(checker, ended);
+    ended.thenRun(wake);
+  }
+
   private void releaseEnded() {
-    for (Job job : List.copyOf(ending.keySet())) {
-      if (ending.get(job).isDone()) {
-        ending.remove(job);
-        setting.saved().release(job);
+    for (var each : Map.copyOf(ending).entrySet()) {
+      if (each.getValue().isDone()) {
+        ending.remove(each.getKey());
+        setting.saved().release(each.getKey().job, each.getKey().resumption.baseNumber());
       }
     }
   }

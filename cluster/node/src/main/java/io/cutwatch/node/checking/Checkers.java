@@ -7,6 +7,7 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.store.GrowthListener;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checkers of this node, by job. It passes them the store's news. Thread-safe. */
@@ -21,6 +23,7 @@ public final class Checkers implements GrowthListener {
   private static final Duration PROGRESS_PATIENCE = Duration.ofMillis(500);
 
   private final Map<Job, RunChecker> byJob = new ConcurrentHashMap<>();
+  private final Map<Job, RunChecker> successors = new ConcurrentHashMap<>();
   private final Set<Job> asked = ConcurrentHashMap.newKeySet();
   private volatile Map<String, List<RunChecker>> byRun = Map.of();
   private volatile Runnable whenAsked = () -> {};
@@ -39,6 +42,7 @@ public final class Checkers implements GrowthListener {
     }
   }
 
+  /** Any successors come last. */
   List<RunChecker> of(String run) {
     return byRun.getOrDefault(run, List.of());
   }
@@ -79,15 +83,42 @@ public final class Checkers implements GrowthListener {
     return removed;
   }
 
-  private void groupByRun() {
-    byRun = byJob.values().stream().collect(Collectors.groupingBy(checker -> checker.job.run()));
+  @Nullable RunChecker successorOf(Job job) {
+    return successors.get(job);
   }
 
-  /** Of every share of a watch that is checked here. */
+  void addSuccessor(RunChecker successor) {
+    successors.put(successor.job, successor);
+    groupByRun();
+  }
+
+  @Nullable RunChecker removeSuccessor(Job job) {
+    RunChecker removed = successors.remove(job);
+    groupByRun();
+    return removed;
+  }
+
+  /** The successor misses no news meanwhile. */
+  void promote(RunChecker successor) {
+    byJob.put(successor.job, successor);
+    removeSuccessor(successor.job);
+  }
+
+  private void groupByRun() {
+    byRun =
+        Stream.concat(byJob.values().stream(), successors.values().stream())
+            .collect(Collectors.groupingBy(checker -> checker.job.run()));
+  }
+
+  /** Of every share of a watch that is checked here. A successor speaks only for late watches. */
   public List<WatchProgress> progress(String run) {
     List<CompletableFuture<List<WatchProgress>>> answers =
         of(run).stream().map(checker -> checker.progress(PROGRESS_PATIENCE)).toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    Set<List<Object>> told = new HashSet<>();
+    return answers.stream()
+        .flatMap(answer -> answer.join().stream())
+        .filter(each -> told.add(List.of(each.watch(), each.share(), each.shares())))
+        .toList();
   }
 
   public List<NodeHealth.Checking> health() {

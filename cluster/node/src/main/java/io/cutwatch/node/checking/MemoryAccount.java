@@ -9,7 +9,7 @@ import java.util.Set;
  */
 public final class MemoryAccount {
   /** With less, a checker would do little but read its scratch file. */
-  private static final long LEAST_BYTES = 2L << 20;
+  static final long LEAST_BYTES = 2L << 20;
 
   /** What a checker needs beside its caches: for itself, and for each process. */
   private static final long OVERHEAD_BYTES = 1L << 20;

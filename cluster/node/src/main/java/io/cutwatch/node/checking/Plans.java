@@ -55,8 +55,8 @@ public final class Plans {
     return ledger.findRun(job.run()).filter(run -> of(run).rank(job, self) == 0).isPresent();
   }
 
-  /** The few other nodes that may have a checkpoint of the job. Asking all would not scale. */
-  public List<Address> likelyLenders(Job job) {
+  /** The few other nodes that may have a snapshot of the job. Asking all would not scale. */
+  public List<Address> likelyDonors(Job job) {
     Run run = ledger.findRun(job.run()).orElse(null);
     if (run == null) {
       return List.of();

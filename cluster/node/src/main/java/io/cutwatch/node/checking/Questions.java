@@ -50,6 +50,13 @@ final class Questions {
     waiting.forEach(asked -> asked.inquiry = null);
   }
 
+  /** For a checker that has been closed for good. */
+  void moveTo(Questions other) {
+    for (Asked asked = waiting.poll(); asked != null; asked = waiting.poll()) {
+      other.waiting.add(asked);
+    }
+  }
+
   /** Returns whether there is more to do at once. */
   boolean work(CheckSession session) {
     for (Asked asked : waiting) {

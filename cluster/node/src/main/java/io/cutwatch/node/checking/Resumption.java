@@ -11,29 +11,41 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the checker of one job starts, and what it leaves for the next. It has one checker open at
- * a time. Only {@link #baseNumber} is called on any thread but that checker's.
+ * Where the checker of one job and one base starts, and what it leaves for the next. It has one
+ * checker open at a time. Only what concerns the base is called on any thread but that checker's.
  */
 public interface Resumption {
   /** The saved state of all of a node's jobs. Thread-safe. */
   interface Keeper {
+    /** The number of the base for a job that has no checker yet; 0 without a retention. */
+    long firstBase(Run run);
+
     /** {@code wake} has the job take a step, even from a rest. */
-    Resumption of(Job job, Runnable wake);
+    Resumption of(Job job, long base, Runnable wake);
 
     /** False if a checker that is closed would have to read its run again. */
     boolean saves();
 
     boolean hasSaved(Job job);
 
-    /** The job has ended on this node. */
-    void release(Job job);
+    /** The job's checker from this base has ended. */
+    void release(Job job, long base);
 
     /** The run has been deleted, and all of its jobs released. */
     void erase(String run) throws IOException;
   }
 
-  /** What a checker is made with. Its findings go to the outbox. */
-  record Supplies(HistorySource source, long memoryBytes, TaskRunner runner, Outbox outbox) {}
+  /**
+   * What a checker is made with. Its findings go to the outbox.
+   *
+   * @param isSuccessor another checker on this node does the job meanwhile
+   */
+  record Supplies(
+      HistorySource source,
+      long memoryBytes,
+      TaskRunner runner,
+      Outbox outbox,
+      boolean isSuccessor) {}
 
   /**
    * Makes the checker, and opens in the outbox any watches that it already has. Returns null if it
@@ -52,8 +64,11 @@ public interface Resumption {
    */
   boolean step(Run run, boolean busy, boolean asked, long nowNanos) throws IOException;
 
-  /** Whether the checker must be closed, and another opened. */
-  boolean mustReopen();
+  /** The base at which the job's checker should by now have started. */
+  long wantedBase(Run run);
+
+  /** Whether history that this checker may need has been trimmed. */
+  boolean hasLostBase(Run run);
 
   /** Whether nothing is asked of the checker, so that it may rest. */
   boolean isIdle();

@@ -7,6 +7,7 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.snapshots.StateTransfer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Does one job on this node. It opens a checker, steps it, and opens another if that fails. A job
  * that has long had no input rests: it saves its checker, and gives back its memory.
  *
+ * <p>Its checkers all start at one base. For another base the job gets a <em>successor</em>, which
+ * catches up beside it and then takes its place.
+ *
  * <p>Any thread may call what is not part of {@link Agent}, and no such call waits for a step.
  */
 final class RunChecker implements Agent {
@@ -38,6 +42,9 @@ final class RunChecker implements Agent {
   /** The inbox's part of the job's memory. */
   private static final int INBOX_DIVISOR = 32;
 
+  /** A successor has this part of its predecessor's memory, so that no grant need be cut. */
+  private static final int SUCCESSOR_DIVISOR = 4;
+
   private enum State {
     RESTING,
     OPENING,
@@ -49,7 +56,7 @@ final class RunChecker implements Agent {
   final Job job;
   private final Setting setting;
   private final Runnable wake;
-  private final Resumption resumption;
+  final Resumption resumption;
   private final MemoryAccount.Grant memory;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
@@ -59,6 +66,13 @@ final class RunChecker implements Agent {
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
       new AtomicReference<>();
 
+  /** Completes when it has first been through all its input. */
+  final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+
+  /** Until that has ended. */
+  private volatile @Nullable RunChecker predecessor;
+
+  private volatile @Nullable RunChecker heir;
   private volatile State state = State.OPENING;
   private volatile boolean stopping;
   private volatile boolean first = true;
@@ -73,12 +87,13 @@ final class RunChecker implements Agent {
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
   private long dueNanos;
 
-  RunChecker(Job job, Setting setting) {
+  RunChecker(Job job, long base, Setting setting, @Nullable RunChecker predecessor) {
+    this.predecessor = predecessor;
     this.job = job;
     this.setting = setting;
     wake = setting.scheduler().wakerOf("checker", this);
     feed = new Feed(inbox, wake);
-    resumption = setting.saved().of(job, wake);
+    resumption = setting.saved().of(job, base, wake);
     memory = setting.memory().newGrant(wake);
     dueNanos = setting.scheduler().nanoTime();
     levelNanos = dueNanos - BEHIND_NANOS;
@@ -109,6 +124,18 @@ final class RunChecker implements Agent {
     return ended;
   }
 
+  /** Has it end at once, unsaved. Its questions and its memory go to the successor. */
+  CompletableFuture<Void> retire(RunChecker successor) {
+    heir = successor;
+    return stop().thenRun(() -> successor.inherit(this));
+  }
+
+  private void inherit(RunChecker retired) {
+    predecessor = null;
+    retired.questions.moveTo(questions);
+    wake.run();
+  }
+
   NodeHealth.Checking health() {
     boolean behind =
         state != State.RESTING && setting.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
@@ -131,6 +158,10 @@ final class RunChecker implements Agent {
   /** Has the checker's thread work the inquiry out, between its steps. */
   CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> inquiry) {
     CompletableFuture<Insight> answer = questions.ask(inquiry);
+    RunChecker successor = heir;
+    if (successor != null && ended.isDone()) {
+      successor.inherit(this);
+    }
     wake.run();
     return answer;
   }
@@ -170,8 +201,7 @@ final class RunChecker implements Agent {
     if (nowNanos - dueNanos < 0) {
       return dueNanos - nowNanos;
     }
-    memory.ask(processes);
-    memoryBytes = memory.bytes();
+    memoryBytes = askForMemory();
     if (memoryBytes == 0) {
       problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
       return UNTIL_WOKEN;
@@ -180,7 +210,8 @@ final class RunChecker implements Agent {
     outbox.fitInto(memoryBytes);
     var source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
     var supplies =
-        new Resumption.Supplies(source, memoryBytes, setting.scheduler().newRunner(), outbox);
+        new Resumption.Supplies(
+            source, memoryBytes, setting.scheduler().newRunner(), outbox, predecessor != null);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
       return UNTIL_WOKEN;
@@ -195,14 +226,12 @@ final class RunChecker implements Agent {
   }
 
   private long check(CheckSession open, long nowNanos) throws IOException {
-    if (stopping) {
-      return beginToLeave(open, nowNanos);
-    }
-    if (resumption.mustReopen()) {
-      // At once, so that no other checker leaves its base on the strength of this one.
-      levelNanos = nowNanos - BEHIND_NANOS;
+    if (heir != null) {
       close(State.OPENING, nowNanos);
       return 0;
+    }
+    if (stopping) {
+      return beginToLeave(open, nowNanos);
     }
     feed.deliver(open, !first && !open.isFinished(), nowNanos);
     fitMemory(open);
@@ -217,6 +246,7 @@ final class RunChecker implements Agent {
       levelNanos = nowNanos;
       problem = null;
       failures.set(0);
+      caughtUp.complete(null);
       if (mayRest(open, feed.quietNanos(nowNanos))) {
         return beginToLeave(open, nowNanos);
       }
@@ -224,13 +254,26 @@ final class RunChecker implements Agent {
     return feed.waitNanos(setting.scheduler().nanoTime());
   }
 
-  private void fitMemory(CheckSession open) {
-    if (open.checker().histories() > processes) {
-      processes = open.checker().histories();
-      memory.ask(processes);
+  private long askForMemory() {
+    RunChecker before = predecessor;
+    if (before != null) {
+      return Math.max(MemoryAccount.LEAST_BYTES, before.memory.bytes() / SUCCESSOR_DIVISOR);
     }
-    if (memory.bytes() != memoryBytes) {
-      memoryBytes = memory.bytes();
+    memory.ask(processes);
+    return memory.bytes();
+  }
+
+  private void fitMemory(CheckSession open) {
+    if (predecessor != null) {
+      return;
+    }
+    long granted = memory.bytes();
+    if (open.checker().histories() > processes || granted == 0) {
+      processes = open.checker().histories();
+      granted = askForMemory();
+    }
+    if (granted != memoryBytes && granted > 0) {
+      memoryBytes = granted;
       open.checker().resize(memoryBytes);
       open.outbox().fitInto(memoryBytes);
       inbox.limit(memoryBytes / INBOX_DIVISOR);
@@ -289,7 +332,8 @@ final class RunChecker implements Agent {
   /** No failure ever becomes a verdict. */
   @Override
   public void failed(Throwable cause, long nowNanos) {
-    boolean unreadable = cause instanceof HistoryUnreadable;
+    boolean unreadable =
+        cause instanceof HistoryUnreadable || cause instanceof StateTransfer.BrokenException;
     int count = unreadable ? failures.get() : failures.incrementAndGet();
     try {
       close(State.OPENING, nowNanos + (RETRY_NANOS << Math.min(count, MAX_RETRY_DOUBLINGS)));
@@ -297,7 +341,9 @@ final class RunChecker implements Agent {
       cause.addSuppressed(e);
     }
     if (unreadable) {
-      problem = "waiting for the store: " + cause.getMessage();
+      problem =
+          (cause instanceof HistoryUnreadable ? "waiting for the store: " : "")
+              + cause.getMessage();
     } else {
       problem = "the checker failed: " + cause;
       LOG.log(Level.ERROR, "The work on " + job.describe() + " failed, and starts again", cause);

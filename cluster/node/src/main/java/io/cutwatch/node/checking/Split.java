@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Arming;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -74,6 +76,14 @@ public final class Split {
     return share < 0
         ? List.of()
         : watch.armings().stream().map(each -> new Assignment(each, share, places.size())).toList();
+  }
+
+  /** By key, the id of each arming of which the job has a share. */
+  public static Map<String, Long> armingIds(Job job, Run run) {
+    return run.watches().stream()
+        .flatMap(watch -> sharesOf(job, watch).stream())
+        .map(Assignment::arming)
+        .collect(Collectors.toMap(Arming::key, Arming::id));
   }
 
   /** The run's spread and watches are still those that this was made from. */

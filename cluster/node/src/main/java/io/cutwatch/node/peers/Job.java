@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.cutwatch.api.HttpNode;
-import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.os.Directories;
 import io.cutwatch.watch.Names;
 import java.io.IOException;
@@ -39,13 +38,21 @@ public record Job(String run, int shares, int share) {
     return isWhole() ? of : part() + " of " + of;
   }
 
-  public Workspace workspace(Path root) {
-    return isWhole() ? new Workspace(root, run) : new Workspace(spreadDirectory(root, run), part());
+  /** Where its checkers keep their files. */
+  public Path directory(Path root) {
+    return isWhole()
+        ? root.resolve(UUID.nameUUIDFromBytes(run.getBytes(UTF_8)).toString())
+        : spreadDirectory(root, run).resolve("share-" + share + "-of-" + shares);
   }
 
-  /** Erases the workspaces of all jobs of a run. */
-  public static void eraseWorkspaces(Path root, String run) throws IOException {
-    whole(run).workspace(root).erase();
+  /** That of its checker from this base. */
+  public Path directory(Path root, long base) {
+    return directory(root).resolve("base-" + base);
+  }
+
+  /** Erases the directories of all jobs of a run. */
+  public static void eraseDirectories(Path root, String run) throws IOException {
+    Directories.deleteTree(whole(run).directory(root));
     Directories.deleteTree(spreadDirectory(root, run));
   }
 

@@ -3,9 +3,12 @@ package io.cutwatch.node.peers;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
-import io.cutwatch.node.checkpoints.Loan;
+import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.StoreStatus;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one node can say from its own state, without asking any other. It throws if it cannot. */
 public interface Peer {
@@ -16,15 +19,20 @@ public interface Peer {
    * What only a status needs, and costs too much for {@link #health}.
    *
    * @param hosts the shippers that are connected to it
-   * @param checkerDiskBytes its checkers' scratch files and checkpoints
+   * @param checkerDiskBytes its checkers' scratch files and snapshots
    */
   record Inventory(List<StoreStatus.Host> hosts, long checkerDiskBytes) {}
+
+  /** What a checker with these watches still needs. All that this rests on is committed. */
+  record Survey(Map<String, Long> watchIds, Needs needs) {
+    public static final Duration PATIENCE = Duration.ofSeconds(60);
+  }
 
   /** What it has of a job's checker, from the most to the least ready for a question. */
   enum Index {
     OPEN,
     BEHIND,
-    /** Behind, and with no checkpoint yet. */
+    /** Behind, and with no snapshot yet. */
     STARTING,
     SAVED,
     NONE
@@ -37,14 +45,21 @@ public interface Peer {
 
   Index index(Job job);
 
-  /** Opens the job's checker if it must: from its checkpoint or, with none, from nothing. */
+  /** Opens the job's checker if it must: from its snapshot or, with none, from nothing. */
   Insight explain(Job job, Question question);
 
-  /** A fresh checkpoint of the job, if the node is doing it. */
-  Loan offer(Job job);
+  /** A fresh snapshot of the job's checker from this base, if the node has that open. */
+  Offer offer(Job job, long base);
 
-  /** As {@code Lender.pages}. */
-  byte[] pages(Job job, long edition, long offset);
+  /** As {@code Donor.chunk}. */
+  byte[] chunk(Job job, long base, long lease, long pages, long offset);
+
+  /**
+   * Null unless the node has a checker of the job from this base, and that can say in time.
+   *
+   * @param goneBeforeMicros nothing is kept for a process that ended before this wall time
+   */
+  @Nullable Survey survey(Job job, long base, long goneBeforeMicros);
 
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);

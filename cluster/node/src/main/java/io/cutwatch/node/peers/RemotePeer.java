@@ -5,12 +5,13 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
-import io.cutwatch.node.checkpoints.Lender;
-import io.cutwatch.node.checkpoints.Loan;
+import io.cutwatch.node.snapshots.Donor;
+import io.cutwatch.node.snapshots.Offer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Another node's answers, over HTTP. {@code PeerRoutes} is the other end. */
 public final class RemotePeer implements Peer {
@@ -44,13 +45,26 @@ public final class RemotePeer implements Peer {
   }
 
   @Override
-  public Loan offer(Job job) {
-    return get(Loan.class, job.target("/peer/loan"), Lender.PATIENCE.plus(SILENCE));
+  public Offer offer(Job job, long base) {
+    return get(Offer.class, job.target("/peer/offer", "base", base), Donor.PATIENCE.plus(SILENCE));
   }
 
   @Override
-  public byte[] pages(Job job, long edition, long offset) {
-    return get(byte[].class, job.target("/peer/pages", "edition", edition, "offset", offset));
+  public byte[] chunk(Job job, long base, long lease, long pages, long offset) {
+    String target =
+        job.target("/peer/chunk", "base", base, "lease", lease, "pages", pages, "offset", offset);
+    try {
+      return node.getBytes(target, SILENCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public @Nullable Survey survey(Job job, long base, long goneBeforeMicros) {
+    String target = job.target("/peer/survey", "base", base, "gone_before", goneBeforeMicros);
+    byte[] packed = get(byte[].class, target, Survey.PATIENCE.plus(SILENCE));
+    return packed.length == 0 ? null : Codec.decode(packed, Survey.class);
   }
 
   @Override

@@ -12,10 +12,8 @@ import java.util.stream.Collectors;
 
 /** Tells a run whose verdicts will never come from one that is merely slow. */
 final class FailedCheckers {
-  /**
-   * One failure may be bad luck, such as a damaged checkpoint. The next one starts from nothing.
-   */
-  private static final int HOPELESS_FAILURES = 2;
+  /** One or two failures may lie in a snapshot. The next checker starts from its base. */
+  private static final int HOPELESS_FAILURES = 3;
 
   private FailedCheckers() {}
 

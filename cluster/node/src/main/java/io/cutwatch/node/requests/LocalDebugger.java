@@ -88,9 +88,6 @@ public class LocalDebugger implements Debugger {
   @Override
   public void startRun(String run, RunStart start) {
     Inputs.checkRange("the spread", start.spread(), 0, Run.MAX_SPREAD);
-    if (start.spread() > 1 && start.retainMillis() != null) {
-      throw new BadInputException("a spread run cannot be trimmed: give a spread or a retention");
-    }
     int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
     List<String> roster = Inputs.roster(start.roster());
     List<WatchSpec> watches = Inputs.watches(start.watches());

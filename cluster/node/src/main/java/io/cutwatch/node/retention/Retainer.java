@@ -5,62 +5,54 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.node.checking.Checkpoints;
+import io.cutwatch.node.checking.Agent;
+import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Scheduler;
 import io.cutwatch.node.histories.StoredHistories;
-import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.UnavailableException;
-import io.cutwatch.os.Daemons;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.concurrent.Executor;
 
-/** Looks after the runs that have a retention, on threads of its own. */
-public final class Retainer implements AutoCloseable {
+/** Looks after the runs that have a retention. */
+public final class Retainer implements Agent, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Retainer.class.getName());
-  private static final long REVIEW_MILLIS = 200;
+  private static final long REVIEW_NANOS = 200_000_000;
 
-  record Parts(
+  /** {@code background} makes the bases. */
+  public record Parts(
       Ledger ledger,
       StoredHistories store,
-      Checkpoints checkpoints,
       Peers peers,
-      Predicate<Job> isFirst,
-      Function<Runnable, Future<?>> inBackground) {}
+      Plans plans,
+      Scheduler scheduler,
+      Executor background) {}
 
   private final Parts parts;
   private final Map<String, RunRetainer> runs = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService reviews =
-      Executors.newSingleThreadScheduledExecutor(Daemons.named("retention"));
-  private final ScheduledExecutorService making =
-      Executors.newSingleThreadScheduledExecutor(Daemons.named("base-maker"));
+  private volatile boolean closed;
 
-  /** {@code isFirst} says whether this node is the first of those that do a job. */
-  public Retainer(
-      Ledger ledger,
-      StoredHistories store,
-      Checkpoints checkpoints,
-      Peers peers,
-      Predicate<Job> isFirst) {
-    parts =
-        new Parts(
-            ledger, store, checkpoints, peers, isFirst, task -> making.submit(() -> attempt(task)));
+  public Retainer(Parts parts) {
+    this.parts = parts;
   }
 
   /** Call it once the ledger has caught up. */
-  @SuppressWarnings("FutureReturnValueIgnored") // attempt() logs the failures.
   public void start() {
-    reviews.scheduleWithFixedDelay(
-        () -> attempt(this::review), 0, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+    parts.scheduler().wakerOf("retention", this).run();
+  }
+
+  @Override
+  public long step(long nowNanos) {
+    if (closed) {
+      return UNTIL_WOKEN;
+    }
+    attempt(this::review);
+    return REVIEW_NANOS;
   }
 
   private void review() {
@@ -68,23 +60,30 @@ public final class Retainer implements AutoCloseable {
         parts.ledger().view().runs().stream().filter(run -> run.retention() != null).toList();
     runs.keySet().retainAll(retained.stream().map(Run::name).toList());
     for (Run run : retained) {
-      long nowMicros = System.currentTimeMillis() * 1_000;
+      long nowMicros = parts.scheduler().wallMicros();
       RunRetainer own =
-          runs.computeIfAbsent(run.name(), name -> new RunRetainer(parts, name, nowMicros));
+          runs.computeIfAbsent(
+              run.name(),
+              name ->
+                  new RunRetainer(parts, task -> parts.background().execute(() -> attempt(task))));
       attempt(() -> own.review(run, Objects.requireNonNull(run.retention()), nowMicros));
     }
   }
 
   /** A failure only puts the trimming off until the next try. */
-  private static void attempt(Runnable task) {
+  private void attempt(Runnable task) {
     try {
       task.run();
     } catch (BadInputException | UnavailableException | UncheckedIOException e) {
       LOG.log(Level.DEBUG, "Trimming must wait", e);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      boolean closing = Thread.currentThread().isInterrupted();
-      LOG.log(closing ? Level.DEBUG : Level.ERROR, "Cannot trim a run", e);
+    } catch (RuntimeException e) {
+      failed(e, 0);
     }
+  }
+
+  @Override
+  public void failed(Throwable cause, long nowNanos) {
+    LOG.log(closed ? Level.DEBUG : Level.ERROR, "Cannot trim a run", cause);
   }
 
   /** What this node last found to hold the run's trimming back. */
@@ -96,7 +95,6 @@ public final class Retainer implements AutoCloseable {
 
   @Override
   public void close() {
-    reviews.shutdownNow();
-    making.shutdownNow();
+    closed = true;
   }
 }

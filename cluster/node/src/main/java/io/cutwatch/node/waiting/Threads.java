@@ -5,6 +5,7 @@ import io.cutwatch.model.BadInputException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,5 +37,14 @@ public final class Threads {
   public static DebuggerException interrupted(InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new DebuggerException("interrupted", cause);
+  }
+
+  /** Throws what the task threw, so that its kind can be told. */
+  public static void join(CompletableFuture<?> task) {
+    try {
+      task.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 }

@@ -12,11 +12,10 @@ import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.node.Patience;
 import io.cutwatch.node.Resources;
-import io.cutwatch.node.checkpoints.Workspace;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.os.Directories;
+import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.io.IOException;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,14 +40,14 @@ class RunCheckerTest {
   private final ScriptedHistories histories = new ScriptedHistories();
   private final ManualScheduler time = new ManualScheduler();
   private MemoryAccount memory = new MemoryAccount(32 << 20);
-  private BiConsumer<Job, Workspace> borrow = (job, into) -> {};
+  private Donors donors = Donors.NONE;
   private Path root;
   private Workspace workspace;
 
   @BeforeEach
   void startRun(@TempDir Path root) {
     this.root = root;
-    workspace = new Workspace(root, "r");
+    workspace = new Workspace(Job.whole("r").directory(root, 0));
     start("r");
   }
 
@@ -107,7 +105,7 @@ class RunCheckerTest {
   }
 
   @Test
-  void aCheckpointIsNotStoredAheadOfItsDetection() throws IOException {
+  void aSnapshotIsNotStoredAheadOfItsDetection() throws IOException {
     write("r");
     RunChecker checker = open("r", true);
     time.pass(Duration.ofMinutes(1));
@@ -124,7 +122,7 @@ class RunCheckerTest {
   }
 
   @Test
-  void aWatchThatTookOverANameDoesNotInheritItsCheckpoint() {
+  void aWatchThatTookOverANameDoesNotInheritItsSnapshot() {
     write("r");
     checkAndSave();
     replaceWatch();
@@ -135,10 +133,10 @@ class RunCheckerTest {
   }
 
   @Test
-  void aDamagedCheckpointMeansCheckingAfresh() throws IOException {
+  void aDamagedSnapshotMeansCheckingAfresh() throws IOException {
     write("r");
     checkAndSave();
-    Path file = Directories.list(root).get(0).resolve("checkpoint");
+    Path file = Job.whole("r").directory(root, 0).resolve("snapshot");
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
@@ -151,11 +149,15 @@ class RunCheckerTest {
   }
 
   @Test
-  void noReportWaitsForACheckerThatIsBorrowingACheckpoint() {
-    List<RunChecker> borrower = new ArrayList<>();
+  void noReportWaitsForACheckerThatIsLookingForASnapshot() {
+    List<RunChecker> looking = new ArrayList<>();
     List<Boolean> answered = new ArrayList<>();
-    borrow = (job, into) -> answered.add(borrower.get(0).progress(Duration.ofHours(1)).isDone());
-    borrower.add(open("r", true));
+    donors =
+        (job, base, worst) -> {
+          answered.add(looking.get(0).progress(Duration.ofHours(1)).isDone());
+          return null;
+        };
+    looking.add(open("r", true));
 
     time.settle();
 
@@ -225,9 +227,11 @@ class RunCheckerTest {
 
   private RunChecker open(String run, boolean first) {
     var saved =
-        new Checkpoints(new Checkpoints.Setting(ledger.view(), histories, root, borrow, true));
+        new Snapshots(
+            new Snapshots.Setting(
+                ledger.view(), histories, root, donors, time, Runnable::run, true));
     var setting = new Setting(time, ledger, histories, saved, memory, Setting::noCensus);
-    var checker = new RunChecker(Job.whole(run), setting);
+    var checker = new RunChecker(Job.whole(run), 0, setting, null);
     checker.runIsNow(ledger.view().run(run), first);
     return checker;
   }

@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Codec;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 
 /** What nodes ask each other. {@code RemotePeer} is the other end. */
@@ -25,16 +26,11 @@ public final class PeerRoutes implements Routes {
     routes.get(
         "/peer/explain",
         request -> answer(request, local.explain(job(request), Routes.question(request))));
-    routes.get("/peer/loan", request -> answer(request, local.offer(job(request))));
     routes.get(
-        "/peer/pages",
-        request ->
-            answer(
-                request,
-                local.pages(
-                    job(request),
-                    Routes.number(request, "edition", 0),
-                    Routes.number(request, "offset", 0))));
+        "/peer/offer",
+        request -> answer(request, local.offer(job(request), Routes.number(request, "base"))));
+    routes.get("/peer/chunk", this::chunk);
+    routes.get("/peer/survey", this::survey);
     // In the ledger's form, which writes the gaps that all watches share only once.
     routes.get(
         "/peer/progress",
@@ -43,6 +39,24 @@ public final class PeerRoutes implements Routes {
         "/peer/histories", request -> answer(request, local.histories(text(request, "run"))));
     routes.get("/peer/holds", request -> answer(request, local.holds(text(request, "run"))));
     routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
+  }
+
+  private void chunk(Context request) {
+    byte[] chunk =
+        local.chunk(
+            job(request),
+            Routes.number(request, "base"),
+            Routes.number(request, "lease"),
+            Routes.number(request, "pages"),
+            Routes.number(request, "offset"));
+    request.contentType(ContentType.OCTET_STREAM).result(chunk);
+  }
+
+  private void survey(Context request) {
+    Peer.Survey survey =
+        local.survey(
+            job(request), Routes.number(request, "base"), Routes.number(request, "gone_before"));
+    answer(request, survey == null ? new byte[0] : Codec.encode(survey));
   }
 
   private static Job job(Context request) {

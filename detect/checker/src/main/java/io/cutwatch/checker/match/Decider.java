@@ -146,7 +146,8 @@ final class Decider {
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       prospects.close(known);
       if (!watch.yieldsToRival(instance)) {
-        watch.report(instance, LeastBinding.of(pattern, instance, binding), watch.startProof(parts));
+        watch.report(
+            instance, LeastBinding.of(pattern, instance, binding), watch.startProof(parts));
       }
       return;
     }

@@ -71,6 +71,11 @@ public final class NeedsSurvey {
     return null;
   }
 
+  /** Whether the next step is worth taking at once. */
+  public boolean hasJustAdvanced() {
+    return tries == 0;
+  }
+
   private boolean hasReadPreludes() {
     return run.base().cutoffs().stream()
         .allMatch(

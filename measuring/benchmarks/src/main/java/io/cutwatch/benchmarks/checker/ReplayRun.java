@@ -9,7 +9,7 @@ import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.ThreadedRunner;
-import io.cutwatch.node.checkpoints.DiskPageFile;
+import io.cutwatch.node.snapshots.DiskPageFile;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.cutwatch.node.checkpoints;
+package io.cutwatch.node.snapshots;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -110,6 +111,21 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /** Reads with no channel left open, and makes no file. What is not there reads as zeros. */
+  byte[] peek(long offset, int length) {
+    ByteBuffer into = ByteBuffer.allocate(length);
+    try (FileChannel channel = FileChannel.open(fileOf(PageFile.partOf(offset)), READ)) {
+      for (int read = 0; read >= 0 && into.hasRemaining(); ) {
+        read = channel.read(into, inPart(offset) + into.position());
+      }
+    } catch (NoSuchFileException inNoSnapshot) {
+      return into.array();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return into.array();
   }
 
   /** By part, the length of its file. */

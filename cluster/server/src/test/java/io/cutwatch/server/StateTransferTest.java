@@ -14,71 +14,73 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.checking.Borrower;
-import io.cutwatch.node.checkpoints.DiskPageFile;
-import io.cutwatch.node.checkpoints.Workspace;
+import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.RemotePeer;
+import io.cutwatch.node.snapshots.DiskPageFile;
+import io.cutwatch.node.snapshots.StateTransfer;
+import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/**
- * On a cluster of one, where no second checker races or borrows, beside a node that has nothing to
- * lend.
- */
+/** Over HTTP, from a cluster of one, beside a node that has nothing to offer. */
 @Isolated
 @Timeout(120)
-class LoanTest {
-  private static final String RUN = "loan";
+class StateTransferTest {
+  private static final String RUN = "transfer";
   private static final Job JOB = Job.whole(RUN);
   private static final WatchSpec CLASH =
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
 
   @Test
-  void aBorrowedCheckpointIsWholeAndAReplacedOneIsNotLent(@TempDir Path root) throws Exception {
+  void aSnapshotArrivesWholeThoughLaterOnesAreStoredAndNotOnceItsDonorRestarts(@TempDir Path root)
+      throws Exception {
     try (var cluster = new TestCluster(root, 1, null);
         var idle = new TestCluster(root.resolve("idle"), 1, null)) {
       List<Address> nodes = List.of(idle.addresses.get(0), cluster.addresses.get(0));
       cluster.startShipper();
       cluster.client.startRun(RUN, RunStart.watching(List.of(CLASH)));
-      Peer lender = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
-      Workspace lent = JOB.workspace(cluster.directory(0).resolve("checkers"));
+      Peer donor = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
+      var kept = new Workspace(JOB.directory(cluster.directory(0).resolve("checkers"), 0));
       try (Probe a = cluster.probe(RUN, "a");
           Probe b = cluster.probe(RUN, "b");
-          var peers = new Peers(Address.parse("127.0.0.1:1"), lender, () -> nodes, null)) {
+          var peers = new Peers(Address.parse("127.0.0.1:1"), donor, () -> nodes, null)) {
         clash(cluster, 1, a, b);
-        // An offer waits only so long for the checkpoint that it asks for.
-        lender.offer(JOB);
-        eventually("the checkpoint is stored", lent::hasCheckpoint);
+        storeSnapshot(donor, kept);
+        Donors.Found found = Donors.among(peers, nodes, JOB, 0, Peer.Index.BEHIND);
+        for (int number = 2; number < 5; number++) {
+          clash(cluster, number, a, b);
+          storeSnapshot(donor, kept);
+        }
 
-        Workspace borrowed = new Workspace(root, RUN);
-        new Borrower(job -> nodes, peers).accept(JOB, borrowed);
-        assertThat(detectionsOnRestoring(cluster.client, borrowed)).isEmpty();
+        assertThat(detectionsOnRestoring(cluster.client, found, root.resolve("copy")))
+            .extracting(detection -> detection.bindings().get("k"))
+            .containsExactlyInAnyOrder("2", "3", "4");
 
-        long edition = lender.offer(JOB).edition();
-        assertThat(lender.pages(JOB, edition, 0)).isNotEmpty();
-        assertThat(peers.at(nodes.get(0)).pages(JOB, edition, 0)).isEmpty();
-        clash(cluster, 2, a, b);
-        // A checker stores a checkpoint as it stops.
         cluster.stop(0);
         cluster.start(0, NodeConfig.Start.RESTART);
-        clash(cluster, 3, a, b);
-        assertThat(lender.pages(JOB, lender.offer(JOB).edition(), 0)).isNotEmpty();
-        assertThat(lender.pages(JOB, edition, 0)).isEmpty();
+        clash(cluster, 5, a, b);
+        assertThat(found.chunks().apply(0)).isEmpty();
       }
     }
+  }
+
+  /** An offer waits only so long for the snapshot that it asks for. */
+  private static void storeSnapshot(Peer donor, Workspace kept) {
+    long before = kept.storedMicros();
+    donor.offer(JOB, 0);
+    eventually("a snapshot is stored", () -> kept.storedMicros() != before);
   }
 
   private static void clash(TestCluster cluster, long number, Probe... holders) {
@@ -87,8 +89,8 @@ class LoanTest {
   }
 
   /** A checker that starts afresh would find the run's detections again. */
-  private static List<Detection> detectionsOnRestoring(Debugger client, Workspace workspace)
-      throws IOException {
+  private static List<Detection> detectionsOnRestoring(
+      Debugger client, Donors.Found offered, Path copy) throws IOException {
     List<Detection> found = new ArrayList<>();
     Findings findings =
         new Findings() {
@@ -108,8 +110,9 @@ class LoanTest {
     HistorySource source =
         (id, offset, into, length) ->
             System.arraycopy(client.readHistory(RUN, id, offset, length), 0, into, 0, length);
-    try (DiskPageFile pages = workspace.pages()) {
-      byte[] state = Objects.requireNonNull(workspace.load()).state();
+    try (var disk = new DiskPageFile(copy)) {
+      var pages = new StateTransfer(disk, offered.lengths(), offered.chunks());
+      byte[] state = offered.manifest().state();
       Checker checker =
           Checker.restore(
               state, Base.START, new Checker.Resources(source, pages, 1 << 20), findings);
@@ -117,7 +120,7 @@ class LoanTest {
           .histories(RUN)
           .forEach(h -> checker.historyGrew(HistoryIds.parse(h.history()), h.length(), 0));
       IntStream.range(0, 100).forEach(checker::step);
-      assertThat(checker.progress(CLASH.name()).terms().get(0).held()).isEqualTo(2);
+      assertThat(checker.progress(CLASH.name()).terms().get(0).held()).isEqualTo(8);
     }
     return found;
   }

@@ -7,39 +7,22 @@ import io.cutwatch.node.peers.NodeHealth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class CoverTest {
+class BasesInUseTest {
   private static final Job JOB = Job.whole("run");
   private static final long BASE = 5;
 
   @Test
-  void oneCheckerThatKeepsUpIsEnough() {
-    assertThat(covers(node(true, BASE, 0), node(false, BASE, 0))).isTrue();
-    assertThat(covers(node(false, BASE + 1, 0))).isTrue();
-  }
-
-  @Test
-  void nodesThatAreSilentOrBehindCoverNothing() {
-    assertThat(covers()).isFalse();
-    assertThat(covers(node(true, BASE + 1, 0))).isFalse();
+  void aBaseIsNeededWhileOnlyItsCheckersKeepUp() {
+    NodeHealth old = node(false, BASE - 1, 0);
+    assertThat(isNeeded(old, node(true, BASE, 0))).isTrue();
+    assertThat(isNeeded(old, node(false, BASE, 0))).isFalse();
+    assertThat(isNeeded(node(true, BASE - 1, 0))).isFalse();
   }
 
   /** As after a wipe: the checker is through all that its store has, which is not all. */
   @Test
-  void aCheckerWhoseStoreIsBeingRepairedCoversNothing() {
-    assertThat(covers(node(false, BASE + 1, 40))).isFalse();
-  }
-
-  @Test
-  void theCheckerOnTheOlderBaseGoesFirst() {
-    assertThat(covers(node(false, BASE - 1, 0))).isFalse();
-  }
-
-  @Test
-  void aBaseIsNeededWhileOnlyItsCheckersKeepUp() {
-    NodeHealth old = node(false, BASE - 1, 0);
-    assertThat(Cover.isLostBelow(JOB, BASE, List.of(old, node(true, BASE, 0)))).isTrue();
-    assertThat(Cover.isLostBelow(JOB, BASE, List.of(old, node(false, BASE, 0)))).isFalse();
-    assertThat(Cover.isLostBelow(JOB, BASE, List.of(node(true, BASE - 1, 0)))).isFalse();
+  void aCheckerWhoseStoreIsBeingRepairedDoesNotKeepUp() {
+    assertThat(isNeeded(node(false, BASE - 1, 0), node(false, BASE, 40))).isTrue();
   }
 
   /** Or each node that stepped in, and waited for its mirror, would call in the next. */
@@ -55,8 +38,8 @@ class CoverTest {
     return new NodeHealth(well.quorum(), 1, 0, 0, well.store(), List.of(checking));
   }
 
-  private static boolean covers(NodeHealth... others) {
-    return Cover.exists(JOB, BASE, List.of(others));
+  private static boolean isNeeded(NodeHealth... nodes) {
+    return BasesInUse.areAllBelow(JOB, BASE, List.of(nodes));
   }
 
   private static NodeHealth node(boolean behind, long base, int missingCopies) {

@@ -1,7 +1,8 @@
-package io.cutwatch.node.checkpoints;
+package io.cutwatch.node.snapshots;
 
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.scratch.Snapshot;
+import io.cutwatch.node.waiting.Threads;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -10,28 +11,28 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores checkpoints without holding up the checker. Its thread writes a few pages between steps,
- * and another waits for the disk. For the checker's thread alone.
+ * Stores snapshots without holding up the checker. Its thread writes a few pages between steps, and
+ * another waits for the disk. For the checker's thread alone.
  */
-public final class CheckpointWriter implements AutoCloseable {
+public final class SnapshotWriter implements AutoCloseable {
   /** One sync of everything would hold up the store's syncs, on the same disk. */
   private static final int WRITES_PER_SYNC = 8;
 
   /**
-   * A checkpoint that has been begun.
+   * A snapshot that has been begun.
    *
    * @param mayStore whether all that was found before the snapshot has been committed
    * @param stored called on the checker's thread
    */
   public record Order(
       long cluster,
-      long base,
+      long pages,
       Map<String, Long> watchIds,
       Snapshot snapshot,
       BooleanSupplier mayStore,
       Runnable stored) {}
 
-  private final Consumer<Workspace.Checkpoint> store;
+  private final Consumer<Manifest> store;
   private final PageFile pages;
   private final Executor background;
   private final Runnable wake;
@@ -41,8 +42,8 @@ public final class CheckpointWriter implements AutoCloseable {
   private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
 
   /** {@code wake} is called, on any thread, when {@link #step} has something to do again. */
-  public CheckpointWriter(
-      Consumer<Workspace.Checkpoint> store, PageFile pages, Executor background, Runnable wake) {
+  public SnapshotWriter(
+      Consumer<Manifest> store, PageFile pages, Executor background, Runnable wake) {
     this.store = store;
     this.background = background;
     this.pages = pages;
@@ -65,7 +66,7 @@ public final class CheckpointWriter implements AutoCloseable {
     if (current == null || !disk.isDone()) {
       return false;
     }
-    disk.join();
+    Threads.join(disk);
     if (storing) {
       current.stored().run();
       order = null;
@@ -78,17 +79,14 @@ public final class CheckpointWriter implements AutoCloseable {
       storing = true;
       byte[] state = current.snapshot().finish();
       inBackground(
-          () ->
-              store(
-                  new Workspace.Checkpoint(
-                      current.cluster(), current.watchIds(), state, current.base())));
+          () -> store(new Manifest(current.cluster(), current.watchIds(), state, current.pages())));
     }
     return false;
   }
 
-  private void store(Workspace.Checkpoint checkpoint) {
+  private void store(Manifest manifest) {
     pages.sync();
-    store.accept(checkpoint);
+    store.accept(manifest);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // step() reads the outcome
@@ -97,7 +95,7 @@ public final class CheckpointWriter implements AutoCloseable {
     disk.whenComplete((ignored, failure) -> wake.run());
   }
 
-  /** Afterwards nothing touches the workspace. An unfinished checkpoint is no loss. */
+  /** Afterwards nothing touches the workspace. An unfinished snapshot is no loss. */
   @Override
   public void close() {
     disk.exceptionally(failure -> null).join();

@@ -1,0 +1,55 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.snapshots.Manifest;
+import io.cutwatch.node.snapshots.Offer;
+import io.cutwatch.wire.Address;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Finds another node's snapshot of a job. */
+@FunctionalInterface
+public interface Donors {
+  Donors NONE = (job, base, worst) -> null;
+
+  /** A snapshot, and the way to its pages. */
+  record Found(Manifest manifest, Map<Integer, Long> lengths, LongFunction<byte[]> chunks) {}
+
+  /** Null if no node that is at least as ready as {@code worst} has one from this base. */
+  @Nullable Found find(Job job, long base, Peer.Index worst);
+
+  /** Asks these nodes, those that keep up first. */
+  static @Nullable Found among(
+      Peers peers, List<Address> nodes, Job job, long base, Peer.Index worst) {
+    System.Logger log = System.getLogger(Donors.class.getName());
+    List<Address> bestFirst =
+        peers.ask(nodes, peer -> peer.index(job)).entrySet().stream()
+            .filter(answer -> answer.getValue().compareTo(worst) <= 0)
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .toList();
+    for (Address node : bestFirst) {
+      try {
+        Peer donor = peers.at(node);
+        Offer offer = donor.offer(job, base);
+        Manifest manifest = offer.manifest();
+        if (manifest != null) {
+          log.log(
+              Level.INFO, "The work on {0} goes on from the snapshot of {1}", job.describe(), node);
+          return new Found(
+              manifest,
+              offer.lengths(),
+              offset -> donor.chunk(job, base, offer.lease(), manifest.pages(), offset));
+        }
+      } catch (RuntimeException e) {
+        log.log(Level.INFO, "Cannot get a snapshot from {0}: {1}", node, e);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,319 @@
+package io.cutwatch.node.checking;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.PageFile;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.scratch.DamagedSnapshotException;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.Detection;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.snapshots.DiskPageFile;
+import io.cutwatch.node.snapshots.Donor;
+import io.cutwatch.node.snapshots.Manifest;
+import io.cutwatch.node.snapshots.SnapshotWriter;
+import io.cutwatch.node.snapshots.StateTransfer;
+import io.cutwatch.node.snapshots.Workspace;
+import io.cutwatch.node.waiting.Threads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a job up from a snapshot, its own or another node's, or else from its base. A stored
+ * snapshot goes only when a newer one has been stored, or when it is known to be damaged.
+ */
+final class SnapshotResumption implements Resumption {
+  private static final System.Logger LOG = System.getLogger(SnapshotResumption.class.getName());
+  private static final long SNAPSHOT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** From a snapshot this young, catching up is no slower than a transfer. */
+  private static final long YOUNG_MICROS = 5_000_000;
+
+  /** So many failures since the last snapshot may lie in its state, so it starts at the base. */
+  private static final int SUSPECT_FAILURES = 2;
+
+  /** A minute's worth. Bytes that a snapshot rests on may be gone for good. */
+  private static final int SUSPECT_UNREADABLE_TRIES = 300;
+
+  private record Open(Checker checker, Outbox outbox, SnapshotWriter writer, Archive archive) {}
+
+  private final Job job;
+  private final long base;
+  private final Snapshots.Setting setting;
+  private final Runnable wake;
+  private final Workspace workspace;
+  private final Donor donor;
+  private final Surveyor surveyor = new Surveyor();
+  private @Nullable Open open;
+  private @Nullable DiskPageFile pages;
+  private @Nullable StateTransfer transfer;
+  private CompletableFuture<Void> background = CompletableFuture.completedFuture(null);
+  private long pagesNumber;
+
+  /** The page file of the stored snapshot. */
+  private long storedPages;
+
+  private long snapshotNanos;
+  private boolean lastBegun;
+  private boolean rested;
+  private int failures;
+  private int unreadableTries;
+
+  SnapshotResumption(Job job, long base, Snapshots.Setting setting, Runnable wake) {
+    this.job = job;
+    this.base = base;
+    this.setting = setting;
+    this.wake = wake;
+    workspace = new Workspace(job.directory(setting.directory(), base));
+    Scheduler time = setting.scheduler();
+    donor = new Donor(workspace, time.wallMicros(), time::nanoTime, wake);
+  }
+
+  Donor donor() {
+    return donor;
+  }
+
+  CompletableFuture<Peer.Survey> survey(long goneBeforeMicros) {
+    CompletableFuture<Peer.Survey> answer = surveyor.ask(goneBeforeMicros);
+    wake.run();
+    return answer;
+  }
+
+  void released() {
+    surveyor.refuse();
+  }
+
+  @Override
+  public Checker open(Supplies supplies, long nowNanos) throws IOException {
+    donor.revoke();
+    Run run = setting.ledger().findRun(job.run()).orElse(null);
+    Base start = HistoryUnreadable.base(setting.ledger(), run, base);
+    Manifest own = ownSnapshot();
+    boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
+    Donors.Found other = suspect || run == null ? null : findBetter(run, own, supplies);
+    Manifest saved = other != null ? other.manifest() : suspect ? null : own;
+    storedPages = own == null ? 0 : own.pages();
+    pagesNumber = saved == null || other != null ? storedPages + 1 : storedPages;
+    pages = workspace.pages(pagesNumber);
+    transfer = other == null ? null : new StateTransfer(pages, other.lengths(), other.chunks());
+    PageFile file = transfer == null ? pages : transfer;
+
+    Outbox outbox = supplies.outbox();
+    var resources =
+        new Checker.Resources(supplies.source(), file, supplies.memoryBytes(), supplies.runner());
+    Checker checker =
+        saved == null
+            ? Checker.at(start, resources, outbox)
+            : Checker.restore(saved.state(), start, resources, outbox);
+    if (saved != null) {
+      saved.watchIds().forEach(outbox::open);
+    }
+    var writer = new SnapshotWriter(this::store, file, setting.background(), wake);
+    open = new Open(checker, outbox, writer, new Archive(setting, workspace, outbox));
+    lastBegun = false;
+    rested = false;
+    // Racers start together, and should not both be writing at once.
+    snapshotNanos = nowNanos + SNAPSHOT_NANOS / 2 + Math.floorMod(nowNanos, SNAPSHOT_NANOS);
+    return checker;
+  }
+
+  /** Erases whatever else the workspace holds. */
+  private @Nullable Manifest ownSnapshot() throws IOException {
+    Manifest own = null;
+    try {
+      own = workspace.load();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.log(Level.WARNING, "The snapshot of {0} is unusable: {1}", job.describe(), e);
+    }
+    if (own == null || own.cluster() != setting.ledger().clusterId()) {
+      workspace.erase();
+      return null;
+    }
+    workspace.keepOnly(own);
+    return own;
+  }
+
+  /** A node that is behind may be no further than this one's own snapshot. */
+  private Donors.@Nullable Found findBetter(Run run, @Nullable Manifest own, Supplies supplies) {
+    long ageMicros = setting.scheduler().wallMicros() - workspace.storedMicros();
+    boolean ownIsGood =
+        own != null && failures == 0 && (rested || Math.abs(ageMicros) < YOUNG_MICROS);
+    if (ownIsGood || supplies.isSuccessor() || !Placement.needsChecking(run)) {
+      return null;
+    }
+    return setting.donors().find(job, base, own == null ? Peer.Index.BEHIND : Peer.Index.OPEN);
+  }
+
+  private void store(Manifest manifest) {
+    try {
+      workspace.store(manifest);
+      if (storedPages != pagesNumber) {
+        donor.revoke();
+        workspace.deletePages(storedPages);
+        storedPages = pagesNumber;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean admits(Run run, Watch watch) {
+    Retention retention = run.retention();
+    return retention == null || retention.serves(base, watch);
+  }
+
+  @Override
+  public long baseNumber() {
+    return base;
+  }
+
+  @Override
+  public boolean hasLostBase(Run run) {
+    Retention retention = run.retention();
+    return retention != null && retention.find(base) == null;
+  }
+
+  @Override
+  public long wantedBase(Run run) {
+    Retention retention = run.retention();
+    boolean stays =
+        retention == null
+            || (run.facts().finished()
+                && !hasLostBase(run)
+                && run.watches().stream().allMatch(watch -> admits(run, watch)));
+    return retention == null || stays ? base : retention.startFor(run.watches()).number();
+  }
+
+  @Override
+  public boolean step(Run run, boolean busy, boolean asked, long nowNanos) throws IOException {
+    Open current = requireNonNull(open);
+    Retention retention = run.retention();
+    // Until it has caught up, a base made from an older one would be a step back for the others.
+    boolean wentBack = retention != null && retention.newest().number() != base;
+    boolean more = surveyor.work(current.checker(), current.outbox(), !(wentBack && busy));
+    unreadableTries = busy ? unreadableTries : 0;
+    boolean due = nowNanos - snapshotNanos >= 0 || donor.wantsSnapshot();
+    if (hasAllPages() && due && setting.saves() && current.writer().isIdle()) {
+      beginSnapshot(current);
+      snapshotNanos = nowNanos + SNAPSHOT_NANOS;
+    }
+    more |= current.archive().step(nowNanos, asked);
+    return current.writer().step() || more;
+  }
+
+  /** Keeps any transfer going, and throws if that has failed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
+  private boolean hasAllPages() {
+    if (transfer != null && background.isDone()) {
+      Threads.join(background);
+      if (transfer.isComplete()) {
+        transfer = null;
+      } else {
+        background = CompletableFuture.runAsync(transfer::copySome, setting.background());
+        background.whenComplete((ignored, failure) -> wake.run());
+      }
+    }
+    return transfer == null;
+  }
+
+  private void beginSnapshot(Open current) {
+    Runnable stored =
+        () -> {
+          failures = 0;
+          if (donor.stored()) {
+            current.checker().releaseOlderSnapshots();
+          }
+        };
+    current
+        .writer()
+        .begin(
+            new SnapshotWriter.Order(
+                setting.ledger().clusterId(),
+                pagesNumber,
+                current.outbox().watchIds(),
+                current.checker().snapshot(),
+                current.outbox().mark(),
+                stored));
+  }
+
+  @Override
+  public boolean isIdle() {
+    boolean donating = donor.wantsSnapshot() || (open != null && donor.isLeased());
+    return transfer == null && !surveyor.isAsked() && !donating;
+  }
+
+  @Override
+  public boolean leave(long nowNanos) {
+    Open current = requireNonNull(open);
+    boolean wanted =
+        setting.ledger().findRun(job.run()).filter(r -> r.spread() == job.shares()).isPresent();
+    if (!setting.saves() || !wanted || transfer != null) {
+      return true;
+    }
+    if (!lastBegun && current.writer().isIdle()) {
+      lastBegun = true;
+      beginSnapshot(current);
+    }
+    if (current.writer().step()) {
+      wake.run();
+    }
+    rested = lastBegun && current.writer().isIdle();
+    return rested;
+  }
+
+  @Override
+  public Checker indexFor(Run run, Detection detection) {
+    Open current = requireNonNull(open);
+    Retention retention = run.retention();
+    Checker older =
+        retention == null ? null : current.archive().indexFor(run, retention, base, detection);
+    return older == null ? current.checker() : older;
+  }
+
+  @Override
+  public void close() throws IOException {
+    Open closing = open;
+    open = null;
+    surveyor.reset();
+    background.exceptionally(failure -> null).join();
+    background = CompletableFuture.completedFuture(null);
+    transfer = null;
+    if (closing != null) {
+      closing.writer().close();
+      closing.archive().close();
+    }
+    if (pages != null) {
+      pages.close();
+    }
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    if (cause instanceof HistoryUnreadable) {
+      unreadableTries = unreadableTries % SUSPECT_UNREADABLE_TRIES + 1;
+    } else if (cause instanceof DamagedSnapshotException && pagesNumber == storedPages) {
+      erase();
+    } else if (!(cause instanceof IOException || cause instanceof UncheckedIOException)) {
+      failures++;
+    }
+  }
+
+  private void erase() {
+    try {
+      donor.revoke();
+      workspace.erase();
+    } catch (IOException e) {
+      failures = SUSPECT_FAILURES;
+      LOG.log(Level.ERROR, "Cannot erase the damaged snapshot of " + job.describe(), e);
+    }
+  }
+}

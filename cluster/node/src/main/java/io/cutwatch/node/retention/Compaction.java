@@ -1,0 +1,126 @@
+package io.cutwatch.node.retention;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.base.Standing;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Retention.StoredBase;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Split;
+import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.wire.Address;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One try at a run's next base: it asks what each share needs, makes the base, and commits it. */
+final class Compaction {
+  /** A checker reads so much again in a few seconds. */
+  private static final long SLIGHT_BYTES = 32L << 20;
+
+  private static final int FREED_PER_KEPT = 4;
+
+  private final Ledger ledger;
+  private final Peers peers;
+  private final Plans plans;
+  private final Run run;
+  private final StoredBase parent;
+  private final long goneBeforeMicros;
+  private final long nowMicros;
+
+  Compaction(Retainer.Parts parts, Run run, Retention retention, long nowMicros) {
+    ledger = parts.ledger();
+    peers = parts.peers();
+    plans = parts.plans();
+    this.run = run;
+    this.nowMicros = nowMicros;
+    parent = retention.startFor(run.watches());
+    goneBeforeMicros = nowMicros - 1_000 * retention.retainMillis();
+  }
+
+  /**
+   * Makes none if too little would be gained.
+   *
+   * @return what held the cut back; null if some share could not say what it needs
+   */
+  @Nullable List<Needs.Hold> make() {
+    Map<String, Long> watchIds = new HashMap<>();
+    List<Needs> needs = new ArrayList<>();
+    List<Needs.Hold> holds = new ArrayList<>();
+    boolean whole = true;
+    for (Job job : new Split(run).jobs()) {
+      Map<String, Long> ids = Split.armingIds(job, run);
+      if (!ids.isEmpty()) {
+        Needs own = needsOf(job, ids);
+        if (own == null) {
+          return null;
+        }
+        watchIds.putAll(ids);
+        needs.add(own);
+        holds.addAll(own.holds());
+        whole &= own.standings().stream().map(Standing::watch).distinct().count() == ids.size();
+      }
+    }
+    if (whole) {
+      holds.addAll(make(watchIds, needs));
+    }
+    return holds.stream().distinct().toList();
+  }
+
+  /** From a checker that started at the parent, and has just these watches. */
+  private @Nullable Needs needsOf(Job job, Map<String, Long> ids) {
+    for (Address node :
+        Stream.concat(Stream.of(peers.self()), plans.likelyDonors(job).stream()).toList()) {
+      Peer.Survey survey;
+      try {
+        survey = peers.at(node).survey(job, parent.number(), goneBeforeMicros);
+      } catch (UncheckedIOException down) {
+        continue;
+      }
+      if (survey != null && survey.watchIds().equals(ids)) {
+        return survey.needs();
+      }
+    }
+    return null;
+  }
+
+  private List<Needs.Hold> make(Map<String, Long> watchIds, List<Needs> needs) {
+    Map<Long, Long> lengths =
+        peers.histories(run.name(), peers.addresses()).stream()
+            .collect(Collectors.toMap(Peer.Held::history, Peer.Held::length));
+    HistorySource stored =
+        (history, offset, into, length) ->
+            System.arraycopy(peers.read(run.name(), history, offset, length), 0, into, 0, length);
+    var maker =
+        new BaseMaker(
+            Bases.open(ledger.view(), run.name(), parent), stored, lengths, run.facts(), needs);
+    if (maker.advances() && isWorthwhile(maker.freedBytes(), maker.keptBytes())) {
+      var draft = new Draft(ledger, run.name());
+      Set<Long> sources = maker.write(watchIds, draft::append);
+      long lastWatchId = run.watches().stream().mapToLong(Watch::id).max().orElse(0);
+      draft.commit(parent.number(), lastWatchId, nowMicros, sources);
+    }
+    return maker.holds();
+  }
+
+  /**
+   * While a pause holds the cut back, it still creeps forward. A base at each such step would have
+   * the checkers read the whole pause again and again.
+   */
+  static boolean isWorthwhile(long freedBytes, long keptBytes) {
+    return keptBytes <= Math.max(SLIGHT_BYTES, freedBytes / FREED_PER_KEPT);
+  }
+}

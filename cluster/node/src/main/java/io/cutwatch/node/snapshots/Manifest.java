@@ -1,0 +1,12 @@
+package io.cutwatch.node.snapshots;
+
+import java.util.Map;
+
+/**
+ * All of a stored snapshot but its pages.
+ *
+ * @param watchIds the ledger's id of each watch, since a name may have been used again since
+ * @param pages which of the workspace's page files it rests on
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record Manifest(long cluster, Map<String, Long> watchIds, byte[] state, long pages) {}

@@ -1,0 +1,142 @@
+package io.cutwatch.node.snapshots;
+
+import io.cutwatch.checker.PageFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+
+/**
+ * A page file that is still being copied from another node. A checker can use it at once: what it
+ * touches is fetched first, and {@link #copySome} fetches the rest. So the time to get level does
+ * not depend on the snapshot's size. Thread-safe.
+ */
+public final class StateTransfer implements PageFile {
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /** One sync of everything would hold up the store's syncs, on the same disk. */
+  private static final int CHUNKS_PER_SYNC = 32;
+
+  private static final int TRIES = 3;
+  private static final long NONE = -1;
+
+  /** The donor no longer serves the snapshot. That is no fault of the checker. */
+  public static final class BrokenException extends UncheckedIOException {
+    private static final long serialVersionUID = 1L;
+
+    BrokenException(RuntimeException cause) {
+      super("a state transfer broke off: " + cause.getMessage(), new IOException(cause));
+    }
+  }
+
+  private final PageFile local;
+  private final LongFunction<byte[]> donor;
+
+  /** By part, the chunks that have yet to come. No set is empty. */
+  private final Map<Integer, BitSet> missing = new HashMap<>();
+
+  private volatile boolean complete;
+
+  /** {@code donor} gives the {@link Donor#chunk} at an offset. */
+  public StateTransfer(PageFile local, Map<Integer, Long> lengths, LongFunction<byte[]> donor) {
+    this.local = local;
+    this.donor = donor;
+    lengths.forEach(
+        (part, length) -> {
+          var chunks = new BitSet();
+          chunks.set(0, Math.toIntExact((length + CHUNK_BYTES - 1) / CHUNK_BYTES));
+          missing.put(part, chunks);
+        });
+    forgetWholeParts();
+  }
+
+  public boolean isComplete() {
+    return complete;
+  }
+
+  /** Copies and syncs a few chunks, the last of a part first, since those are the newest. */
+  public void copySome() {
+    long offset = lastMissing();
+    for (int left = CHUNKS_PER_SYNC; left > 0 && offset != NONE; left--, offset = lastMissing()) {
+      fetch(offset);
+    }
+    local.sync();
+  }
+
+  private synchronized long lastMissing() {
+    return missing.entrySet().stream()
+        .mapToLong(p -> PageFile.startOf(p.getKey()) + (p.getValue().length() - 1L) * CHUNK_BYTES)
+        .findFirst()
+        .orElse(NONE);
+  }
+
+  private void fetch(long offset) {
+    long start = offset - offset % CHUNK_BYTES;
+    for (int tries = 1; !complete && isMissing(start); tries++) {
+      byte[] chunk;
+      try {
+        chunk = donor.apply(start);
+      } catch (RuntimeException e) {
+        if (tries == TRIES) {
+          throw new BrokenException(e);
+        }
+        continue;
+      }
+      if (chunk.length != CHUNK_BYTES) {
+        throw new BrokenException(new IllegalStateException("its lease has ended"));
+      }
+      accept(start, chunk);
+    }
+  }
+
+  private synchronized boolean isMissing(long start) {
+    BitSet chunks = missing.get(PageFile.partOf(start));
+    return chunks != null && chunks.get(chunkOf(start));
+  }
+
+  /** Another thread may have fetched the chunk meanwhile, and then changed it. */
+  private synchronized void accept(long start, byte[] chunk) {
+    if (isMissing(start)) {
+      local.write(start, ByteBuffer.wrap(chunk));
+      missing.getOrDefault(PageFile.partOf(start), new BitSet()).clear(chunkOf(start));
+      forgetWholeParts();
+    }
+  }
+
+  private static int chunkOf(long offset) {
+    return (int) ((offset - PageFile.startOf(PageFile.partOf(offset))) / CHUNK_BYTES);
+  }
+
+  private void forgetWholeParts() {
+    missing.values().removeIf(BitSet::isEmpty);
+    complete = missing.isEmpty();
+  }
+
+  @Override
+  public void read(long offset, ByteBuffer into) {
+    fetch(offset);
+    local.read(offset, into);
+  }
+
+  @Override
+  public void write(long offset, ByteBuffer from) {
+    fetch(offset);
+    local.write(offset, from);
+  }
+
+  @Override
+  public void sync() {
+    local.sync();
+  }
+
+  @Override
+  public synchronized void keepOnly(IntPredicate parts) {
+    missing.keySet().removeIf(part -> !parts.test(part));
+    forgetWholeParts();
+    local.keepOnly(parts);
+  }
+}

@@ -1,0 +1,100 @@
+package io.cutwatch.node.snapshots;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory of the checker of one job from one base. All of it can be made again from that
+ * base. A checker that does not go on from the stored snapshot takes a new page file, so the
+ * snapshot stays whole until a newer one replaces it.
+ *
+ * <pre>
+ * snapshot:  a version, a {@link Manifest} as the ledger encodes records, a CRC-32C
+ * pages-N:   a {@link DiskPageFile}
+ * </pre>
+ */
+public final class Workspace {
+  private static final int VERSION = 2;
+
+  private final Path directory;
+  private final Path manifestFile;
+
+  public Workspace(Path directory) {
+    this.directory = directory;
+    manifestFile = directory.resolve("snapshot");
+  }
+
+  public DiskPageFile pages(long number) {
+    return new DiskPageFile(pagesDirectory(number));
+  }
+
+  private Path pagesDirectory(long number) {
+    return directory.resolve("pages-" + number);
+  }
+
+  /** For an index that is never restored. */
+  public DiskPageFile sidePages(long number) {
+    return new DiskPageFile(directory.resolve("side-" + number));
+  }
+
+  public boolean hasSnapshot() {
+    return Files.exists(manifestFile);
+  }
+
+  /** The wall time at which the snapshot was stored, or 0. */
+  public long storedMicros() {
+    return manifestFile.toFile().lastModified() * 1_000;
+  }
+
+  /** Returns null if there is none, and throws if it is damaged. */
+  public @Nullable Manifest load() throws IOException {
+    if (!hasSnapshot()) {
+      return null;
+    }
+    byte[] file = CheckedFile.read(manifestFile);
+    if (file.length < Integer.BYTES || ByteBuffer.wrap(file).getInt() != VERSION) {
+      throw new IOException(manifestFile + " is of another version");
+    }
+    return Codec.decode(Arrays.copyOfRange(file, Integer.BYTES, file.length), Manifest.class);
+  }
+
+  /** The snapshot is on disk when this returns. A crash before then leaves the last one. */
+  public void store(Manifest manifest) throws IOException {
+    byte[] body = Codec.encode(manifest);
+    Files.createDirectories(directory);
+    CheckedFile.write(
+        manifestFile,
+        ByteBuffer.allocate(Integer.BYTES + body.length).putInt(VERSION).put(body).array());
+  }
+
+  public void deletePages(long number) throws IOException {
+    Directories.deleteTree(pagesDirectory(number));
+  }
+
+  /** Deletes all but the snapshot that has this manifest. */
+  public void keepOnly(Manifest stored) throws IOException {
+    Set<Path> kept = Set.of(manifestFile, pagesDirectory(stored.pages()));
+    for (Path entry : Directories.list(directory)) {
+      if (!kept.contains(entry)) {
+        Directories.deleteTree(entry);
+      }
+    }
+  }
+
+  /** The manifest goes first, and for good, so that it never meets pages of a later checker. */
+  public void erase() throws IOException {
+    if (hasSnapshot()) {
+      Files.delete(manifestFile);
+      Directories.sync(directory);
+    }
+    Directories.deleteTree(directory);
+  }
+}

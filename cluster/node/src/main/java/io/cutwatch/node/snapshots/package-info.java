@@ -1,0 +1,2 @@
+/** The files of a checker, its snapshots, and their transfer to another node. */
+package io.cutwatch.node.snapshots;

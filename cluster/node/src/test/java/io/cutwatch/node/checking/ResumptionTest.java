@@ -1,0 +1,320 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.histories.ScriptedHistories;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.snapshots.Manifest;
+import io.cutwatch.node.snapshots.Offer;
+import io.cutwatch.node.snapshots.Workspace;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes' checking on one thread, with real files. Two processes hand locks to each other. */
+class ResumptionTest {
+  private static final Job JOB = Job.whole("r");
+  private static final String CLASH = "lock[$k]@$x AND lock[$k]@$y";
+
+  private final Ledger ledger = new HeldLedger().real;
+  private final ScriptedHistories histories = new ScriptedHistories();
+  private final ManualScheduler time = new ManualScheduler();
+  private final List<ScriptedProbe> probes =
+      List.of(
+          ScriptedProbe.open("r", "a", 1, StampKind.DIRECT, 0),
+          ScriptedProbe.open("r", "b", 2, StampKind.DIRECT, 0));
+  private final Map<Long, Long> shipped = new HashMap<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private Path root;
+
+  @BeforeEach
+  void startRun(@TempDir Path root) {
+    this.root = root;
+    var watches = List.of(new WatchSpec("w", CLASH, null));
+    submit(new Command.StartRun("r", List.of("a", "b"), List.of(), watches, 0, false, 60_000L));
+  }
+
+  @Test
+  void theOldCheckerGoesOnUntilItsSuccessorHasCaughtUpAndIsThenErased() {
+    var node = new Node("n", Donors.NONE);
+    takeTurns(100);
+    node.storeSnapshot();
+    makeBase(node);
+    long cut = Bases.open(ledger.view(), "r", run().retention().newest()).cutoff(1).offset();
+    node.unreadable = offset -> offset == cut;
+    time.pass(Duration.ofSeconds(3));
+    assertThat(node.health().base()).isZero();
+    assertThat(node.health().behind()).isFalse();
+
+    assertClash(7, 2);
+
+    node.unreadable = offset -> false;
+    time.pass(Duration.ofSeconds(1));
+    assertThat(node.health().base()).isOne();
+    assertThat(JOB.directory(node.directory, 0)).doesNotExist();
+    assertClash(8, 2);
+  }
+
+  @Test
+  void aLateWatchIsCheckedFromTheOldestBaseWhileTheOthersStayOnTime() {
+    var node = new Node("n", Donors.NONE);
+    takeTurns(100);
+    assertClash(7, 2);
+    takeTurns(5);
+    makeBase(node);
+    time.pass(Duration.ofSeconds(1));
+
+    node.unreadable = offset -> offset == 0;
+    submit(new Command.AddWatches("r", List.of(new WatchSpec("late", CLASH, null))));
+    time.pass(Duration.ofSeconds(1));
+    assertClash(8, 2);
+    assertThat(run().watch("late").detections()).isZero();
+
+    node.unreadable = offset -> false;
+    time.pass(Duration.ofSeconds(1));
+    assertThat(run().watch("late").detections()).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatStepsInIsLevelBeforeItHasTheSnapshotAndSavesOnceItHas() {
+    var first = new Node("first", Donors.NONE);
+    takeTurns(100_000);
+    first.storeSnapshot();
+    var second = new Node("second", first::donate);
+    second.unreadable = offset -> offset == 0;
+    second.paused = true;
+    time.pass(Duration.ofSeconds(1));
+    nodes.remove(first);
+
+    assertClash(7, 2);
+    assertThat(second.health().problem()).isNull();
+    assertThat(first.chunksGiven * (256L << 10)).isLessThan(first.offeredBytes / 4);
+    assertThat(second.workspace().hasSnapshot()).isFalse();
+
+    second.resume();
+    second.storeSnapshot();
+    first.gone = true;
+    assertClash(50_000, 2);
+    assertThat(second.health().problem()).isNull();
+  }
+
+  @Test
+  void aTransferThatBreaksOffLeavesTheNodesOwnSnapshot() {
+    var first = new Node("first", Donors.NONE);
+    var second = new Node("second", first::donate);
+    takeTurns(1_000);
+    second.checks = false;
+    time.pass(Duration.ofSeconds(1));
+    takeTurns(1_000);
+    first.storeSnapshot();
+
+    first.dieAfterOffering = true;
+    second.unreadable = offset -> offset == 0;
+    second.checks = true;
+    time.pass(Duration.ofSeconds(2));
+    nodes.remove(first);
+
+    assertThat(first.gone).isTrue();
+    assertClash(7, 3);
+  }
+
+  @Test
+  void aDiskThatRefusesASnapshotLeavesTheLastOne() throws IOException {
+    var node = new Node("n", Donors.NONE);
+    takeTurns(1_000);
+    node.storeSnapshot();
+    node.unreadable = offset -> offset == 0;
+    node.diskFull = true;
+    takeTurns(1_000);
+    node.snapshots.offer(JOB, 0).cancel(false);
+    time.settle();
+    assertThat(node.health().problem()).contains("No space left");
+
+    node.diskFull = false;
+    time.pass(Duration.ofSeconds(1));
+    assertThat(Directories.list(JOB.directory(node.directory, 0))).hasSize(2);
+    assertClash(7, 3);
+  }
+
+  private void takeTurns(int keys) {
+    for (int key = 0; key < keys; key++) {
+      for (int holder = 0; holder < 2; holder++) {
+        probes.get(holder).probe().keyedFlag("lock").set(key, true);
+        probes.get(holder).probe().keyedFlag("lock").set(key, false);
+        probes.get(1 - holder).probe().accept(probes.get(holder).probe().stamp());
+      }
+    }
+    ship();
+  }
+
+  private void assertClash(int key, long number) {
+    long before = run().watch("w").detections();
+    probes.forEach(each -> each.probe().keyedFlag("lock").set(key, true));
+    probes.forEach(each -> each.probe().keyedFlag("lock").set(key, false));
+    probes.get(0).probe().accept(probes.get(1).probe().stamp());
+    probes.get(1).probe().accept(probes.get(0).probe().stamp());
+    probes.get(0).probe().accept(probes.get(1).probe().stamp());
+    ship();
+    assertThat(run().watch("w").detections()).isEqualTo(before + 1);
+    assertThat(ledger.view().detections("r", run().detections() - 1, 1).get(0).detection().cut())
+        .extracting(CutEntry::interval)
+        .containsOnly(number);
+  }
+
+  private void ship() {
+    for (ScriptedProbe probe : probes) {
+      int from = shipped.getOrDefault(probe.id(), 0L).intValue();
+      byte[] all = probe.bytes();
+      String name = probe.id() == 1 ? "a" : "b";
+      histories.append("r", probe.id(), name, ByteBuffer.wrap(all, from, all.length - from), 0);
+      shipped.put(probe.id(), probe.length());
+      nodes.forEach(node -> node.checkers.historyGrew("r", probe.id(), all.length, 0));
+    }
+    time.pass(Duration.ofMillis(100));
+  }
+
+  private void makeBase(Node node) {
+    CompletableFuture<Peer.Survey> survey = node.snapshots.survey(JOB, 0, Long.MIN_VALUE);
+    time.pass(Duration.ofSeconds(1));
+    var maker =
+        new BaseMaker(
+            Bases.oldest(ledger.view(), "r"),
+            HistoryUnreadable.thrownBy(histories, "r"),
+            shipped,
+            run().facts(),
+            List.of(survey.join().needs()));
+    takeTurns(1);
+    var bytes = new ByteArrayOutputStream();
+    maker.write(survey.join().watchIds(), bytes::writeBytes);
+    submit(new Command.PutBasePiece("r", 1, 0, bytes.toByteArray()));
+    submit(new Command.CommitBase("r", 1, 0, run().watch("w").id(), 0, List.of()));
+  }
+
+  private Run run() {
+    return ledger.view().run("r");
+  }
+
+  private void submit(Command command) {
+    ledger.submit(command).join();
+  }
+
+  private final class Node {
+    final Path directory;
+    final Checkers checkers = new Checkers();
+    final Snapshots snapshots;
+    final Queue<Runnable> held = new ArrayDeque<>();
+    LongPredicate unreadable = offset -> false;
+    boolean checks = true;
+    boolean paused;
+    boolean diskFull;
+    boolean dieAfterOffering;
+    boolean gone;
+    int chunksGiven;
+    long offeredBytes;
+    Offer offer = Offer.NONE;
+
+    Node(String name, Donors donors) {
+      directory = root.resolve(name);
+      var store =
+          (Histories)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Histories.class},
+                  (proxy, method, arguments) -> {
+                    if (method.getName().equals("read") && unreadable.test((Long) arguments[2])) {
+                      throw new UncheckedIOException(new IOException("not here"));
+                    }
+                    return method.invoke(histories, arguments);
+                  });
+      snapshots =
+          new Snapshots(
+              new Snapshots.Setting(
+                  ledger.view(), store, directory, donors, time, this::inBackground, true));
+      var memory = new MemoryAccount(32 << 20);
+      var setting = new Setting(time, ledger, store, snapshots, memory, Setting::noCensus);
+      new CheckerHost(checkers, setting, run -> checks ? Set.of(JOB) : Set.of(), job -> true)
+          .start();
+      nodes.add(this);
+    }
+
+    private void inBackground(Runnable task) {
+      if (diskFull) {
+        throw new UncheckedIOException(new IOException("No space left on device"));
+      }
+      held.add(task);
+      if (!paused) {
+        resume();
+      }
+    }
+
+    void resume() {
+      paused = false;
+      while (!held.isEmpty()) {
+        held.remove().run();
+      }
+    }
+
+    NodeHealth.Checking health() {
+      return checkers.health().get(0);
+    }
+
+    Workspace workspace() {
+      return new Workspace(JOB.directory(directory, 0));
+    }
+
+    void storeSnapshot() {
+      CompletableFuture<Offer> asked = snapshots.offer(JOB, 0);
+      time.settle();
+      offer = asked.join().manifest() != null ? asked.join() : snapshots.offer(JOB, 0).join();
+      assertThat(workspace().hasSnapshot()).isTrue();
+    }
+
+    Donors.Found donate(Job job, long base, Peer.Index worst) {
+      Manifest manifest = offer.manifest();
+      if (manifest == null || gone) {
+        return null;
+      }
+      gone = dieAfterOffering;
+      offeredBytes = offer.lengths().values().stream().mapToLong(Long::longValue).sum();
+      return new Donors.Found(
+          manifest,
+          offer.lengths(),
+          offset -> {
+            if (gone) {
+              throw new UncheckedIOException(new IOException("refused"));
+            }
+            chunksGiven++;
+            return snapshots.chunk(job, base, offer.lease(), manifest.pages(), offset);
+          });
+    }
+  }
+}
