@@ -43,7 +43,22 @@ application has asked for more. Only the last option was built.
 | Hold a callback until the reading thread is seen parked | polls; cannot tell two streams on one thread apart, nor follow an iterator to another thread |
 | Hold a callback until the queue is read | an interceptor never sees the end of a stream that is not read to its end, so a limiter would leak permits |
 | A wrapper for the iterator | a program that omits it gets a silent wrong verdict |
-| **Replace the queue by reflection, and defer only the stamp** | private names, which the tests check on 1.45.1 and 1.85.1. An interceptor hears a response before its stamp is accepted |
+| **Replace the queue by reflection, and defer only the stamp** | private names, which the tests check on 1.45.1 and 1.85.1. Two more cases follow |
+
+**Interceptors** hear a response on arrival, so a flag that one raised came before the accept: a false alarm.
+
+| Option | Fault |
+| --- | --- |
+| Have the probe accept just before the thread's next change or stamp | a check in every call of the probe, and an interceptor can still tell another thread through memory |
+| Accept on arrival whenever there is an interceptor | one that only adds a header would hide overlaps |
+| **Accept on arrival for the callbacks that an interceptor's listener overrides** | one that only counts is taken to have heard. No overlap in real time is hidden |
+
+The old test of an interceptor that sees the end expected a detection. That was this false alarm, pinned.
+
+**Two threads** on one `BlockingClientCall`: `write` asks `isReady` and then reads the stub's `closeState`, which the reader's
+thread can set in between. `hasNext` has the same window for a failure. `closeState` is an `AtomicReference`, whose methods are final, so it
+cannot be replaced as the queue is. Accepting every end on arrival would hide overlaps with the last message. So the queue notes which thread is
+inside such a window, and an end that another thread delivers then is accepted at once.
 
 ## Responses that are committed but have not left
 

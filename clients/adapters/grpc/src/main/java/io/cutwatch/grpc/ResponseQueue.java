@@ -21,15 +21,42 @@ final class ResponseQueue extends LinkedBlockingQueue<Object> {
   private final Queue<Unread> unread = new ArrayDeque<>();
   private long added;
   private long removed;
-  private volatile boolean failed;
+  private boolean ended;
+  private boolean failed;
+
+  // The threads that may be inside the stub's write and hasNext. Each looks at the stream's end
+  // after its last call to this class, so it may report an end that another thread delivers.
+  private @Nullable Thread writer;
+  private @Nullable Thread reader;
 
   /** Keeps a stamp for the next response, or for the end of the stream if there is none. */
   synchronized void defer(Runnable accept) {
     unread.add(new Unread(added, accept));
   }
 
-  void streamFailed() {
-    failed = true;
+  /** Call this after deferring the last stamp, before the stub hears of the end. */
+  synchronized void streamEnded(boolean ok) {
+    ended = true;
+    failed = !ok;
+    if (isAnotherThread(writer) || (failed && isAnotherThread(reader))) {
+      acceptAll();
+    }
+  }
+
+  private static boolean isAnotherThread(@Nullable Thread thread) {
+    return thread != null && !thread.equals(Thread.currentThread());
+  }
+
+  /** A write asks whether the call is ready, and then either sends or reports the end. */
+  synchronized void writeBegan() {
+    writer = Thread.currentThread();
+    if (ended) {
+      acceptAll();
+    }
+  }
+
+  synchronized void writeSent() {
+    writer = null;
   }
 
   void acceptAll() {
@@ -50,14 +77,16 @@ final class ResponseQueue extends LinkedBlockingQueue<Object> {
   }
 
   @Override
-  public @Nullable Object poll() {
+  public synchronized @Nullable Object poll() {
+    reader = null;
     Object response = super.poll();
     acceptHead(response != null);
     return response;
   }
 
   @Override
-  public boolean isEmpty() {
+  public synchronized boolean isEmpty() {
+    reader = Thread.currentThread();
     boolean empty = super.isEmpty();
     if (failed) {
       acceptAll(); // BlockingClientCall.hasNext throws a failure ahead of any queued response.

@@ -1,5 +1,7 @@
 package io.cutwatch.grpc;
 
+import io.cutwatch.grpc.BlockingStubs.ListenerMethod;
+import io.cutwatch.grpc.BlockingStubs.Stub;
 import io.cutwatch.probe.Probe;
 import io.grpc.Attributes;
 import io.grpc.CallOptions;
@@ -43,7 +45,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private volatile CallTag tag;
   private volatile byte @Nullable [] streamStartStamp;
   private volatile @Nullable Responses responses;
-  private volatile @Nullable ResponseQueue blockingQueue;
+  private volatile @Nullable Stub blocking;
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private volatile boolean started;
@@ -89,7 +91,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   public void start(Listener<R> listener, Metadata applicationHeaders) {
     headers = applicationHeaders;
     if (tag.opensEnvelopes()) {
-      blockingQueue = BlockingStubs.replaceQueue(listener);
+      blocking = BlockingStubs.replaceQueue(listener);
     }
     responses = new Responses(listener);
     context.addListener(onContextCancelled, Runnable::run);
@@ -130,6 +132,10 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public void sendMessage(Q message) {
+    Stub stub = blocking;
+    if (stub != null) {
+      stub.queue().writeSent();
+    }
     if (tag.streams()) {
       Envelope envelope = new Envelope(probe.stamp(), message);
       startUnlessCovered(envelope.stamp());
@@ -223,9 +229,9 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public boolean isReady() {
-    ResponseQueue queue = blockingQueue;
-    if (closed && queue != null) {
-      queue.acceptAll(); // A blocking stub asks this in a write, which then reports the end.
+    Stub stub = blocking;
+    if (stub != null) {
+      stub.queue().writeBegan();
     }
     return tag.streams() ? !outbox.isHeld() && wire.isReady() : !started || wire.isReady();
   }
@@ -250,7 +256,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     public void onHeaders(Metadata received) {
       byte[] stamp = Headers.takeStamp(received);
       if (stamp != null) {
-        accept(stamp);
+        accept(ListenerMethod.HEADERS, stamp);
         headersCoverMessage = !tag.opensEnvelopes();
       }
       deliver(() -> application.onHeaders(received));
@@ -263,13 +269,13 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         return;
       }
       if (received instanceof Envelope envelope) {
-        accept(envelope.stamp());
+        accept(ListenerMethod.MESSAGE, envelope.stamp());
         deliver(() -> application.onMessage((R) envelope.message()));
         return;
       }
       if (!headersCoverMessage) {
         countedUnstamped = true;
-        accept(null);
+        accept(ListenerMethod.MESSAGE, null);
       }
       deliver(() -> application.onMessage((R) received));
     }
@@ -282,16 +288,22 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
       byte[] stamp = Headers.takeStamp(trailers);
       if (cancelled && status.getCode() != Status.Code.CANCELLED) {
         // The server finished while the notice was out, but its last messages were dropped.
-        deliver(() -> application.onClose(Status.CANCELLED, new Metadata()));
+        deliverClose(Status.CANCELLED, new Metadata());
         return;
       }
       boolean endedHere = cancelled || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
       if (stamp != null || !(endedHere || countedUnstamped)) {
-        accept(stamp);
+        accept(ListenerMethod.CLOSE, stamp);
       }
-      ResponseQueue queue = blockingQueue;
-      if (queue != null && !status.isOk()) {
-        queue.streamFailed();
+      deliverClose(status, trailers);
+    }
+
+    private void deliverClose(Status status, Metadata trailers) {
+      Stub stub = blocking;
+      if (stub != null && stub.intercepted().contains(ListenerMethod.CLOSE)) {
+        stub.queue().acceptAll(); // The stream may go on, if the interceptor retries.
+      } else if (stub != null) {
+        stub.queue().streamEnded(status.isOk());
       }
       deliver(() -> application.onClose(status, trailers));
     }
@@ -307,12 +319,16 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
       }
     }
 
-    private void accept(byte @Nullable [] stamp) {
-      ResponseQueue queue = blockingQueue;
-      if (queue == null) {
+    /** An interceptor is the application's code too, and hears a response as it arrives. */
+    private void accept(ListenerMethod callback, byte @Nullable [] stamp) {
+      Stub stub = blocking;
+      if (stub == null) {
         probe.accept(stamp);
-      } else {
-        queue.defer(() -> probe.accept(stamp));
+        return;
+      }
+      stub.queue().defer(() -> probe.accept(stamp));
+      if (stub.intercepted().contains(callback)) {
+        stub.queue().acceptAll();
       }
     }
 

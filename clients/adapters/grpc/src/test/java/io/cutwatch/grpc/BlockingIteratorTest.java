@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
-import io.cutwatch.harness.Handover;
 import io.cutwatch.harness.Library;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientCall.Listener;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
@@ -17,7 +16,8 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,39 +74,95 @@ class BlockingIteratorTest {
   }
 
   @Test
-  void anInterceptorSeesTheEndOfAStreamThatIsNotReadToItsEnd() throws Exception {
+  void anInterceptorHearsTheEndOfAStreamThatIsNotReadToItsEnd() throws Exception {
+    assertIntercepted(
+        "end",
+        Verdict.NEVER_HELD,
+        (stub, take) ->
+            new SimpleForwardingClientCallListener<>(stub) {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                take.run();
+                super.onClose(status, trailers);
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"two, NEVER_HELD", "end, DETECTED"})
+  void anInterceptorHearsEachMessageAndNoMore(String releasedBefore, Verdict verdict)
+      throws Exception {
+    assertIntercepted(
+        releasedBefore,
+        verdict,
+        (stub, take) ->
+            new SimpleForwardingClientCallListener<>(stub) {
+              @Override
+              public void onMessage(String message) {
+                Script.on("two", take).accept(message);
+                super.onMessage(message);
+              }
+            });
+  }
+
+  @Test
+  void anInterceptorThatHearsOnlyHeadersHidesNoOverlap() throws Exception {
     assertOutcome(
         handover -> {
-          try (Loopback link =
-              new StreamingServer(handover, SERVER_STREAMING, "end", Status.Code.OK).link()) {
-            CountDownLatch closed = new CountDownLatch(1);
+          StreamingServer server =
+              new StreamingServer(handover, SERVER_STREAMING, "two", Status.Code.OK);
+          try (Loopback link = server.link()) {
+            UnaryOperator<Listener<String>> interceptor =
+                stub ->
+                    new SimpleForwardingClientCallListener<>(stub) {
+                      @Override
+                      public void onHeaders(Metadata headers) {}
+                    };
             Iterator<String> stream =
                 ClientCalls.blockingServerStreamingCall(
-                    intercepted(link.newCall(CallOptions.DEFAULT), closed), "request");
+                    intercepted(link.newCall(server.options()), interceptor), "request");
             assertThat(stream.next()).isEqualTo("one");
-            assertThat(CompletableFuture.supplyAsync(stream::next).get()).isEqualTo("two");
-            Handover.await(closed);
+            server.awaitTrailers();
             handover.take();
+            assertThat(stream.next()).isEqualTo("two");
           }
         },
         Verdict.DETECTED,
         0);
   }
 
+  /**
+   * Reads both messages but not the end. The interceptor is given the step that takes the token.
+   */
+  private static void assertIntercepted(
+      String releasedBefore,
+      Verdict verdict,
+      BiFunction<Listener<String>, Runnable, Listener<String>> interceptor)
+      throws Exception {
+    assertOutcome(
+        handover -> {
+          try (Loopback link =
+              new StreamingServer(handover, SERVER_STREAMING, releasedBefore, Status.Code.OK)
+                  .link()) {
+            Iterator<String> stream =
+                ClientCalls.blockingServerStreamingCall(
+                    intercepted(link.newCall(), stub -> interceptor.apply(stub, handover::take)),
+                    "request");
+            assertThat(stream.next()).isEqualTo("one");
+            assertThat(CompletableFuture.supplyAsync(stream::next).get()).isEqualTo("two");
+            handover.awaitTaken();
+          }
+        },
+        verdict,
+        0);
+  }
+
   private static ClientCall<String, String> intercepted(
-      ClientCall<String, String> call, CountDownLatch closed) {
+      ClientCall<String, String> call, UnaryOperator<Listener<String>> interceptor) {
     return new SimpleForwardingClientCall<>(call) {
       @Override
       public void start(Listener<String> listener, Metadata headers) {
-        super.start(
-            new SimpleForwardingClientCallListener<>(listener) {
-              @Override
-              public void onClose(Status status, Metadata trailers) {
-                super.onClose(status, trailers);
-                closed.countDown();
-              }
-            },
-            headers);
+        super.start(interceptor.apply(listener), headers);
       }
     };
   }
