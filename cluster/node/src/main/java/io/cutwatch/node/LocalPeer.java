@@ -1,5 +1,6 @@
 package io.cutwatch.node;
 
+import io.cutwatch.api.Timing;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.Insight;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's own answers. */
 public final class LocalPeer implements Peer {
+  private final DiskForecast disk = new DiskForecast();
   private final DataDirectory data;
   private final Histories histories;
   private final Checkers checkers;
@@ -49,6 +51,11 @@ public final class LocalPeer implements Peer {
     this.quorum = quorum;
   }
 
+  /** Call it every few seconds, for the forecast of when the disk will be full. */
+  public void readDisk(long nowNanos) {
+    disk.freeIs(data.root().toFile().getUsableSpace(), nowNanos);
+  }
+
   @Override
   public NodeHealth health() {
     Runtime jvm = Runtime.getRuntime();
@@ -63,7 +70,7 @@ public final class LocalPeer implements Peer {
 
   @Override
   public Inventory inventory() {
-    return new Inventory(histories.status().hosts(), data.checkerBytes());
+    return new Inventory(histories.status().hosts(), data.checkerBytes(), disk.secondsUntilFull());
   }
 
   @Override
@@ -94,6 +101,11 @@ public final class LocalPeer implements Peer {
   @Override
   public List<WatchProgress> progress(String run) {
     return checkers.progress(run);
+  }
+
+  @Override
+  public List<Timing> timings(String run) {
+    return checkers.timings(run);
   }
 
   @Override

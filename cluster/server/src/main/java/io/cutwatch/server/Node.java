@@ -68,6 +68,7 @@ public final class Node implements AutoCloseable {
   private final CheckerHost host;
   private final Retainer retainer;
   private final Standby standby;
+  private final LocalPeer local;
   private final Peers peers;
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private final AtomicBoolean serving = new AtomicBoolean();
@@ -103,7 +104,7 @@ public final class Node implements AutoCloseable {
                 scheduler,
                 background,
                 true));
-    var local =
+    local =
         new LocalPeer(
             data,
             store,
@@ -217,6 +218,7 @@ public final class Node implements AutoCloseable {
 
   private void round() {
     store.failIfStopped();
+    local.readDisk(System.nanoTime());
     try {
       if (!entered) {
         membership.enter();

@@ -148,6 +148,11 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public List<Timing> timings(String run) {
+    return List.of(get(Timing[].class, target("/api/timings", "run", run)));
+  }
+
+  @Override
   public List<StoredHistory> histories(String run) {
     return List.of(get(StoredHistory[].class, target("/api/histories", "run", run)));
   }

@@ -100,6 +100,9 @@ public interface Debugger extends AutoCloseable {
 
   Status status();
 
+  /** The stages of some of the latest detections, while the run is being checked. */
+  List<Timing> timings(String run);
+
   /** The run's histories, as far as they are confirmed. */
   List<StoredHistory> histories(String run);
 

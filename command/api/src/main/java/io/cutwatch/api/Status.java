@@ -10,6 +10,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    *
    * @param diskUsedBytes by histories
    * @param checkerDiskBytes by its checkers' scratch files and snapshots
+   * @param diskFullSeconds until its disk is full at the present rate; null if it is not filling
    * @param missingCopies histories of which it should hold more than it does
    * @param problems what is wrong with it, in plain words
    */
@@ -20,6 +21,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       long diskUsedBytes,
       long checkerDiskBytes,
       long diskFreeBytes,
+      @Nullable Long diskFullSeconds,
       long heapUsedBytes,
       long missingCopies,
       List<Job> jobs,

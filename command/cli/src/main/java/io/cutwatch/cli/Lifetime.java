@@ -54,6 +54,12 @@ final class Lifetime {
     }
   }
 
+  static void endIfTheHeapRunsOut() {
+    if (ownsProcess) {
+      HeapWatch.start();
+    }
+  }
+
   static void sayWhyItStops(String cause) {
     Terminal.tell("stopping at " + Instant.now() + ": " + cause);
   }

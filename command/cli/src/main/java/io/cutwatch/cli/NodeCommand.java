@@ -75,6 +75,7 @@ final class NodeCommand implements Callable<Integer> {
             ? NodeConfig.Start.INITIALISE
             : mode.join ? NodeConfig.Start.JOIN : NodeConfig.Start.RESTART;
     List<Address> others = peers == null ? List.of(self) : Address.parseList(peers);
+    Lifetime.endIfTheHeapRunsOut();
     try (Node node =
         Node.start(new NodeConfig(self, address, directory, start, others, credential.load()))) {
       Lifetime.onSignal(

@@ -1,6 +1,7 @@
 package io.cutwatch.report;
 
 import io.cutwatch.api.Status;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class StatusText {
             "histories",
             "checkers' files",
             "disk free",
+            "full in",
             "heap",
             "missing copies",
             "problems");
@@ -47,11 +49,23 @@ public final class StatusText {
           Units.bytes(node.diskUsedBytes()),
           Units.bytes(node.checkerDiskBytes()),
           Units.bytes(node.diskFreeBytes()),
+          fullIn(node.diskFullSeconds()),
           Units.bytes(node.heapUsedBytes()),
           Units.number(node.missingCopies()),
           String.join("; ", node.problems()));
     }
     return table.text("");
+  }
+
+  private static String fullIn(@Nullable Long seconds) {
+    if (seconds == null) {
+      return "";
+    }
+    Duration left = Duration.ofSeconds(seconds);
+    if (left.toDays() >= 2) {
+      return left.toDays() + " days";
+    }
+    return left.toHours() >= 2 ? left.toHours() + " h" : left.toMinutes() + " min";
   }
 
   private static String hosts(List<Status.Host> hosts) {

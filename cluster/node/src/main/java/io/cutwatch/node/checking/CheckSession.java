@@ -24,9 +24,18 @@ final class CheckSession {
   private final Checker checker;
   private final Outbox outbox;
   private final LossSurvey losses;
+  private final Stopwatch stopwatch;
   private @Nullable Run run;
+  private boolean searching;
 
-  CheckSession(Job job, Setting setting, Resumption resumption, Checker checker, Outbox outbox) {
+  CheckSession(
+      Job job,
+      Setting setting,
+      Resumption resumption,
+      Checker checker,
+      Outbox outbox,
+      Stopwatch stopwatch) {
+    this.stopwatch = stopwatch;
     this.job = job;
     this.setting = setting;
     this.resumption = resumption;
@@ -45,6 +54,8 @@ final class CheckSession {
 
   void take(Inbox.Batch batch) {
     batch.giveHistoryTo(checker);
+    batch.pages.forEach(stopwatch::given);
+    searching = false;
     if (batch.run != null) {
       follow(batch.run);
     }
@@ -56,7 +67,11 @@ final class CheckSession {
       return false;
     }
     losses.step(nowNanos);
+    if (!searching) {
+      stopwatch.searchBegins();
+    }
     boolean busy = checker.step(nowNanos);
+    searching = busy;
     boolean more = outbox.pump(setting.scheduler().nanoTime());
     more |= resumption.step(run, busy, questions.hasAny(), nowNanos);
     return questions.work(this) || more || busy;

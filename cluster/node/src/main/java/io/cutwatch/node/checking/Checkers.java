@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.api.Timing;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
@@ -38,7 +39,7 @@ public final class Checkers implements GrowthListener {
   /** A page of the run is confirmed. */
   public void offer(String run, Pieces pieces) {
     for (RunChecker checker : of(run)) {
-      checker.offer(new Inbox.Arrival(pieces, 0));
+      checker.offer(pieces, 0, 0);
     }
   }
 
@@ -119,6 +120,11 @@ public final class Checkers implements GrowthListener {
         .flatMap(answer -> answer.join().stream())
         .filter(each -> told.add(List.of(each.watch(), each.share(), each.shares())))
         .toList();
+  }
+
+  /** Of the latest live detections that this node has committed. */
+  public List<Timing> timings(String run) {
+    return of(run).stream().flatMap(checker -> checker.timings().stream()).toList();
   }
 
   public List<NodeHealth.Checking> health() {

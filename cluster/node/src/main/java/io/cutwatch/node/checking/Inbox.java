@@ -35,8 +35,10 @@ final class Inbox {
     }
   }
 
-  /** A page, and the wall time at which the store confirmed it. */
-  record Arrival(Pieces pieces, long confirmedMicros) {}
+  /** The wall times at which a page was made, reached this node, and was confirmed here. */
+  record PageTimes(long shippedMicros, long receivedMicros, long confirmedMicros) {}
+
+  record Arrival(Pieces pieces, PageTimes times) {}
 
   private @Nullable Batch filling;
   private @Nullable Run run;

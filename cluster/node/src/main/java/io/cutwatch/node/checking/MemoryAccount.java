@@ -17,7 +17,7 @@ public final class MemoryAccount {
   private static final long OVERHEAD_PER_PROCESS_BYTES = 4L << 10;
 
   /** More than this holds nothing that a search comes back to. */
-  private static final long MOST_PER_PROCESS_BYTES = 1L << 20;
+  private static final long MOST_PER_PROCESS_BYTES = 640L << 10;
 
   /** However few a run's processes, they may be very busy. */
   private static final int LEAST_WEIGHT = 256;

@@ -10,6 +10,7 @@ import io.cutwatch.model.Detection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,8 @@ public final class Outbox implements Findings, AutoCloseable {
   private final Ledger ledger;
   private final String run;
   private final BooleanSupplier isFirst;
+  private final Function<Detection, @Nullable Runnable> timer;
+  private final IdentityHashMap<Record, Runnable> timed = new IdentityHashMap<>();
   private final Runnable wake;
   private final Map<String, Waiting> byWatch = new HashMap<>();
   private final Set<Waiting> pending = new LinkedHashSet<>();
@@ -55,9 +59,16 @@ public final class Outbox implements Findings, AutoCloseable {
    * Makes an outbox with no watches.
    *
    * @param isFirst if not, a flood is left to another checker for as long as that gets on with it
+   * @param timer given a detection, returns what to run once this outbox has committed it, if any
    * @param wake called, on any thread, when a batch has been committed or has failed
    */
-  Outbox(Ledger ledger, String run, BooleanSupplier isFirst, Runnable wake) {
+  Outbox(
+      Ledger ledger,
+      String run,
+      BooleanSupplier isFirst,
+      Function<Detection, @Nullable Runnable> timer,
+      Runnable wake) {
+    this.timer = timer;
     this.ledger = ledger;
     this.run = run;
     this.isFirst = isFirst;
@@ -116,6 +127,10 @@ public final class Outbox implements Findings, AutoCloseable {
   @Override
   public void detected(String watch, Detection detection) {
     waiting(watch).add(detection);
+    Runnable whenCommitted = timer.apply(detection);
+    if (whenCommitted != null) {
+      timed.put(detection, whenCommitted);
+    }
   }
 
   @Override
@@ -250,6 +265,7 @@ public final class Outbox implements Findings, AutoCloseable {
                 .toList();
         sent = detections.size();
         batch = ledger.record(run, watchId, detections);
+        detections.stream().map(timed::get).filter(Objects::nonNull).forEach(batch::thenRun);
       }
       batch.whenComplete((ignored, failure) -> wake.run());
     }
@@ -264,7 +280,9 @@ public final class Outbox implements Findings, AutoCloseable {
 
     private void drop(int count) {
       for (int i = 0; i < count; i++) {
-        addWeight(-weigh(queue.remove()));
+        Record finding = queue.remove();
+        timed.remove(finding);
+        addWeight(-weigh(finding));
       }
       done += count;
     }

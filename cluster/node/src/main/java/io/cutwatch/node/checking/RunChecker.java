@@ -1,9 +1,11 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.api.Timing;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Insight;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
@@ -60,6 +62,7 @@ final class RunChecker implements Agent {
   private final MemoryAccount.Grant memory;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
+  private final Stopwatch stopwatch;
   private final Questions questions = new Questions();
   private final AtomicInteger failures = new AtomicInteger();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -92,6 +95,7 @@ final class RunChecker implements Agent {
     this.job = job;
     this.setting = setting;
     wake = setting.scheduler().wakerOf("checker", this);
+    stopwatch = new Stopwatch(setting.scheduler()::wallMicros);
     feed = new Feed(inbox, wake);
     resumption = setting.saved().of(job, base, wake);
     memory = setting.memory().newGrant(wake);
@@ -99,8 +103,10 @@ final class RunChecker implements Agent {
     levelNanos = dueNanos - BEHIND_NANOS;
   }
 
-  void offer(Inbox.Arrival page) {
-    inbox.offer(page);
+  void offer(Pieces page, long shippedMicros, long receivedMicros) {
+    long nowMicros = setting.scheduler().wallMicros();
+    inbox.offer(
+        new Inbox.Arrival(page, new Inbox.PageTimes(shippedMicros, receivedMicros, nowMicros)));
     feed.historyCame();
   }
 
@@ -140,6 +146,10 @@ final class RunChecker implements Agent {
     boolean behind =
         state != State.RESTING && setting.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
     return new NodeHealth.Checking(job, behind, problem, failures.get(), resumption.baseNumber());
+  }
+
+  List<Timing> timings() {
+    return stopwatch.latest();
   }
 
   /** The checker's account of its watches, or its last one if it gives none in time. */
@@ -206,7 +216,7 @@ final class RunChecker implements Agent {
       problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
       return UNTIL_WOKEN;
     }
-    var outbox = new Outbox(setting.ledger(), job.run(), () -> first, wake);
+    var outbox = new Outbox(setting.ledger(), job.run(), () -> first, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
     var source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
     var supplies =
@@ -216,7 +226,7 @@ final class RunChecker implements Agent {
     if (checker == null) {
       return UNTIL_WOKEN;
     }
-    session = new CheckSession(job, setting, resumption, checker, outbox);
+    session = new CheckSession(job, setting, resumption, checker, outbox, stopwatch);
     inbox.open(memoryBytes / INBOX_DIVISOR);
     setting
         .histories()

@@ -1,5 +1,6 @@
 package io.cutwatch.node.peers;
 
+import io.cutwatch.api.Timing;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
@@ -20,8 +21,10 @@ public interface Peer {
    *
    * @param hosts the shippers that are connected to it
    * @param checkerDiskBytes its checkers' scratch files and snapshots
+   * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    */
-  record Inventory(List<StoreStatus.Host> hosts, long checkerDiskBytes) {}
+  record Inventory(
+      List<StoreStatus.Host> hosts, long checkerDiskBytes, @Nullable Long diskFullSeconds) {}
 
   /** What a checker with these watches still needs. All that this rests on is committed. */
   record Survey(Map<String, Long> watchIds, Needs needs) {
@@ -63,6 +66,8 @@ public interface Peer {
 
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);
+
+  List<Timing> timings(String run);
 
   List<Held> histories(String run);
 

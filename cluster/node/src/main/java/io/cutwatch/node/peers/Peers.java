@@ -1,6 +1,7 @@
 package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.api.Timing;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
@@ -105,6 +106,10 @@ public final class Peers implements AutoCloseable {
             Collectors.groupingBy(
                 WatchProgress::watch,
                 Collectors.collectingAndThen(Collectors.toList(), WatchProgress::merge)));
+  }
+
+  public List<Timing> timings(String run, Collection<Address> nodes) {
+    return ask(nodes, peer -> peer.timings(run)).values().stream().flatMap(List::stream).toList();
   }
 
   /** Reads from this node's copy, or else from any other. */

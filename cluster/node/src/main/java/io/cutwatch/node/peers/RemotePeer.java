@@ -1,6 +1,7 @@
 package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.api.Timing;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.model.Insight;
@@ -71,6 +72,11 @@ public final class RemotePeer implements Peer {
   public List<WatchProgress> progress(String run) {
     byte[] packed = get(byte[].class, HttpNode.target("/peer/progress", "run", run));
     return List.of(Codec.decode(packed, WatchProgress[].class));
+  }
+
+  @Override
+  public List<Timing> timings(String run) {
+    return List.of(get(Timing[].class, HttpNode.target("/peer/timings", "run", run)));
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.cutwatch.api.Slices;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.Subscription;
+import io.cutwatch.api.Timing;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.DetectionExtent;
 import io.cutwatch.ledger.Ledger;
@@ -296,6 +297,11 @@ public class LocalDebugger implements Debugger {
   @Override
   public Status status() {
     return StatusSurvey.take(ledger.view(), peers);
+  }
+
+  @Override
+  public List<Timing> timings(String run) {
+    return peers.timings(ledger.view().run(run).name(), peers.addresses());
   }
 
   @Override

@@ -61,7 +61,7 @@ final class StatusSurvey {
     NodeHealth node = health.get(address);
     if (node == null) {
       return new Status.Node(
-          address.toString(), false, false, 0, 0, 0, 0, 0, List.of(), List.of("no answer"));
+          address.toString(), false, false, 0, 0, 0, null, 0, 0, List.of(), List.of("no answer"));
     }
     List<String> problems = new ArrayList<>();
     if (!node.quorum().inTouch()) {
@@ -86,6 +86,7 @@ final class StatusSurvey {
         node.store().diskBytes(),
         inventory == null ? 0 : inventory.checkerDiskBytes(),
         node.diskFreeBytes(),
+        inventory == null ? null : inventory.diskFullSeconds(),
         node.heapUsedBytes(),
         node.store().missingCopies(),
         node.checkers().stream().map(StatusSurvey::job).sorted(JOB_ORDER).toList(),

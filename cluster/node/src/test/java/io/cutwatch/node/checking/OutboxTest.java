@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
   private final HeldLedger ledger = new HeldLedger();
-  private final Outbox outbox = new Outbox(ledger, "r", () -> true, () -> {});
+  private final Outbox outbox = new Outbox(ledger, "r", () -> true, found -> null, () -> {});
   private long nowNanos;
 
   @BeforeEach
@@ -85,7 +85,7 @@ class OutboxTest {
   void aSecondRacerLeavesAFloodToTheFirstOnlyWhileThatGetsOnWithIt() {
     long id = ledger.view().run("r").watch("loud").id();
     long patience = Duration.ofMillis(200).toNanos();
-    var second = new Outbox(ledger, "r", () -> false, () -> {});
+    var second = new Outbox(ledger, "r", () -> false, found -> null, () -> {});
     second.open("loud", id);
     for (int instance = 0; second.hasRoom("loud"); instance++) {
       second.detected(detection("loud", instance));

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.Timing;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.EmbeddedNode;
@@ -84,6 +86,38 @@ class RunCheckerTest {
     time.pass(Duration.ofMillis(40));
 
     assertThat(ledger.held).hasSize(1);
+  }
+
+  @Test
+  void aDetectionIsTimedFromThePageThatHeldItsStart() {
+    RunChecker checker = open("r", true);
+    time.pass(Duration.ofMillis(7));
+    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
+    int opened = script.bytes().length;
+    script.setWall(1_000);
+    script.probe().flag("up").set(true);
+    byte[] bytes = script.bytes();
+    histories.append("r", 1, "a", ByteBuffer.wrap(bytes), 0);
+
+    checker.offer(page(bytes, 0, opened), 900, 950);
+    checker.offer(page(bytes, opened, bytes.length), 4_000, 5_000);
+    time.pass(Duration.ofMillis(6));
+    ledger.commitNext();
+
+    Timing timing = checker.timings().get(0);
+    assertThat(Timing.STAGES.stream().map(timing::stageMicros))
+        .containsExactly(3_000L, 1_000L, 2_000L, 0L, 0L, 6_000L);
+  }
+
+  private static Pieces page(byte[] history, int from, int to) {
+    return new Pieces(
+        1,
+        new long[] {1},
+        new long[] {from},
+        new int[] {from},
+        new int[] {to - from},
+        new long[1],
+        history);
   }
 
   @Test

@@ -109,6 +109,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/explain", granted(r -> pageBytes(r, EXPLANATION_COPIES), this::explain));
     routes.get("/api/settled", query(this::settled));
 
+    routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get(

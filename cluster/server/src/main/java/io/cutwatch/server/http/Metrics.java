@@ -2,7 +2,9 @@ package io.cutwatch.server.http;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Status;
+import io.cutwatch.api.Timing;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.model.BadInputException;
 import io.javalin.config.RoutesConfig;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -11,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The cluster's status for Prometheus. */
@@ -35,7 +38,7 @@ public final class Metrics implements Routes {
         });
   }
 
-  private static MetricSnapshots of(Status status) {
+  private MetricSnapshots of(Status status) {
     var gauges = new Gauges();
     for (Status.Node node : status.nodes()) {
       Labels labels = Labels.of("node", node.address());
@@ -48,6 +51,10 @@ public final class Metrics implements Routes {
         gauges.add(
             "node_checker_disk_bytes", "Disk that checkers take", labels, node.checkerDiskBytes());
         gauges.add("node_disk_free_bytes", "Disk that is left", labels, node.diskFreeBytes());
+        Long fullSeconds = node.diskFullSeconds();
+        if (fullSeconds != null) {
+          gauges.add("node_disk_full_seconds", "Until the disk is full", labels, fullSeconds);
+        }
         gauges.add("node_heap_used_bytes", "Heap in use", labels, node.heapUsedBytes());
         gauges.add("node_missing_copies", "Histories that it lacks", labels, node.missingCopies());
         for (Status.Job job : node.jobs()) {
@@ -63,7 +70,27 @@ public final class Metrics implements Routes {
       gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
     }
     status.runs().forEach(run -> addRun(run, gauges));
+    status.runs().forEach(run -> addStages(run.name(), gauges));
     return gauges.snapshots();
+  }
+
+  private void addStages(String run, Gauges gauges) {
+    List<Timing> timings;
+    try {
+      timings = debugger.timings(run);
+    } catch (BadInputException deletedMeanwhile) {
+      return;
+    }
+    for (String stage : timings.isEmpty() ? List.<String>of() : Timing.STAGES) {
+      long[] micros = timings.stream().mapToLong(t -> t.stageMicros(stage)).sorted().toArray();
+      for (int percent : new int[] {50, 99}) {
+        gauges.add(
+            "detection_stage_seconds",
+            "How long a stage of the latest detections took",
+            Labels.of("run", run, "stage", stage, "percentile", Integer.toString(percent)),
+            micros[(micros.length - 1) * percent / 100] / 1e6);
+      }
+    }
   }
 
   private static void addRun(Status.Run run, Gauges gauges) {

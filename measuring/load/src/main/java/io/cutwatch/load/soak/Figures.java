@@ -111,6 +111,8 @@ public final class Figures {
     fields.put("wrong_verdicts", answers.wrongVerdicts());
     fields.put("retracted", answers.retracted());
     addDelays("delay", main.delays());
+    addStages(main.stages(), 50);
+    addStages(main.stages(), 99);
     Double median = Delay.percentileMillis(main.delays(), 50);
     if (median != null && median > BEHIND_MILLIS) {
       notes.add("the checkers were behind, so the window holds only part of their CPU time");
@@ -126,6 +128,13 @@ public final class Figures {
     put(prefix + "_p99_ms", Delay.percentileMillis(delays, 99));
     put(prefix + "_p999_ms", Delay.percentileMillis(delays, 99.9));
     put(prefix + "_max_ms", Delay.percentileMillis(delays, 100));
+  }
+
+  private void addStages(Map<String, List<Delay>> stages, int percent) {
+    Map<String, @Nullable BigDecimal> shown = new LinkedHashMap<>();
+    stages.forEach(
+        (stage, spans) -> shown.put(stage, rounded(Delay.percentileMillis(spans, percent))));
+    fields.put("delay_stages_p" + percent + "_ms", shown);
   }
 
   private void addCpu(Window window, @Nullable Rise rise, boolean allMeasured) {
@@ -193,6 +202,7 @@ public final class Figures {
     fields.forEach(
         (name, value) -> {
           if (value instanceof Map<?, ?> parts) {
+            text.append(name.startsWith("delay_stages") ? name + "\n" : "");
             parts.forEach((part, share) -> text.append(line("  " + part, share)));
           } else if (!(value instanceof List)) {
             text.append(line(name, name.equals("seed") ? String.valueOf(value) : value));

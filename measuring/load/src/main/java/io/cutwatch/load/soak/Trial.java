@@ -9,6 +9,8 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.Subscription;
+import io.cutwatch.api.Timing;
+import io.cutwatch.load.rig.Product;
 import io.cutwatch.load.rig.Progress;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Service;
@@ -75,6 +77,7 @@ public final class Trial {
    * What came of a run with the library.
    *
    * @param opening the start of the window, as long as the whole of a short run's
+   * @param stages how long each stage of the latest detections took
    * @param messages all that were delivered, outside the window too
    * @param historyBytes the length of all histories
    * @param diskBytes how much the nodes' disks grew in all
@@ -86,6 +89,7 @@ public final class Trial {
       Window opening,
       Answers answers,
       List<Delay> delays,
+      Map<String, List<Delay>> stages,
       Report report,
       double finishSeconds,
       long messages,
@@ -104,6 +108,7 @@ public final class Trial {
   private final Service service;
   private final Layout layout;
   private final Scorecard scorecard;
+  private final Stages stages = new Stages();
   private @Nullable Window opening;
 
   public Trial(
@@ -173,6 +178,7 @@ public final class Trial {
     try (Subscription live = debugger.follow(run, 0, detection -> receive(detection, observer))) {
       Window window = measure(service.start(workload, run, stamps, perJvm), observer);
       awaitLastPlants();
+      List<Timing> timings = timings(run);
       Progress last = service.stop();
       scorecard.record(last.marks());
 
@@ -193,6 +199,7 @@ public final class Trial {
           opening == null ? window : opening,
           scorecard.finish(watches.keySet(), report),
           scorecard.delays(),
+          stages.of(timings),
           report,
           finishSeconds,
           last.count(Counter.DELIVERED),
@@ -211,7 +218,13 @@ public final class Trial {
   private void receive(Reported detection, Observer observer) {
     long arrivalMicros = Mark.nowMicros();
     scorecard.reported(detection, arrivalMicros);
+    stages.arrived(detection.detection(), arrivalMicros);
     observer.detected(detection);
+  }
+
+  /** Another build may have none to give. */
+  private List<Timing> timings(String run) {
+    return Product.chosen().isPresent() ? List.of() : rig.debugger().timings(run);
   }
 
   private Window measure(long beginMicros, Observer observer)
