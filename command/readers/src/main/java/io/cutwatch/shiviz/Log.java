@@ -64,8 +64,9 @@ public record Log(Trace trace, int eventCount, List<String> gaps, List<String> u
       Map<String, CompiledFlag> defined, List<Watch> watches, LogFormat format) {
     Set<CompiledFlag> watched = new LinkedHashSet<>();
     for (Watch watch : watches) {
-      if (watch.condition().withinMicros() != null && format.timeFormat() == null) {
-        throw watch.refusal("WITHIN needs the log's times: give --time-format");
+      String keyword = watch.condition().wallKeyword();
+      if (keyword != null && format.timeFormat() == null) {
+        throw watch.refusal(keyword + " needs the log's times: give --time-format");
       }
       for (Term term : watch.condition().terms()) {
         CompiledFlag flag = defined.get(term.flag());

@@ -1,6 +1,7 @@
 package io.cutwatch.trace;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
@@ -31,7 +32,11 @@ final class NeededTimes {
     }
 
     boolean holdsFromTheStart() {
-      List<Term> certain = terms.stream().filter(t -> !(t.process() instanceof Variable)).toList();
+      List<Term> certain =
+          terms.stream()
+              .filter(t -> !(t.process() instanceof Variable))
+              .filter(t -> t.negated() || !(t.process() instanceof AtLeast))
+              .toList();
       return !certain.isEmpty() && certain.stream().allMatch(Term::negated);
     }
   }
@@ -42,33 +47,40 @@ final class NeededTimes {
     List<Term> terms = watch.condition().terms();
     for (String process : trace.roster()) {
       timelines.add(
-          new Timeline(process, terms.stream().filter(t -> t.appliesTo(process)).toList()));
+          new Timeline(
+              process, terms.stream().filter(t -> watch.condition().applies(t, process)).toList()));
     }
   }
 
   /**
    * One on each change of a watched flag, and one by the end of an interval that holds from the
-   * start.
+   * start. If all parts do, FOR counts from their processes' first lines.
    */
-  void checkForWithin() {
+  void checkFor(String keyword) {
+    boolean fromOpening =
+        watch.condition().forMicros() != null
+            && watch.condition().terms().stream().allMatch(Term::negated);
     Steps steps = trace.steps();
     for (int step = 0; step < steps.size(); step++) {
       Timeline timeline = timelines.get(steps.process(step));
       boolean hasTime = steps.micros(step) != Steps.NO_TIME;
       timeline.timed |= hasTime;
       timeline.lastLine = steps.line(step);
+      if (fromOpening && !timeline.timed && !timeline.terms.isEmpty()) {
+        throw refusal(timeline, keyword, "the first line of " + Names.spell(timeline.process));
+      }
       Op op = steps.op(step);
       if (op == Op.RESTART) {
-        requireSomeTime(timeline);
+        requireSomeTime(timeline, keyword);
         timeline.raised.clear();
       } else if ((op == Op.RAISE || op == Op.LOWER)
           && changesWatchedFlag(timeline, steps.subject(step), op == Op.RAISE)
           && !hasTime) {
         throw refusal(
-            timeline, "WITHIN", "this change of " + trace.flags().get(steps.subject(step)));
+            timeline, keyword, "this change of " + trace.flags().get(steps.subject(step)));
       }
     }
-    timelines.forEach(this::requireSomeTime);
+    timelines.forEach(timeline -> requireSomeTime(timeline, keyword));
   }
 
   /** One on each process that has an interval. Without it, none could match, whatever happened. */
@@ -99,10 +111,10 @@ final class NeededTimes {
     return false;
   }
 
-  private void requireSomeTime(Timeline timeline) {
+  private void requireSomeTime(Timeline timeline, String keyword) {
     if (!timeline.timed && timeline.holdsFromTheStart()) {
       throw refusal(
-          timeline, "WITHIN", "a line of " + Names.spell(timeline.process) + " up to here");
+          timeline, keyword, "a line of " + Names.spell(timeline.process) + " up to here");
     }
   }
 

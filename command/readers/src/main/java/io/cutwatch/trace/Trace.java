@@ -58,13 +58,14 @@ public final class Trace {
     return messageCount;
   }
 
-  /** Refuses a watch that does not fit the roster, or whose WITHIN needs a time that is missing. */
+  /** Refuses a watch that does not fit the roster, or that needs a time that is missing. */
   public void checkWatches(List<Watch> watches) {
     Set<String> members = new HashSet<>(roster);
     for (Watch watch : watches) {
       watch.checkRoster(members);
-      if (watch.condition().withinMicros() != null) {
-        new NeededTimes(this, watch).checkForWithin();
+      String keyword = watch.condition().wallKeyword();
+      if (keyword != null) {
+        new NeededTimes(this, watch).checkFor(keyword);
       }
     }
   }

@@ -3,11 +3,13 @@ package io.cutwatch.trace;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Watch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +30,18 @@ public final class TracePlayer {
   private TracePlayer(Trace trace, String run, StampKind kind) {
     this.trace = trace;
     steps = trace.steps();
+    long[] openings = new long[trace.roster().size()];
+    Arrays.fill(openings, HistoryFormat.NO_WALL);
+    for (int step = steps.size() - 1; step >= 0; step--) {
+      // A restart's time is not one at which the process before it was alive.
+      long micros = steps.op(step) == Op.RESTART ? Steps.NO_TIME : steps.micros(step);
+      openings[steps.process(step)] = micros == Steps.NO_TIME ? HistoryFormat.NO_WALL : micros;
+    }
     for (String process : trace.roster()) {
       // Ids need only differ within the run. Counting makes every check of a trace alike.
-      players.add(new Player(process, ScriptedProbe.open(run, process, players.size() + 1L, kind)));
+      int index = players.size();
+      players.add(
+          new Player(process, ScriptedProbe.open(run, process, index + 1L, kind, openings[index])));
     }
     stampsInFlight = new byte[trace.messageCount()][];
     receivesToCome = new int[trace.messageCount()];

@@ -10,6 +10,7 @@ import io.cutwatch.watch.Names;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -110,13 +111,17 @@ final class DetectionLayout {
     return "heard " + heard + " < until " + entry.until();
   }
 
+  private static long lastStart(List<CutEntry> cut) {
+    return cut.stream()
+        .map(CutEntry::startMicros)
+        .filter(Objects::nonNull)
+        .reduce(Long.MIN_VALUE, Math::max);
+  }
+
   private static String apart(Detection detection) {
-    long lastStart = Long.MIN_VALUE;
+    long lastStart = lastStart(detection.cut());
     long firstEnd = Long.MAX_VALUE;
     for (CutEntry entry : detection.cut()) {
-      if (entry.startMicros() != null) {
-        lastStart = Math.max(lastStart, entry.startMicros());
-      }
       // One that was open in a living process may have gone on for any time since.
       if (entry.endMicros() != null && (!entry.open() || entry.exited())) {
         firstEnd = Math.min(firstEnd, entry.endMicros());
@@ -132,6 +137,13 @@ final class DetectionLayout {
   private void caveats(Detection detection) {
     List<CutEntry> cut = detection.cut();
     caveat("Exited with the interval open: ", cut, CutEntry::exited, CutEntry::process);
+    long lastStart = lastStart(cut);
+    caveat(
+        "This rests on a process that was last seen alive before another's interval began, which"
+            + " WHILE ALIVE would rule out: ",
+        cut,
+        entry -> entry.exited() && entry.endMicros() != null && entry.endMicros() < lastStart,
+        CutEntry::process);
     caveat(
         "Messages came with no stamp, so an ordering may be hidden: ",
         cut,

@@ -152,7 +152,8 @@ final class ExplanationLayout {
     }
     page.table(table);
     if (excerpt.heard().isEmpty()) {
-      page.sentence("They were too far apart for the watch's WITHIN.");
+      page.sentence(
+          "On the wall clock they were too far apart for the watch's WITHIN, FOR or WHILE ALIVE.");
     } else {
       page.sentence(
           second.process() + " had heard that the first was over before it began its own:");

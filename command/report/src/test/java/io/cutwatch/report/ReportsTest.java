@@ -107,6 +107,17 @@ class ReportsTest {
     assertThat(Units.count(2, "process")).isEqualTo("2 processes");
   }
 
+  @Test
+  void aMatchThatRestsOnADeadProcessNamesItAndWhileAlive() {
+    List<CutEntry> cut =
+        List.of(
+            new CutEntry("east", "", 1, 1, 2, Map.of(), false, true, true, 10L, 20L, null, 0),
+            new CutEntry("west", "", 1, 1, 2, Map.of(), false, true, true, 30L, 40L, null, 0));
+    var detection = new Detection("two", "", Map.of(), cut, null, false, List.of());
+    assertThat(TextReport.of(new Reported(1, detection)))
+        .contains("WHILE ALIVE would rule out: east.");
+  }
+
   private static Report report(String note) {
     List<CutEntry> cut =
         List.of(

@@ -184,8 +184,8 @@ class CheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8, false", "9, true"})
-  void moreThan64CombinationsOfNamesakesAreAGap(int namesakes, boolean tooMany) {
+  @ValueSource(ints = {8, 9})
+  void upTo64CombinationsOfNamesakesAreEachAnInstance(int namesakes) {
     ScriptedRun run = new ScriptedRun(FIXED);
     List<ScriptedProbe> probes = new ArrayList<>();
     for (int i = 0; i < 2 * namesakes; i++) {
@@ -196,9 +196,8 @@ class CheckerTest {
       run.ship(probe);
       run.settle();
     }
-    List<Gap> gaps = run.conclude(probes.toArray(ScriptedProbe[]::new)).gaps();
-    assertThat(gaps).map(Gap::process).isEqualTo(tooMany ? List.of("a", "b") : List.of());
-    assertThat(run.detections).hasSizeGreaterThanOrEqualTo(64);
+    assertThat(run.conclude(probes.toArray(ScriptedProbe[]::new)).gaps()).isEmpty();
+    assertThat(run.detections).hasSize(64);
     assertThat(run.detections).map(found -> found.instance()).doesNotHaveDuplicates();
   }
 

@@ -6,15 +6,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the watch language.
  *
  * <pre>
- * condition = term { AND term } [ WITHIN duration ]
- * term      = [ NOT ] flag "@" operand  |  ALL [ NOT ] flag "@" glob
+ * condition = conjunct { AND conjunct } { WITHIN duration | FOR duration | WHILE ALIVE }
+ * conjunct  = term  |  variable "!=" variable  |  variable IN glob
+ * term      = [ NOT ] flag "@" operand  |  ( ALL | AT LEAST count ) [ NOT ] flag "@" glob
  * flag      = name [ "[" operand "]" ]
- * operand   = name | "$" word
+ * operand   = name | variable
+ * variable  = "$" word
  * name      = word | quoted
  * glob      = { word | quoted | "*" }
  * </pre>
@@ -23,10 +26,21 @@ public final class ConditionParser {
   public static final int MAX_CONDITION_CHARS = 1 << 20;
   public static final int MAX_TERMS = 20_000;
   public static final int MAX_VARIABLES = 32;
+  public static final int MAX_AT_LEAST = 4;
 
+  private static final String NO_VARIABLE_FLAG =
+      "a variable can stand for a key or a process, but not for a flag's name";
+
+  /** The other keywords count only where no name could stand. */
   private static final Set<String> KEYWORDS = Set.of("and", "or", "not", "all", "within");
 
   private final Cursor cursor;
+  private final Set<Term> terms = new LinkedHashSet<>();
+  private final Set<Condition.Difference> differences = new LinkedHashSet<>();
+  private final Set<Condition.Restriction> restrictions = new LinkedHashSet<>();
+  private @Nullable Long withinMicros;
+  private @Nullable Long forMicros;
+  private boolean whileAlive;
 
   private ConditionParser(String text) {
     cursor = new Cursor(text);
@@ -46,19 +60,25 @@ public final class ConditionParser {
           "the condition is longer than " + MAX_CONDITION_CHARS + " characters");
     }
     Condition condition = new ConditionParser(text).condition();
-    checkVariables(condition.terms());
+    VariableCheck.check(condition);
     return condition;
   }
 
   private Condition condition() {
-    Set<Term> terms = new LinkedHashSet<>();
     do {
-      terms.add(term());
+      conjunct();
     } while (takeKeyword("and"));
-    if (terms.size() > MAX_TERMS) {
+    if (terms.size() + differences.size() + restrictions.size() > MAX_TERMS) {
       throw new BadInputException("the condition has more than " + MAX_TERMS + " terms");
     }
-    Long withinMicros = takeKeyword("within") ? Long.valueOf(durationMicros()) : null;
+    if (terms.stream().filter(term -> term.process() instanceof AtLeast).count() > MAX_AT_LEAST) {
+      throw new BadInputException(
+          "the condition has more than " + MAX_AT_LEAST + " terms with AT LEAST");
+    }
+    String lastLimit = "";
+    for (String limit = limit(); !limit.isEmpty(); limit = limit()) {
+      lastLimit = limit;
+    }
     if (peekKeyword().equals("or") || cursor.sees('|')) {
       throw cursor.error(
           "OR is not supported: a watch is a conjunction, so write one watch for each alternative");
@@ -68,18 +88,96 @@ public final class ConditionParser {
     }
     if (!cursor.atEnd()) {
       throw cursor.error(
-          withinMicros == null
-              ? "expected AND, WITHIN or the end of the condition"
-              : "WITHIN and its duration must come last");
+          lastLimit.isEmpty()
+              ? "expected AND, WITHIN, FOR, WHILE ALIVE or the end of the condition"
+              : lastLimit + " must come last");
     }
-    return new Condition(List.copyOf(terms), withinMicros);
+    return new Condition(
+        List.copyOf(terms),
+        List.copyOf(differences),
+        List.copyOf(restrictions),
+        withinMicros,
+        forMicros,
+        whileAlive);
+  }
+
+  /** Takes a limit on the wall clock, and returns what to call it; or "" if none comes next. */
+  private String limit() {
+    if (takeKeyword("within")) {
+      requireOnce(withinMicros == null, "WITHIN");
+      withinMicros = durationMicros("WITHIN");
+      return "WITHIN and its duration";
+    }
+    if (takeKeyword("for")) {
+      requireOnce(forMicros == null, "FOR");
+      forMicros = durationMicros("FOR");
+      return "FOR and its duration";
+    }
+    if (!takeKeyword("while")) {
+      return "";
+    }
+    if (!takeKeyword("alive")) {
+      throw cursor.error("expected ALIVE after WHILE");
+    }
+    requireOnce(!whileAlive, "WHILE ALIVE");
+    whileAlive = true;
+    return "WHILE ALIVE";
+  }
+
+  private void requireOnce(boolean first, String limit) {
+    if (!first) {
+      throw cursor.error(limit + " is given twice");
+    }
+  }
+
+  private void conjunct() {
+    if (!seesVariable()) {
+      terms.add(term());
+      return;
+    }
+    int start = cursor.position();
+    Variable variable = variable();
+    if (takeKeyword("in")) {
+      restrictions.add(new Condition.Restriction(variable, glob("IN")));
+    } else if (takeSymbol('!') && cursor.take('=')) {
+      if (!seesVariable()) {
+        throw cursor.error("!= compares two variables, such as $x != $y");
+      }
+      differences.add(new Condition.Difference(variable, variable()));
+    } else if (cursor.sees('@') || cursor.sees('[')) {
+      cursor.moveTo(start);
+      throw cursor.error(NO_VARIABLE_FLAG);
+    } else {
+      throw cursor.error("expected != or IN after " + variable);
+    }
+  }
+
+  /** Takes AT LEAST and its count, or returns 0 if that does not come next. */
+  private int atLeast() {
+    int start = cursor.position();
+    if (!takeKeyword("at") || !takeKeyword("least")) {
+      cursor.moveTo(start);
+      return 0;
+    }
+    cursor.skipSpace();
+    start = cursor.position();
+    String count = cursor.word();
+    if (!count.matches("0*[1-9][0-9]{0,5}")) {
+      cursor.moveTo(start);
+      throw cursor.error("AT LEAST needs a whole number from 1 to 999999");
+    }
+    return Integer.parseInt(count);
   }
 
   private Term term() {
-    boolean all = takeKeyword("all");
+    int count = atLeast();
+    boolean all = count == 0 && takeKeyword("all");
     boolean negated = takeKeyword("not");
     if (negated && peekKeyword().equals("all")) {
       throw cursor.error("NOT ALL would be an OR; for \"on none of them\" write ALL NOT");
+    }
+    if (negated && atLeast() > 0) {
+      throw cursor.error("NOT AT LEAST is not supported; count the others with AT LEAST n NOT");
     }
     if (cursor.sees('!') || cursor.sees('~') || cursor.sees('¬')) {
       throw cursor.error("to negate a term, write NOT");
@@ -88,7 +186,7 @@ public final class ConditionParser {
       throw cursor.error("parentheses are not supported: a watch is terms joined by AND");
     }
     if (cursor.sees('$')) {
-      throw cursor.error("a variable can stand for a key or a process, but not for a flag's name");
+      throw cursor.error(NO_VARIABLE_FLAG);
     }
     if (!peekKeyword().isEmpty()) {
       throw cursor.error("expected a term such as flag@process");
@@ -108,7 +206,10 @@ public final class ConditionParser {
     if (!peekKeyword().isEmpty() && cursor.position() > afterAt) {
       throw cursor.error("expected a process after @");
     }
-    return new Term(negated, flag, key, all ? glob() : process());
+    if (count > 0) {
+      return new Term(negated, flag, key, new AtLeast(count, glob("AT LEAST")));
+    }
+    return new Term(negated, flag, key, all ? glob("ALL") : process());
   }
 
   private Operand process() {
@@ -125,9 +226,9 @@ public final class ConditionParser {
     return new Name(Names.normalize(name, "a process name"));
   }
 
-  private Glob glob() {
+  private Glob glob(String keyword) {
     if (seesVariable()) {
-      throw cursor.error("ALL takes a glob such as worker-*, not a variable");
+      throw cursor.error(keyword + " takes a glob such as worker-*, not a variable");
     }
     List<String> pieces = new ArrayList<>();
     StringBuilder last = new StringBuilder();
@@ -147,7 +248,8 @@ public final class ConditionParser {
       }
     }
     if (pieces.isEmpty() && last.isEmpty()) {
-      throw cursor.error("expected a glob such as worker-* after @");
+      throw cursor.error(
+          "expected a glob such as worker-* after " + (keyword.equals("IN") ? keyword : "@"));
     }
     pieces.add(Names.normalizeKey(last.toString(), "a glob"));
     return new Glob(List.copyOf(pieces));
@@ -181,14 +283,14 @@ public final class ConditionParser {
     return word;
   }
 
-  private long durationMicros() {
+  private long durationMicros(String keyword) {
     cursor.skipSpace();
     String text = cursor.word();
     if (!text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1))) {
       cursor.skipSpace();
       text += cursor.word();
     }
-    return Durations.parseMicros(text, "WITHIN");
+    return Durations.parseMicros(text, keyword);
   }
 
   private boolean takeSymbol(char symbol) {
@@ -197,7 +299,7 @@ public final class ConditionParser {
   }
 
   private boolean takeKeyword(String keyword) {
-    boolean seen = peekKeyword().equals(keyword);
+    boolean seen = peekWord().equals(keyword);
     if (seen) {
       cursor.word();
     }
@@ -206,33 +308,17 @@ public final class ConditionParser {
 
   /** Skips space, and returns the keyword that comes next in lower case, or "". */
   private String peekKeyword() {
+    String word = peekWord();
+    return KEYWORDS.contains(word) ? word : "";
+  }
+
+  /** Skips space, and returns the word that comes next in lower case, or "" if that is a flag. */
+  private String peekWord() {
     cursor.skipSpace();
     int start = cursor.position();
     String word = cursor.word().toLowerCase(Locale.ROOT);
     boolean isFlag = cursor.sees('@') || cursor.sees('[');
     cursor.moveTo(start);
-    return !isFlag && KEYWORDS.contains(word) ? word : "";
-  }
-
-  private static void checkVariables(List<Term> terms) {
-    Set<Variable> bound = new LinkedHashSet<>();
-    Set<Variable> negated = new LinkedHashSet<>();
-    for (Term term : terms) {
-      Set<Variable> seen = term.negated() ? negated : bound;
-      if (term.key() instanceof Variable key) {
-        seen.add(key);
-      }
-      if (term.process() instanceof Variable process) {
-        seen.add(process);
-      }
-    }
-    negated.removeAll(bound);
-    if (!negated.isEmpty()) {
-      throw new BadInputException(
-          "the variable " + negated.iterator().next() + " must occur in a term without NOT");
-    }
-    if (bound.size() > MAX_VARIABLES) {
-      throw new BadInputException("the condition has more than " + MAX_VARIABLES + " variables");
-    }
+    return isFlag ? "" : word;
   }
 }

@@ -24,9 +24,18 @@ public final class RosterCheck {
                 + ": it is not on the roster"
                 + NearestName.hint(name.text(), members));
       }
-      if (term.process() instanceof Glob glob && members.stream().noneMatch(glob::matches)) {
-        throw new BadInputException("the glob " + glob + " matches no process on the roster");
+      if (term.process() instanceof Glob glob) {
+        check(glob, members);
+      } else if (term.process() instanceof AtLeast some) {
+        check(some.glob(), members);
       }
+    }
+    condition.restrictions().forEach(restriction -> check(restriction.glob(), members));
+  }
+
+  private static void check(Glob glob, Set<String> members) {
+    if (members.stream().noneMatch(glob::matches)) {
+      throw new BadInputException("the glob " + glob + " matches no process on the roster");
     }
   }
 }

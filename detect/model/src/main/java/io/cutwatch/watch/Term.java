@@ -2,7 +2,10 @@ package io.cutwatch.watch;
 
 import org.jspecify.annotations.Nullable;
 
-/** {@code [ALL] [NOT] flag[key]@process}. A term with ALL has a {@link Glob} as its process. */
+/**
+ * {@code [ALL | AT LEAST n] [NOT] flag[key]@process}. The process is a {@link Glob} under ALL, and
+ * an {@link AtLeast} under AT LEAST.
+ */
 public record Term(boolean negated, String flag, @Nullable Operand key, Operand process) {
   /** Whether some instance of its watch puts the term on this process. */
   public boolean appliesTo(String processName) {
@@ -20,13 +23,15 @@ public record Term(boolean negated, String flag, @Nullable Operand key, Operand 
     }
     return operand instanceof Variable
         || (operand instanceof Name name && name.text().equals(value))
-        || (operand instanceof Glob glob && glob.matches(value));
+        || (operand instanceof Glob glob && glob.matches(value))
+        || (operand instanceof AtLeast some && some.glob().matches(value));
   }
 
   /** The term as a watch spells it. It parses back to an equal term. */
   @Override
   public String toString() {
     return (process instanceof Glob ? "ALL " : "")
+        + (process instanceof AtLeast some ? "AT LEAST " + some.count() + " " : "")
         + (negated ? "NOT " : "")
         + Names.spell(flag)
         + (key == null ? "" : "[" + key + "]")

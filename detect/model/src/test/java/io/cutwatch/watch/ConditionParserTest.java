@@ -23,7 +23,38 @@ class ConditionParserTest {
                     new Term(true, "b", new Name("017"), new Name("q")),
                     new Term(true, "c", new Variable("k"), new Glob(List.of("w-", "-x"))),
                     new Term(false, "d", new Variable("k"), new Variable("k"))),
-                1_500L));
+                List.of(),
+                List.of(),
+                1_500L,
+                null,
+                false));
+  }
+
+  @Test
+  void readsCountsConstraintsAndLimitsInAnyOrder() {
+    Variable x = new Variable("x");
+    Variable p = new Variable("p");
+    assertThat(
+            parse(
+                "$x!=$p and at least 2 not up[$x]@db-* AND v[$x]@$p AND $p in \"n \"*"
+                    + " while alive for 2s within 1ms"))
+        .isEqualTo(
+            new Condition(
+                List.of(
+                    new Term(true, "up", x, new AtLeast(2, new Glob(List.of("db-", "")))),
+                    new Term(false, "v", x, p)),
+                List.of(new Condition.Difference(x, p)),
+                List.of(new Condition.Restriction(p, new Glob(List.of("n ", "")))),
+                1_000L,
+                2_000_000L,
+                true));
+  }
+
+  @Test
+  void theWordsOfCountsAndLimitsAreStillNames() {
+    assertThat(parse("at @ for AND while @ in AND least@alive AND AT LEAST 1 at@least").terms())
+        .extracting(Term::toString)
+        .containsExactly("at@for", "while@in", "least@alive", "AT LEAST 1 at@least");
   }
 
   @Test
@@ -88,6 +119,21 @@ class ConditionParserTest {
           a@p WITHIN 99999999999999m => limit
           a@p WITHIN 1s AND b@q => must come last
           WITHIN 1s => expected a term
+          a@p FOR 5 => FOR needs a duration
+          a@p FOR 1s FOR 2s => given twice
+          a@p WHILE up => expected ALIVE
+          a@p WHILE ALIVE AND b@q => WHILE ALIVE must come last
+          AT LEAST 0 a@* => whole number
+          AT LEAST a@* => whole number
+          AT LEAST 2 a@$p => not a variable
+          NOT AT LEAST 2 a@* => AT LEAST n NOT
+          AT LEAST 2 NOT a[$k]@* => $k must occur
+          a[$x]@p AND $x != $y => $y must occur
+          a[$x]@p AND $x != $x => differ from itself
+          a[$x]@p AND $x != 17 => two variables
+          a[$x]@p AND $x = $x => expected != or IN
+          a[$x]@p AND $x IN k* => only for a key
+          a@$p AND $p IN => expected a glob
           """)
   void refusesWithTheCause(String condition, String cause) {
     assertThatThrownBy(() -> parse(condition))

@@ -16,8 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The verification of one detection, in stages that it goes through together with others. */
@@ -29,7 +30,7 @@ final class Hearing {
   private final Detection detection;
   private final Trimmed trimmed;
   private final Map<Role, StoredInterval> intervals = new HashMap<>();
-  private final List<List<StoredInterval>> readings = new ArrayList<>();
+  private final List<Reading> readings = new ArrayList<>();
   private String confirmed = "";
   private @Nullable Objection objection;
   private int objectionRank;
@@ -54,14 +55,17 @@ final class Hearing {
       throw Objection.refuted("a cut has one interval for each of its histories");
     }
     for (List<Set<Need>> parts : Parts.readings(condition, detection, roster)) {
-      readings.add(
-          IntStream.range(0, entries.size())
-              .mapToObj(
-                  i ->
-                      intervals.computeIfAbsent(
-                          new Role(i, parts.get(i)),
-                          role -> new StoredInterval(entries.get(i), role.part)))
-              .toList());
+      var reading =
+          new Reading(
+              entries,
+              parts,
+              Parts.counted(condition, detection),
+              (i, part) ->
+                  intervals.computeIfAbsent(
+                      new Role(i, part), role -> new StoredInterval(entries.get(i), part)));
+      if (reading.choose(any -> true).isPresent()) {
+        readings.add(reading);
+      }
     }
     if (readings.isEmpty()) {
       throw Objection.refuted("the cut's processes are not those of the watch and its bindings");
@@ -78,14 +82,40 @@ final class Hearing {
     if (objection != null) {
       throw objection;
     }
-    return readings.stream()
-        .filter(reading -> objectionTo(reading).isEmpty())
-        .findFirst()
-        .orElseThrow(() -> objectionTo(readings.get(0)).orElseThrow());
+    return choose(interval -> interval.objection() == null).orElseThrow(this::objectionToAll);
   }
 
-  private static Optional<Objection> objectionTo(List<StoredInterval> reading) {
-    return reading.stream().map(StoredInterval::objection).filter(Objects::nonNull).findFirst();
+  private Optional<List<StoredInterval>> choose(Predicate<StoredInterval> usable) {
+    return readings.stream().flatMap(reading -> reading.choose(usable).stream()).findFirst();
+  }
+
+  /** A reading that is only unproven may yet be the true one. */
+  private Objection objectionToAll() {
+    return choose(interval -> interval.objection() == null || !interval.objection().refutes())
+        .or(() -> choose(any -> true))
+        .orElseThrow()
+        .stream()
+        .map(StoredInterval::objection)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * As {@link #cut}, but if the readings differ in that, one whose intervals lasted long enough.
+   */
+  private List<StoredInterval> lastingCut(LongFunction<Moments> histories) {
+    List<StoredInterval> first = cut();
+    var walls = new WallTimes(histories, first);
+    Function<StoredInterval, Optional<Objection>> judge =
+        walls.judge(condition, watch.sinceMicros());
+    return choose(interval -> interval.objection() == null && judge.apply(interval).isEmpty())
+        .orElseThrow(
+            () ->
+                first.stream()
+                    .flatMap(each -> judge.apply(each).stream())
+                    .findFirst()
+                    .orElseThrow());
   }
 
   /** The second stage: these must be run. They keep their objections here. */
@@ -94,8 +124,7 @@ final class Hearing {
     attempt(
         0,
         () -> {
-          List<StoredInterval> cut = cut();
-          new WallTimes(histories, cut).check(condition.withinMicros(), watch.sinceMicros());
+          List<StoredInterval> cut = lastingCut(histories);
           ClockCheck clocks = new ClockCheck(histories, cut);
           int singly = clocks.singly(detection.join());
           confirmed =

@@ -89,6 +89,7 @@ final class IntervalReader {
   private void walk(Cursor cursor) {
     HistoryDecoder record = cursor.record;
     String process = record.text();
+    long openedWall = record.wall();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     for (; cursor.hasRecord() && (running > 0 || !waiting.isEmpty()); cursor.next()) {
       if (cursor.type() == HEARD) {
@@ -106,7 +107,8 @@ final class IntervalReader {
                 afterGap,
                 record.time(),
                 record.position(),
-                record.wall()));
+                record.wall(),
+                openedWall));
       }
       wallBefore = record.wall();
       boolean ends = cursor.type() == MARK && record.argument() != MARK_ALIVE;

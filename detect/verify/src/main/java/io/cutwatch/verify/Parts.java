@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
@@ -16,11 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out, from a condition and a detection's bindings, what must hold on each process. */
@@ -31,24 +31,25 @@ final class Parts {
   /** A flag, and the value that it must have. */
   record Need(FlagId flag, boolean value) {}
 
-  private static final int MAX_READINGS = 4096;
+  /** A term with AT LEAST. */
+  record Counted(Need need, AtLeast processes) {}
+
+  static final int MAX_READINGS = 4096;
 
   private Parts() {}
 
   /**
-   * The local part of each entry of the cut, in its order. There is one reading, or none if the cut
-   * does not fit the watch. Where entries share a name, there is one for each way to tell them
-   * apart.
+   * The local part of each entry of the cut, in its order, without the {@link #counted} terms.
+   * There is one reading, or none if the cut does not fit the watch. Where entries share a name,
+   * there is one for each way to tell them apart.
    */
   static List<List<Set<Need>>> readings(
       Condition condition, Detection detection, @Nullable List<String> roster) {
+    checkConstraints(condition, detection);
     Map<Operand, Set<Need>> roles = new LinkedHashMap<>();
     for (Term term : condition.terms()) {
-      String key = term.key() == null ? null : valueOf(term.key(), detection);
       for (Operand process : processesOf(term, roster)) {
-        roles
-            .computeIfAbsent(process, role -> new HashSet<>())
-            .add(new Need(new FlagId(term.flag(), key), !term.negated()));
+        roles.computeIfAbsent(process, role -> new HashSet<>()).add(needOf(term, detection));
       }
     }
     List<CutEntry> cut = detection.cut();
@@ -75,13 +76,39 @@ final class Parts {
         .toList();
   }
 
-  /** Every entry must get a role, and no entry two process variables. */
+  static List<Counted> counted(Condition condition, Detection detection) {
+    return condition.terms().stream()
+        .filter(term -> term.process() instanceof AtLeast)
+        .map(term -> new Counted(needOf(term, detection), (AtLeast) term.process()))
+        .distinct()
+        .toList();
+  }
+
+  private static Need needOf(Term term, Detection detection) {
+    String key = term.key() == null ? null : valueOf(term.key(), detection);
+    return new Need(new FlagId(term.flag(), key), !term.negated());
+  }
+
+  private static void checkConstraints(Condition condition, Detection detection) {
+    for (Condition.Difference pair : condition.differences()) {
+      if (valueOf(pair.one(), detection).equals(valueOf(pair.other(), detection))) {
+        throw Objection.refuted(pair.one() + " and " + pair.other() + " are bound alike");
+      }
+    }
+    for (Condition.Restriction limit : condition.restrictions()) {
+      if (!limit.glob().matches(valueOf(limit.variable(), detection))) {
+        throw Objection.refuted(limit.variable() + " is not in " + limit.glob());
+      }
+    }
+  }
+
+  /** No entry may get two process variables. */
   private static Optional<List<Set<Need>>> reading(
       long number,
       Map<Operand, Set<Need>> roles,
       Map<Operand, List<Integer>> choices,
       int entries) {
-    SortedMap<Integer, Set<Need>> parts = new TreeMap<>();
+    List<Set<Need>> parts = Stream.<Set<Need>>generate(HashSet::new).limit(entries).toList();
     Set<Integer> bound = new HashSet<>();
     long rest = number;
     for (Map.Entry<Operand, List<Integer>> choice : choices.entrySet()) {
@@ -90,11 +117,9 @@ final class Parts {
       if (choice.getKey() instanceof Variable && !bound.add(entry)) {
         return Optional.empty();
       }
-      parts
-          .computeIfAbsent(entry, absent -> new HashSet<>())
-          .addAll(requireNonNull(roles.get(choice.getKey())));
+      parts.get(entry).addAll(requireNonNull(roles.get(choice.getKey())));
     }
-    return parts.size() == entries ? Optional.of(List.copyOf(parts.values())) : Optional.empty();
+    return Optional.of(parts);
   }
 
   /** The entry's process, without the history id that tells namesakes apart. */
@@ -107,6 +132,9 @@ final class Parts {
   }
 
   private static List<? extends Operand> processesOf(Term term, @Nullable List<String> roster) {
+    if (term.process() instanceof AtLeast) {
+      return List.of();
+    }
     if (!(term.process() instanceof Glob glob)) {
       return List.of(term.process());
     }

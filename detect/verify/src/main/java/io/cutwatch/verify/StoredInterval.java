@@ -1,6 +1,8 @@
 package io.cutwatch.verify;
 
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.Death;
@@ -27,11 +29,13 @@ final class StoredInterval {
       boolean afterGap,
       long time,
       long position,
-      long wall) {}
+      long wall,
+      long openedWall) {}
 
   /**
    * The ending event or, while there is none, the last record.
    *
+   * @param byItself a change of a flag ended it
    * @param aliveMicros the last wall time at which the interval was seen to hold
    * @param death that of its process, if the interval lasted until then
    */
@@ -40,6 +44,7 @@ final class StoredInterval {
       long until,
       boolean open,
       boolean never,
+      boolean byItself,
       long aliveMicros,
       @Nullable Death death) {}
 
@@ -100,7 +105,8 @@ final class StoredInterval {
             : NO_WALL;
     long recorded = death == null ? record.wall() : death.lastSeenMicros();
     long aliveMicros = open || death != null ? Math.max(sighted, recorded) : recorded;
-    end = new End(record.time(), until, open, cursor.isFinal(), aliveMicros, death);
+    boolean byItself = !open && cursor.type() != GAP && cursor.type() != RESTART;
+    end = new End(record.time(), until, open, cursor.isFinal(), byItself, aliveMicros, death);
     require(
         entry.from() < entry.until() && entry.until() <= until,
         "is known to hold until position " + until);

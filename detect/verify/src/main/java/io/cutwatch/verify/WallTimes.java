@@ -6,12 +6,15 @@ import io.cutwatch.history.Death;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WallOverlap;
+import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +28,37 @@ final class WallTimes {
     this.cut = cut;
   }
 
-  /** Objects unless every interval lasted long enough for the watch. */
-  void check(@Nullable Long withinMicros, @Nullable Long sinceMicros) {
+  /** For an interval at an entry of the cut, why it did not last long enough for the watch. */
+  Function<StoredInterval, Optional<Objection>> judge(
+      Condition condition, @Nullable Long sinceMicros) {
     StoredInterval last = Collections.max(cut, Comparator.comparingLong(WallTimes::startOf));
-    for (StoredInterval interval : cut) {
-      String process = interval.entry.process();
-      if (sinceMicros != null) {
-        require(
-            interval, sinceMicros, "the interval of " + process + " ends before the watch applies");
+    long start = startOf(last);
+    long opened = cut.stream().mapToLong(each -> each.start().openedWall()).min().orElseThrow();
+    Long within = condition.withinMicros();
+    Long lasting = condition.forMicros();
+    return interval -> {
+      String own = "the interval of " + interval.entry.process();
+      String other = "the interval of " + last.entry.process();
+      try {
+        if (sinceMicros != null) {
+          require(interval, sinceMicros, own + " ends before the watch applies");
+        }
+        if (within != null) {
+          String end = " starts too long after the end at " + interval.entry.process();
+          require(interval, start - within, other + end);
+        }
+        if (lasting != null) {
+          require(interval, Math.max(start, opened) + lasting, own + " ends too soon for FOR");
+        }
+        if (condition.whileAlive() && !interval.end().byItself()) {
+          String death = " starts after " + interval.entry.process() + " was last alive";
+          require(interval, start, other + death);
+        }
+        return Optional.empty();
+      } catch (Objection objection) {
+        return Optional.of(objection);
       }
-      if (withinMicros != null) {
-        require(
-            interval,
-            startOf(last) - Math.min(withinMicros, -NO_WALL),
-            "the interval of %s starts too long after the end at %s"
-                .formatted(last.entry.process(), process));
-      }
-    }
+    };
   }
 
   private static long startOf(StoredInterval interval) {

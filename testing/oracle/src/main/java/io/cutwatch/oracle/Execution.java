@@ -56,7 +56,7 @@ public final class Execution {
   }
 
   /**
-   * Whether the first interval is over, causally or by the watch's WITHIN, as the second starts.
+   * Whether the first interval is over, causally or by the watch's limits, as the second starts.
    */
   public boolean precedes(Interval first, Interval second, Watch watch) {
     return clock(second, first.process()) >= first.until()

@@ -50,8 +50,9 @@ final class Instances {
 
   private void bindFrom(int next) {
     Set<Fact> facts = factsSoFar();
-    if (facts.stream()
-        .anyMatch(f -> f.value() && !execution.everRaised(f.process()).contains(f.flag()))) {
+    if (!watch.constraints().stream().allMatch(constraint -> constraint.allows(binding))
+        || facts.stream()
+            .anyMatch(f -> f.value() && !execution.everRaised(f.process()).contains(f.flag()))) {
       return;
     }
     if (next == variables.size()) {

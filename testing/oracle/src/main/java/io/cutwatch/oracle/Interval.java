@@ -1,5 +1,6 @@
 package io.cutwatch.oracle;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param endStep the ending event's index in the scenario, or {@link Integer#MAX_VALUE}
  * @param endMicros if open, the process's latest time
  * @param aliveMicros as {@code endMicros}, but if a restart ends it, the last time before that
+ * @param endedByItself its ending event is a change of a flag
+ * @param openedMicros the time of its process's first step, unless that is a restart
  */
 public record Interval(
     String process,
@@ -21,7 +24,9 @@ public record Interval(
     int endStep,
     @Nullable Long startMicros,
     @Nullable Long endMicros,
-    @Nullable Long aliveMicros) {
+    @Nullable Long aliveMicros,
+    boolean endedByItself,
+    @Nullable Long openedMicros) {
 
   public boolean isOpen() {
     return endStep == Integer.MAX_VALUE;
@@ -29,14 +34,40 @@ public record Interval(
 
   Interval lastingUntil(@Nullable Long micros) {
     return new Interval(
-        process, number, from, until, startStep, endStep, startMicros, endMicros, micros);
+        process,
+        number,
+        from,
+        until,
+        startStep,
+        endStep,
+        startMicros,
+        endMicros,
+        micros,
+        endedByItself,
+        openedMicros);
   }
 
-  /** Whether the watch's WITHIN keeps this interval from matching one that starts later. */
+  /** Whether the watch's limits on the wall clock keep this interval from matching the other. */
   public boolean endsTooLongBefore(Interval other, Watch watch) {
-    return watch.withinMicros() != null
-        && other.startMicros != null
-        && (aliveMicros == null || other.startMicros - aliveMicros > watch.withinMicros());
+    Long start = other.startMicros;
+    return start != null
+        && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
+            || (watch.forMicros() != null && endsBefore(start + watch.forMicros()))
+            || (watch.whileAlive() && !endedByItself && endsBefore(start)));
+  }
+
+  /** Where no interval of a cut has a start, FOR counts from when its first process opened. */
+  boolean endsTooSoonAfterOpening(List<Interval> cut, Watch watch) {
+    Long lasting = watch.forMicros();
+    return lasting != null
+        && (aliveMicros == null
+            ? lasting > 0
+            : cut.stream()
+                .allMatch(i -> i.openedMicros != null && endsBefore(i.openedMicros + lasting)));
+  }
+
+  private boolean endsBefore(long micros) {
+    return aliveMicros == null || aliveMicros < micros;
   }
 
   /** Whether the interval is known to have lasted until the time from which the watch applies. */

@@ -3,13 +3,31 @@ package io.cutwatch.oracle;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Makes scenarios. The same seed and shape always give the same one. */
 public final class Scenarios {
   private Scenarios() {}
 
+  /** Its watches have every form but AT LEAST. The last two have the less common ones. */
   public static Scenario generate(long seed, Shape shape) {
+    return generate(
+        seed,
+        shape,
+        (generator, i) ->
+            i < shape.watches() - 2
+                ? generator.generate("watch-" + i)
+                : generator.generateRefined("watch-" + i));
+  }
+
+  /** Each of its watches has AT LEAST, and so is answered by {@link Counting}. */
+  public static Scenario generateCounting(long seed, Shape shape) {
+    return generate(seed, shape, (generator, i) -> generator.generateCounting("watch-" + i));
+  }
+
+  private static Scenario generate(
+      long seed, Shape shape, BiFunction<WatchGenerator, Integer, Watch> watches) {
     // Random's first values barely differ between neighbouring seeds.
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Vocabulary vocabulary = Vocabulary.draw(random, shape);
@@ -19,8 +37,6 @@ public final class Scenarios {
         new WatchGenerator(random, new Vocabulary(unwatched.roster(), vocabulary.keys()), steps);
     return new Scenario(
         steps,
-        IntStream.range(0, shape.watches())
-            .mapToObj(i -> generator.generate("watch-" + i))
-            .toList());
+        IntStream.range(0, shape.watches()).mapToObj(i -> watches.apply(generator, i)).toList());
   }
 }

@@ -41,15 +41,13 @@ public final class Shrinker {
   private void simplifyWatch(int index) {
     Watch watch = smallest.watches().get(index);
     List<Watch> simpler = new ArrayList<>();
-    simpler.add(new Watch(watch.name(), watch.terms(), null, watch.sinceMicros()));
-    simpler.add(new Watch(watch.name(), watch.terms(), watch.withinMicros(), null));
+    simpler.add(watch.withLimits(null, watch.forMicros(), watch.whileAlive(), watch.sinceMicros()));
+    simpler.add(watch.withLimits(watch.withinMicros(), null, false, watch.sinceMicros()));
+    simpler.add(
+        watch.withLimits(watch.withinMicros(), watch.forMicros(), watch.whileAlive(), null));
+    simpler.add(watch.withConstraints(List.of()));
     for (int i = 0; i < watch.terms().size(); i++) {
-      simpler.add(
-          new Watch(
-              watch.name(),
-              without(watch.terms(), i, i + 1),
-              watch.withinMicros(),
-              watch.sinceMicros()));
+      simpler.add(watch.withTerms(without(watch.terms(), i, i + 1)));
     }
     for (Watch candidate : simpler) {
       List<Watch> watches = new ArrayList<>(smallest.watches());

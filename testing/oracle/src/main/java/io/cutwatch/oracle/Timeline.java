@@ -21,6 +21,8 @@ final class Timeline {
   private final Set<FlagId> raised = new HashSet<>();
   private final Map<Set<Fact>, List<Interval>> intervalsByPart = new HashMap<>();
   private @Nullable Long latestMicros;
+  private @Nullable Long openedMicros;
+  private boolean opened;
 
   Timeline(String process) {
     this.process = process;
@@ -29,6 +31,8 @@ final class Timeline {
   void add(int index, Step step) {
     Long before = latestMicros;
     Long wall = step.wallMicros();
+    openedMicros = opened || step.op() instanceof Step.Restart ? openedMicros : wall;
+    opened = true;
     if (wall != null && (latestMicros == null || wall > latestMicros)) {
       latestMicros = wall;
     }
@@ -105,6 +109,8 @@ final class Timeline {
         end == null ? Integer.MAX_VALUE : end.step(),
         start == null ? null : start.wallMicros(),
         end == null ? latestMicros : end.wallMicros(),
-        end == null ? latestMicros : end.aliveMicros());
+        end == null ? latestMicros : end.aliveMicros(),
+        end != null && end.op() instanceof Step.SetFlag,
+        openedMicros);
   }
 }

@@ -12,10 +12,15 @@ final class WatchGenerator {
   /** Keeps the oracle, which tries every binding, quick. */
   private static final int MAX_BINDINGS = 20_000;
 
+  private static final int MAX_COUNTING_BINDINGS = 40;
+
   private static final List<String> GLOBS = List.of("*", "w-*", "*1", "*-*", "a*", "b");
   private static final List<String> PROCESS_VARIABLES = List.of("$p", "$q", "$p", "$q", "$r");
   private static final List<String> KEY_VARIABLES = List.of("$k", "$k", "$k", "$j", "$p");
   private static final List<Long> WITHIN_MICROS = List.of(0L, 10L, 30L, 100L, 2_000L);
+
+  private static final List<Long> FOR_MICROS = List.of(0L, 10L, 30L, 100L, 500L);
+  private static final List<String> HOLDERS = List.of("$p", "$q", "$r", "$s", "$t");
 
   private final Random random;
   private final Vocabulary vocabulary;
@@ -40,6 +45,77 @@ final class WatchGenerator {
         return watch;
       }
     }
+  }
+
+  /** One with interchangeable variables, constraints, FOR or WHILE ALIVE. */
+  Watch generateRefined(String name) {
+    while (true) {
+      Watch plain = generate(name);
+      Watch watch = refine(random.nextInt(3) == 0 ? plain.withTerms(semaphore()) : plain);
+      if (watch.isValidFor(vocabulary.processes()) && bindings(watch) <= MAX_BINDINGS) {
+        return watch;
+      }
+    }
+  }
+
+  /** One with AT LEAST. */
+  Watch generateCounting(String name) {
+    while (true) {
+      List<Watch.Term> terms = new ArrayList<>();
+      for (int left = random.nextInt(5) == 0 ? 2 : 1; left > 0; left--) {
+        Watch.Term term = term(true);
+        String glob = random.nextBoolean() ? "*" : pick(random, GLOBS);
+        int count = random.nextInt(1, 5);
+        terms.add(new Watch.Term(false, count, term.negated(), term.flag(), term.key(), glob));
+      }
+      for (int left = random.nextInt(-2, 3); left > 0; left--) {
+        terms.add(term(random.nextBoolean()));
+      }
+      Collections.shuffle(terms, random);
+      Watch watch = generate(name).withTerms(terms);
+      watch = random.nextBoolean() ? refine(watch) : watch;
+      if (watch.isValidFor(vocabulary.processes()) && bindings(watch) <= MAX_COUNTING_BINDINGS) {
+        return watch;
+      }
+    }
+  }
+
+  private Watch refine(Watch watch) {
+    List<String> variables =
+        watch.terms().stream().flatMap(term -> term.variables().stream()).distinct().toList();
+    List<Watch.Constraint> constraints = new ArrayList<>();
+    for (int left = variables.isEmpty() ? 0 : random.nextInt(3); left > 0; left--) {
+      constraints.add(
+          new Watch.Constraint(
+              pick(random, variables), pick(random, random.nextBoolean() ? variables : GLOBS)));
+    }
+    boolean timed = steps.get(0).wallMicros() != null;
+    return watch
+        .withConstraints(constraints)
+        .withLimits(
+            watch.withinMicros(),
+            timed && random.nextInt(3) == 0 ? pick(random, FOR_MICROS) : null,
+            timed && random.nextInt(3) == 0,
+            watch.sinceMicros());
+  }
+
+  /** The same part on three to five variables. */
+  private List<Watch.Term> semaphore() {
+    FlagId flag = vocabulary.flag(random, random.nextBoolean());
+    String key = flag.key() != null && random.nextBoolean() ? "$k" : flag.key();
+    List<Watch.Term> part = new ArrayList<>();
+    part.add(new Watch.Term(false, false, flag.name(), key, "$p"));
+    List<Watch.Term> terms = new ArrayList<>();
+    Watch.Term extra = term(true);
+    int use = random.nextInt(5);
+    if (use < 2 && !extra.all()) {
+      (use == 0 ? part : terms).add(extra);
+    }
+    for (String variable : HOLDERS.subList(0, random.nextInt(3, HOLDERS.size() + 1))) {
+      part.forEach(term -> terms.add(term.on(variable)));
+    }
+    Collections.shuffle(terms, random);
+    return terms;
   }
 
   private List<Watch.Term> terms() {
@@ -90,9 +166,7 @@ final class WatchGenerator {
     return watch.terms().stream()
         .flatMap(term -> term.variables().stream())
         .distinct()
-        .mapToLong(
-            v ->
-                (PROCESS_VARIABLES.contains(v) ? vocabulary.processes() : vocabulary.keys()).size())
+        .mapToLong(v -> (HOLDERS.contains(v) ? vocabulary.processes() : vocabulary.keys()).size())
         .reduce(1, (a, b) -> a * b);
   }
 }

@@ -80,8 +80,36 @@ class OracleTest {
     Execution execution = new Execution(new Scenario(steps, List.of()));
     assertThat(execution.intervals(Set.of(new Fact("a", new FlagId("up", null), false))))
         .containsExactly(
-            new Interval("a", 1, 0, 1, -1, 1, null, 10L, 0L),
-            new Interval("a", 2, 1, 2, 1, 2, 10L, 20L, 20L));
+            new Interval("a", 1, 0, 1, -1, 1, null, 10L, 0L, false, 0L),
+            new Interval("a", 2, 1, 2, 1, 2, 10L, 20L, 20L, true, 0L));
+  }
+
+  @Test
+  void forCountsFromTheLatestStartOrElseFromTheFirstOpening() {
+    set("a", "up", true);
+    set("b", "up", true);
+    set("a", "other", true);
+    set("a", "up", false);
+    set("b", "up", false);
+    Watch both = new Watch("w", List.of(up("a"), up("b")), null, null);
+    assertThat(answer(both.withLimits(null, 20L, false, null)).matches()).hasSize(1);
+    assertThat(answer(both.withLimits(null, 21L, false, null)).matches()).isEmpty();
+    Watch none = both.withTerms(List.of(new Term(true, true, "other", null, "*")));
+    assertThat(answer(none.withLimits(null, 20L, false, null)).matches()).hasSize(1);
+    assertThat(answer(none.withLimits(null, 21L, false, null)).matches()).isEmpty();
+  }
+
+  @Test
+  void whileAliveRulesOutOnlyAnIntervalThatADeathCutShort() {
+    set("a", "up", true);
+    add("a", new Step.Restart());
+    set("a", "up", true);
+    set("a", "up", false);
+    set("b", "up", true);
+    Watch both = new Watch("w", List.of(up("a"), up("b")), null, null);
+    assertThat(answer(both).matches().get(0).cut().get("a").number()).isEqualTo(1);
+    Answer alive = answer(both.withLimits(null, null, true, null));
+    assertThat(alive.matches().get(0).cut().get("a").number()).isEqualTo(2);
   }
 
   @Test
@@ -154,9 +182,11 @@ class OracleTest {
   }
 
   private Answer answer(Long within, Long since, Term... terms) {
-    return Oracle.answers(
-            new Scenario(steps, List.of(new Watch("w", List.of(terms), within, since))))
-        .get("w");
+    return answer(new Watch("w", List.of(terms), within, since));
+  }
+
+  private Answer answer(Watch watch) {
+    return Oracle.answers(new Scenario(steps, List.of(watch))).get(watch.name());
   }
 
   private void set(String process, String flag, boolean value) {

@@ -92,10 +92,11 @@ public final class Recording {
     for (String process : scenario.roster()) {
       String name = faults.nameOf(process);
       long id = new Random(process.hashCode()).nextLong() >>> 16;
+      long opened = openingOf(process, scenario);
       ScriptedProbe scripted =
           live
-              ? ScriptedProbe.openLive(RUN, name, "host", id, kind, HistoryFormat.NO_WALL)
-              : ScriptedProbe.open(RUN, name, id, kind);
+              ? ScriptedProbe.openLive(RUN, name, "host", id, kind, opened)
+              : ScriptedProbe.open(RUN, name, id, kind, opened);
       flagNames.forEach(scripted.probe()::flag);
       recorders.put(process, new Recorder(scripted));
     }
@@ -112,6 +113,16 @@ public final class Recording {
       lengths.add(recorder.scripted.length());
     }
     recorders.forEach((process, recorder) -> keep(process, faults.nameOf(process), recorder));
+  }
+
+  private static long openingOf(String process, Scenario scenario) {
+    Step first =
+        scenario.steps().stream()
+            .filter(s -> s.process().equals(process))
+            .findFirst()
+            .orElseThrow();
+    Long micros = first.op() instanceof Step.Restart ? null : first.wallMicros();
+    return Objects.requireNonNullElse(micros, HistoryFormat.NO_WALL);
   }
 
   /** In the order of the scenario's roster. */

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * a gap if it depends on a long unseen stretch, and is otherwise ruled out.
  */
 class DeathsTest {
-  private static final Faults KILLS =
+  static final Faults KILLS =
       new Faults() {
         @Override
         public Set<Fault> before(Step step) {
@@ -79,7 +79,10 @@ class DeathsTest {
 
   /** Steps are up to half a second apart, clocks differ, and most sends and receives go unseen. */
   private static Scenario generate(long seed, Shape shape) {
-    Scenario plain = Timed.generate(seed, shape);
+    return withKills(Timed.generate(seed, shape), seed, shape);
+  }
+
+  static Scenario withKills(Scenario plain, long seed, Shape shape) {
     Random random = Seeds.random(seed);
     long tick = List.of(50_000L, 250_000L, 500_000L).get(random.nextInt(3));
     Map<String, Long> skews = new HashMap<>();
@@ -101,9 +104,11 @@ class DeathsTest {
     List<Watch> watches = new ArrayList<>();
     for (Watch watch : plain.watches()) {
       int limits = random.nextInt(6);
-      Long within = limits < 4 ? tick * random.nextInt(2) : null;
+      Long within = limits == 2 || limits == 3 ? tick * random.nextInt(2) : null;
       Long since = limits == 3 || limits == 4 ? tick * random.nextInt(steps.size()) : null;
-      watches.add(new Watch(watch.name(), watch.terms(), within, since));
+      Long lasting = limits == 1 ? tick * random.nextInt(4) : null;
+      boolean whileAlive = limits == 0 || watch.whileAlive();
+      watches.add(watch.withLimits(within, lasting, whileAlive, since));
     }
     return new Scenario(steps, watches);
   }

@@ -17,12 +17,15 @@ import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.properties.Faults.Fault;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -157,8 +160,11 @@ class ExplanationTest {
     private void checkMiss(WatchSpec watch, Excerpt miss) {
       Excerpt.Event end = miss.lanes().get(0).interval().end();
       if (miss.heard().isEmpty()) {
-        assertThat(watch.condition()).containsIgnoringCase("WITHIN");
-        assertThat(end.micros()).isLessThan(miss.lanes().get(1).interval().start().micros());
+        Condition condition = ConditionParser.parse(watch.condition());
+        assertThat(condition.wallKeyword()).isNotNull();
+        long slack = Math.min(0, Objects.requireNonNullElse(condition.slackMicros(), 0L));
+        assertThat(end.micros())
+            .isLessThan(miss.lanes().get(1).interval().start().micros() - slack);
       } else {
         assertThat(miss.heard().get(0).event()).isEqualTo(end);
         assertThat(miss.heard().get(0).chain()).isNotEmpty();

@@ -6,7 +6,6 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
@@ -89,7 +88,7 @@ class RearmingTest {
             .noneMatch(
                 match ->
                     match.cut().values().stream()
-                        .map(Interval::startMicros)
+                        .map(i -> i.from() == 0 ? i.openedMicros() : i.startMicros())
                         .allMatch(this::wasArmed));
         leftOut.add(judge.missed(watch.name()).size());
       }

@@ -104,7 +104,8 @@ final class Recovery implements Faults {
     List<Watch> later = new ArrayList<>();
     for (Watch watch : scenario.watches()) {
       long since = Math.max(recoveredMicros, watch.sinceMicros() == null ? 0 : watch.sinceMicros());
-      later.add(new Watch(watch.name(), watch.terms(), watch.withinMicros(), since));
+      later.add(
+          watch.withLimits(watch.withinMicros(), watch.forMicros(), watch.whileAlive(), since));
     }
     Map<String, List<Match>> matches = new HashMap<>();
     Oracle.answers(new Scenario(steps, later))

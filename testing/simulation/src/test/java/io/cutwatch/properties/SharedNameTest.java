@@ -61,6 +61,7 @@ class SharedNameTest {
             generated.steps(),
             generated.watches().stream()
                 .filter(watch -> watch.isValidFor(roster) && !keysByProcess(watch))
+                .filter(watch -> watch.constraints().isEmpty())
                 .toList());
     Recording recording = new Recording(scenario, kind, SHARED_NAME);
     Map<String, List<Answer>> readings = new HashMap<>();
@@ -126,7 +127,7 @@ class SharedNameTest {
             }
           }
         }
-        Watch reading = new Watch(watch.name(), terms, watch.withinMicros(), watch.sinceMicros());
+        Watch reading = watch.withTerms(terms);
         answers.add(
             Oracle.answers(new Scenario(scenario.steps(), List.of(reading))).get(watch.name()));
       }

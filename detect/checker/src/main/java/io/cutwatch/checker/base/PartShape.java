@@ -2,6 +2,7 @@ package io.cutwatch.checker.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
@@ -72,12 +73,13 @@ final class PartShape {
   /** Every part that an instance of the condition can have on a process of this name. */
   static List<PartShape> of(Condition condition, String process) {
     List<Term> named = new ArrayList<>();
+    List<Term> counted = new ArrayList<>();
     Map<Operand, List<Term>> byVariable = new LinkedHashMap<>();
     for (Term term : condition.terms()) {
       if (term.process() instanceof Variable) {
         byVariable.computeIfAbsent(term.process(), variable -> new ArrayList<>()).add(term);
       } else if (term.appliesTo(process)) {
-        named.add(term);
+        (term.process() instanceof AtLeast ? counted : named).add(term);
       }
     }
     List<List<Term>> parts = new ArrayList<>(byVariable.values());
@@ -86,6 +88,11 @@ final class PartShape {
       for (List<Term> own : byVariable.values()) {
         parts.add(Stream.concat(named.stream(), own.stream()).toList());
       }
+    }
+    for (Term term : counted) {
+      List.copyOf(parts)
+          .forEach(part -> parts.add(Stream.concat(part.stream(), Stream.of(term)).toList()));
+      parts.add(List.of(term));
     }
     return parts.stream().map(PartShape::new).toList();
   }

@@ -2,8 +2,10 @@ package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
-import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
@@ -13,15 +15,24 @@ import java.util.Map;
 
 /** The terms that one instance of a watch puts on one process, with no variable left. */
 record Part(List<Term> terms) {
-  static Part of(Condition condition, Map<String, String> bindings, String process) {
+  /** It has no terms if the detection does not show which they are. */
+  static Part of(Condition condition, Detection detection, String process) {
+    Map<String, String> bindings = detection.bindings();
+    List<CutEntry> cut = detection.cut();
     var name = new Name(process);
-    return new Part(
+    List<Term> terms =
         condition.terms().stream()
             .filter(
                 term ->
-                    term.process() instanceof Glob glob
-                        ? glob.matches(process)
-                        : bind(term.process(), bindings).equals(name))
+                    term.process() instanceof Variable
+                        ? bind(term.process(), bindings).equals(name)
+                        : term.appliesTo(process))
+            .toList();
+    if (terms.size() > 1 && terms.stream().anyMatch(term -> mayLeaveOut(term, cut))) {
+      return new Part(List.of());
+    }
+    return new Part(
+        terms.stream()
             .map(
                 term ->
                     new Term(
@@ -31,6 +42,12 @@ record Part(List<Term> terms) {
                         name))
             .distinct()
             .toList());
+  }
+
+  /** Whether the cut has more processes that fit the term than it counts. */
+  private static boolean mayLeaveOut(Term term, List<CutEntry> cut) {
+    return term.process() instanceof AtLeast some
+        && cut.stream().filter(entry -> term.appliesTo(entry.process())).count() != some.count();
   }
 
   private static Operand bind(Operand operand, Map<String, String> bindings) {

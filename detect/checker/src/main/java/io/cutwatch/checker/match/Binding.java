@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Timeline;
 import java.util.Objects;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Values for some of a pattern's variables. Those given since a {@link #mark} can be undone. */
 final class Binding {
+  private final Pattern pattern;
+  private final Constraints constraints;
   private final @Nullable String[] texts;
   private final @Nullable Timeline[] processes;
 
@@ -17,6 +20,8 @@ final class Binding {
   private int trailSize;
 
   Binding(Pattern pattern) {
+    this.pattern = pattern;
+    constraints = pattern.constraints();
     int variables = pattern.variables().size();
     texts = new String[variables];
     processes = new Timeline[variables];
@@ -43,7 +48,9 @@ final class Binding {
     boolean processFits =
         atom.processVariable() == NO_VARIABLE
             ? atom.process() == process
-            : bindProcess(atom.processVariable(), process);
+            : pattern.isLoose(atom)
+                ? pattern.admits(atom, process)
+                : bindProcess(atom.processVariable(), process);
     return processFits
         && (atom.keyVariable() == NO_VARIABLE
             ? atom.key().equals(key)
@@ -53,6 +60,14 @@ final class Binding {
   boolean bindText(int variable, String text) {
     if (texts[variable] != null) {
       return text.equals(texts[variable]);
+    }
+    for (long others = constraints.different(variable); others != 0; others &= others - 1) {
+      if (text.equals(texts[Long.numberOfTrailingZeros(others)])) {
+        return false;
+      }
+    }
+    if (!constraints.admits(variable, text)) {
+      return false;
     }
     texts[variable] = text;
     trail[trailSize++] = variable;
@@ -73,6 +88,22 @@ final class Binding {
     return bindText(variable, process.process());
   }
 
+  boolean canBind(int variable, Timeline process) {
+    int mark = mark();
+    boolean fits = bindProcess(variable, process);
+    undo(mark);
+    return fits;
+  }
+
+  /** Of these process variables, as bits, those that have no value. */
+  long unbound(long variables) {
+    long unbound = 0;
+    for (long left = variables; left != 0; left &= left - 1) {
+      unbound |= processes[Long.numberOfTrailingZeros(left)] == null ? Long.lowestOneBit(left) : 0;
+    }
+    return unbound;
+  }
+
   @Nullable String text(int variable) {
     return texts[variable];
   }
@@ -88,6 +119,15 @@ final class Binding {
   @Nullable Timeline processOf(Atom atom) {
     int variable = atom.processVariable();
     return variable == NO_VARIABLE ? atom.process() : processes[variable];
+  }
+
+  /** For a loose atom whose key is bound. */
+  Quota quota(Atom atom) {
+    return new Quota(pattern.termOf(atom).process(), value(atom));
+  }
+
+  FlagValue value(Atom atom) {
+    return new FlagValue(atom.negated(), atom.flag(), atom.flagName(), requireNonNull(keyOf(atom)));
   }
 
   boolean covers(Atom atom) {

@@ -4,16 +4,19 @@ import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.Gap;
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Chooses histories for the processes that a condition names. There is one cast unless several
- * histories share a name; then each combination is checked, up to a limit.
+ * histories share a name; then each combination is checked. Beyond a limit, or with AT LEAST, one
+ * empty cast leaves the choice to a {@link Sweep}.
  */
 final class Casting {
   private static final int MAX_CASTS = 64;
@@ -35,7 +38,7 @@ final class Casting {
     List<Term> terms = condition.terms();
     List<String> names =
         terms.stream()
-            .flatMap(t -> Pattern.namedBy(t, roster).stream())
+            .flatMap(t -> Pattern.namedBy(t.process(), roster).stream())
             .distinct()
             .sorted()
             .toList();
@@ -52,6 +55,15 @@ final class Casting {
     List<Term> unmatched = terms.stream().filter(term -> matchesNobody(term, roster)).toList();
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));
+      Stream.concat(
+              condition.restrictions().stream().map(Condition.Restriction::glob),
+              terms.stream()
+                  .flatMap(
+                      t ->
+                          Stream.ofNullable(
+                              t.process() instanceof AtLeast some ? some.glob() : null)))
+          .filter(glob -> roster.stream().noneMatch(glob::matches))
+          .forEach(glob -> addGap("the roster has no process for " + glob));
     }
     List<String> absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
     if (!undeclared.isEmpty()) {
@@ -62,23 +74,27 @@ final class Casting {
       waitingFor = "the roster";
     } else {
       waitingFor = "";
-      combine(names);
+      combine(names, terms.stream().anyMatch(term -> term.process() instanceof AtLeast));
     }
   }
 
   private boolean matchesNobody(Term term, List<String> roster) {
-    List<String> named = Pattern.namedBy(term, roster);
+    List<String> named = Pattern.namedBy(term.process(), roster);
     return term.process() instanceof Glob
         ? named.isEmpty()
         : named.stream().anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
   }
 
-  private void combine(List<String> names) {
+  private void combine(List<String> names, boolean counts) {
     long count = 1;
     for (String name : names) {
       count = Math.min(MAX_CASTS + 1, count * run.named(name).size());
     }
-    for (int number = 0; number < Math.min(count, MAX_CASTS); number++) {
+    if (counts || count > MAX_CASTS) {
+      casts.add(List.of());
+      return;
+    }
+    for (int number = 0; number < count; number++) {
       List<Timeline> cast = new ArrayList<>();
       int rest = number;
       for (String name : names) {
@@ -87,12 +103,6 @@ final class Casting {
         rest /= choices.size();
       }
       casts.add(cast);
-    }
-    if (count > MAX_CASTS) {
-      String reason = "too many separate processes share names to check each combination";
-      names.stream()
-          .filter(name -> run.named(name).size() > 1)
-          .forEach(name -> gaps.add(new Gap(name, reason, true, null, null, null)));
     }
   }
 

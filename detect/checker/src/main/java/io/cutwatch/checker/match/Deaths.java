@@ -50,35 +50,34 @@ final class Deaths {
    * that depends on when exactly its process died. For a living process, a NO may become a YES.
    */
   Answer lasted(Intervals head, List<? extends Intervals> parts, long startWall) {
-    if (!limits.any() || !limits.excludesAlive(head.aliveWall(), startWall)) {
+    long needed = limits.neededUntil(head, startWall);
+    if (needed == Long.MIN_VALUE || head.aliveWall() >= needed) {
       return Answer.YES;
     }
     Death death = head.death();
-    if (death == null || limits.excludesAlive(death.deadByMicros(), startWall)) {
+    if (death == null || death.deadByMicros() < needed) {
       return Answer.NO;
     }
     Survival survival = Survival.of(head, death, parts, cones);
-    if (!limits.excludesAlive(survival.aliveMicros(), startWall)) {
+    if (survival.aliveMicros() >= needed) {
       return Answer.YES;
     }
     if (survival.mayBeLater() != Answer.NO) {
       return survival.mayBeLater();
     }
-    return death.isUncertain() || mayHaveHeardInBase(head, parts, startWall)
-        ? Answer.LOST
-        : Answer.NO;
+    return death.isUncertain() || mayHaveHeardInBase(head, parts, needed) ? Answer.LOST : Answer.NO;
   }
 
   /** A base keeps no receives. If it has the death and the starts, they were judged before it. */
   private boolean mayHaveHeardInBase(
-      Intervals head, List<? extends Intervals> parts, long startWall) {
+      Intervals head, List<? extends Intervals> parts, long neededUntil) {
     boolean judged =
         head.timeline().isAllTrimmed()
             && parts.stream().allMatch(p -> p.start() <= limits.origin().floor(p.timeline()));
     return !judged
         && parts.stream()
             .mapToLong(part -> run.base().cutoff(part.timeline().history()).wall())
-            .anyMatch(wall -> !limits.excludesAlive(wall, startWall));
+            .anyMatch(wall -> wall >= neededUntil);
   }
 
   /** Whether an open head can give neither a match nor a new gap, as its history stands. */
@@ -90,7 +89,7 @@ final class Deaths {
   /** Whether the head may match only by what its process heard, which a base would not keep. */
   boolean needsReceives(Intervals head, List<? extends Intervals> parts, long startWall) {
     return head.death() != null
-        && limits.excludesAlive(head.aliveWall(), startWall)
+        && head.aliveWall() < limits.neededUntil(head, startWall)
         && !isExhausted(head, parts, startWall);
   }
 

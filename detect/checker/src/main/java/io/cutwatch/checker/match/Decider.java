@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * match: an earlier one was proposed by its own last flag, and if it is still pending, the two
  * starting places are merged.
  */
-final class Decider {
+final class Decider implements Decisions {
   private static final int INSTANCE_EFFORT = 40;
 
   private final WatchContext watch;
@@ -47,16 +47,19 @@ final class Decider {
     elimination = new Elimination(watch);
   }
 
-  Agenda agenda() {
+  @Override
+  public Agenda agenda() {
     return agenda;
   }
 
-  @Nullable Timeline awaited() {
-    return agenda.isWaitingForHistory() ? elimination.awaited() : null;
+  @Override
+  public String waitingFor() {
+    Timeline awaited = agenda.isWaitingForHistory() ? elimination.awaited() : null;
+    return awaited == null ? "" : "more history from " + awaited.describe();
   }
 
-  /** Returns whether the instance had been detected already. */
-  boolean propose(Instance instance, Binding binding) {
+  @Override
+  public boolean propose(Instance instance, Binding binding) {
     effort.spend(INSTANCE_EFFORT);
     if (watch.isDetected(instance)) {
       return true;
@@ -73,8 +76,8 @@ final class Decider {
     return false;
   }
 
-  /** Tries the prospects that are due, and says whether the effort ran out first. */
-  boolean retry() {
+  @Override
+  public boolean retry() {
     while (!effort.exhausted() && watch.hasRoom()) {
       long prospect = agenda.next();
       if (prospect == NULL) {
@@ -90,8 +93,13 @@ final class Decider {
     return effort.exhausted();
   }
 
+  @Override
+  public @Nullable ToLongFunction<Timeline> need(Spare spare) {
+    return keepHeads(spare) ? indexedThrough : null;
+  }
+
   /** Keeps the heads of the instances that wait for history. False if there are too many to say. */
-  boolean need(Spare spare) {
+  private boolean keepHeads(Spare spare) {
     return agenda.allQueuedMatch(
         prospect -> {
           effort.spend(INSTANCE_EFFORT);
@@ -107,8 +115,8 @@ final class Decider {
         });
   }
 
-  /** Whether no instance waits for history, or for its turn. */
-  boolean isIdle() {
+  @Override
+  public boolean isIdle() {
     return agenda.allQueuedMatch(prospect -> !prospects.isPending(prospect));
   }
 
@@ -166,12 +174,14 @@ final class Decider {
     return parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);
   }
 
-  void save(Saver out) {
+  @Override
+  public void save(Saver out) {
     prospects.save(out);
     agenda.save(out);
   }
 
-  void load(Loader in) {
+  @Override
+  public void load(Loader in) {
     prospects.load(in);
     agenda.load(in);
   }

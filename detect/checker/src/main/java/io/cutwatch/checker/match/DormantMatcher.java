@@ -69,7 +69,7 @@ final class DormantMatcher implements Matcher {
   public boolean need(Spare spare) {
     if (!isWoken()) {
       var flags = new BitSet();
-      pattern.atoms().forEach(atom -> flags.set(atom.flag()));
+      pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
       new CommonPast(watch, pattern, flags, Timeline::known).limit(spare);
     }
     return !woken;

@@ -9,6 +9,7 @@ import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ final class Elimination {
     INTERRUPTED
   }
 
+  /**
+   * Why some heads are not known to match.
+   *
+   * @param awaited the history that could prove them after all, or null if none can
+   * @param lost lost history hides whether the head ended too soon
+   */
+  record Doubt(Intervals head, @Nullable Timeline awaited, boolean lost) {}
+
   private static final int DROP_EFFORT = 8;
 
   private final WatchContext watch;
@@ -44,6 +53,7 @@ final class Elimination {
   private boolean changed;
   private @Nullable Intervals starved;
   private @Nullable Timeline awaited;
+  private @Nullable Doubt doubt;
 
   Elimination(WatchContext watch) {
     this.watch = watch;
@@ -58,6 +68,21 @@ final class Elimination {
     starts.clear(true, parts.size());
     latestStartWall = HistoryFormat.NO_WALL;
     return eliminate(parts, 0);
+  }
+
+  /** Null if these very heads match. Each part must have one, and may lose it. */
+  @Nullable Doubt judge(List<? extends Intervals> parts) {
+    starts.clear(true, parts.size());
+    latestStartWall = HistoryFormat.NO_WALL;
+    doubt = null;
+    parts.forEach(this::findHead);
+    latestStartWall = limits.orOpening(latestStartWall, parts);
+    for (Intervals part : parts) {
+      if (!part.isOpen() && isRuledOut(part)) {
+        return new Doubt(part, null, false);
+      }
+    }
+    return prove(parts) ? null : Objects.requireNonNull(doubt);
   }
 
   /**
@@ -78,6 +103,7 @@ final class Elimination {
       changed = false;
       paused = false;
       parts.forEach(this::findHead);
+      latestStartWall = limits.orOpening(latestStartWall, parts);
       dropEnded(parts, keepUpThrough);
       if (paused || (changed && effort.exhausted())) {
         return Outcome.INTERRUPTED;
@@ -173,7 +199,7 @@ final class Elimination {
   }
 
   private boolean isRuledOut(Intervals part) {
-    return limits.excludesEnd(part.timeline(), part.end(), latestStartWall)
+    return limits.excludesClosed(part, latestStartWall)
         || starts.follow(part.timeline(), part.end());
   }
 
@@ -194,6 +220,8 @@ final class Elimination {
       }
       if (lasted == Answer.NO || lasted == Answer.LATE || (part.isOpen() && isInPrelude(part))) {
         awaited = part.timeline();
+        boolean dead = lasted == Answer.NO && isOver(part) && !isInPrelude(part);
+        doubt(part, dead ? null : awaited, false);
         proved = false;
       } else if (lasted == Answer.LOST) {
         doubtful.add(part);
@@ -205,6 +233,7 @@ final class Elimination {
     for (Intervals part : doubtful) {
       watch.deaths().leftUndecided(part);
       awaited = null;
+      doubt(part, null, false);
       if (!part.isOpen()) {
         drop(part);
       }
@@ -212,7 +241,19 @@ final class Elimination {
     return doubtful.isEmpty();
   }
 
+  /** A doubt that nothing can remove outweighs the others. */
+  private void doubt(Intervals head, @Nullable Timeline help, boolean lost) {
+    if (doubt == null || (help == null && doubt.awaited != null)) {
+      doubt = new Doubt(head, help, lost);
+    }
+  }
+
+  private static boolean isOver(Intervals open) {
+    return open.isSearchedWhole() && (open.timeline().hasEnded() || open.timeline().isSpent());
+  }
+
   private void drop(Intervals part) {
+    doubt(part, null, false);
     part.drop();
     changed = true;
   }
@@ -289,6 +330,9 @@ final class Elimination {
       drop(part);
     } else if (endPrecedesAStart != Answer.NO) {
       awaited = endPrecedesAStart == Answer.LATE ? late : part.timeline();
+      boolean lost =
+          endPrecedesAStart != Answer.LATE && part.isSearchedWhole() && part.timeline().isSpent();
+      doubt(part, lost ? null : Objects.requireNonNullElse(awaited, part.timeline()), lost);
     }
     return endPrecedesAStart == Answer.NO;
   }

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
@@ -20,18 +19,23 @@ final class Gate {
   private final Overlaps overlaps;
   private boolean newcomerOverlaps;
 
-  Gate(Shard shard, Pattern pattern, KeyIndex index, List<Atom> atoms) {
+  Gate(Join.Context context, List<Atom> atoms) {
     this.atoms = atoms;
     variables = atoms.stream().mapToLong(Gate::variablesOf).reduce(0, (a, b) -> a | b);
-    join = new Join(shard, pattern, new JoinPlan(atoms), index, this::note);
-    overlaps = new Overlaps(shard, BitSet.valueOf(new long[] {variables}).stream().toArray());
+    join = new Join(context, new JoinPlan(context.pattern(), atoms), this::note);
+    overlaps =
+        new Overlaps(
+            context.watch().shard(), BitSet.valueOf(new long[] {variables}).stream().toArray());
   }
 
   /** The atoms of each gate that the pattern should have. */
   static List<List<Atom>> atomsFor(Pattern pattern) {
+    if (pattern.hasQuotas()) {
+      return List.of();
+    }
     List<Long> sets = new ArrayList<>();
     for (Atom atom : pattern.triggers()) {
-      long own = variablesOf(atom);
+      long own = variablesOf(atom) | differingFrom(atom, pattern);
       long joined = sets.stream().filter(set -> (set & own) != 0).reduce(own, (a, b) -> a | b);
       sets.removeIf(set -> set == own || (set & own) != 0);
       sets.add(joined);
@@ -40,6 +44,12 @@ final class Gate {
         .map(set -> pattern.triggers().stream().filter(a -> (variablesOf(a) & set) != 0).toList())
         .filter(atoms -> sets.size() > 1 && atoms.size() > 1)
         .toList();
+  }
+
+  private static long differingFrom(Atom atom, Pattern pattern) {
+    return BitSet.valueOf(new long[] {variablesOf(atom)}).stream()
+        .mapToLong(pattern.constraints()::different)
+        .reduce(0, (a, b) -> a | b);
   }
 
   private static long variablesOf(Atom atom) {
@@ -54,14 +64,13 @@ final class Gate {
     return (variablesOf(trigger) & variables) != 0;
   }
 
-  /** Shows it the newcomer, as each of these triggers. */
-  void show(List<Atom> triggers, Timeline process, String key, long track) {
+  /** Call for each newcomer, before its {@link #join} is given it as each trigger that this has. */
+  void expectNewcomer() {
     newcomerOverlaps = false;
-    for (Atom trigger : triggers) {
-      if (has(trigger)) {
-        join.propose(trigger, process, key, track, null);
-      }
-    }
+  }
+
+  Join join() {
+    return join;
   }
 
   private boolean note(Binding binding) {
@@ -70,7 +79,7 @@ final class Gate {
     return false;
   }
 
-  /** After {@link #show}: whether the newcomer, as this trigger, could complete a match. */
+  /** Once its join is done: whether the newcomer, as this trigger, could complete a match. */
   boolean admits(Atom trigger) {
     return has(trigger) ? newcomerOverlaps : !overlaps.isEmpty();
   }

@@ -13,6 +13,7 @@ final class Instance {
   private static final long LOW_SEED = 0x2545f4914f6cdd1dL;
 
   private final List<Literal> literals;
+  private final List<Quota> quotas;
   private final long idHigh;
   private final long idLow;
 
@@ -21,13 +22,38 @@ final class Instance {
     for (Atom atom : pattern.atoms()) {
       literals.add(binding.ground(atom));
     }
+    quotas =
+        pattern.hasQuotas()
+            ? pattern.looseAtoms().stream().map(binding::quota).toList()
+            : List.of();
     idHigh = hash(HIGH_SEED);
     idLow = hash(LOW_SEED) | 1;
   }
 
+  /** One that needs no processes chosen. */
+  Instance(List<Literal> literals) {
+    this.literals = literals;
+    quotas = List.of();
+    idHigh = hash(HIGH_SEED);
+    idLow = hash(LOW_SEED) | 1;
+  }
+
+  /** The same instance, with the processes of its quotas chosen. */
+  Instance(Instance open, List<Literal> literals) {
+    this.literals = literals;
+    quotas = List.of();
+    idHigh = open.idHigh;
+    idLow = open.idLow;
+  }
+
   private long hash(long seed) {
-    long[] hashes = new long[literals.size()];
-    Arrays.setAll(hashes, i -> literals.get(i).hash(seed));
+    long[] hashes = new long[literals.size() + quotas.size()];
+    Arrays.setAll(
+        hashes,
+        i ->
+            i < literals.size()
+                ? literals.get(i).hash(seed)
+                : quotas.get(i - literals.size()).hash(seed));
     Arrays.sort(hashes);
     long hash = seed;
     for (int i = 0; i < hashes.length; i++) {
@@ -53,6 +79,10 @@ final class Instance {
 
   List<Literal> literals() {
     return literals;
+  }
+
+  List<Quota> quotas() {
+    return quotas;
   }
 
   /** The local parts, in an order that does not depend on which binding gave the instance. */

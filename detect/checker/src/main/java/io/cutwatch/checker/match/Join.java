@@ -1,22 +1,30 @@
 package io.cutwatch.checker.match;
 
+import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the bindings that a newcomer could complete: those in which every other flag that must be
  * up has an interval that may overlap it. Each match is proposed when the last of its flags rises,
  * in whatever order they are read. A proposal need not match.
+ *
+ * <p>The search can be left at any point, and goes on if no change has been taken meanwhile.
  */
 final class Join {
-  private static final int LOOKUP_EFFORT = 10;
+  static final int LOOKUP_EFFORT = 10;
 
   /** A holder that has overlapped so many others makes a poor barrier. */
   private static final int MANY_DONE = 16;
@@ -30,8 +38,20 @@ final class Join {
     boolean take(Binding binding);
   }
 
+  /** What the joins of one matcher read. */
+  record Context(
+      WatchContext watch,
+      Pattern pattern,
+      KeyIndex index,
+      ToLongFunction<Timeline> indexedThrough) {}
+
+  /** After each of the choice's values, the search goes on with the atom at {@code next}. */
+  private record Level(Choice choice, int mark, int next) {}
+
+  private final Context context;
   private final RunIndex run;
   private final Effort effort;
+  private final Pattern pattern;
   private final JoinPlan plan;
   private final KeyIndex index;
   private final Tracks tracks;
@@ -41,19 +61,23 @@ final class Join {
 
   private final DoneWith doneWith = new DoneWith();
   private final Exhausted exhausted = new Exhausted();
+  private final Deque<Level> levels = new ArrayDeque<>();
 
   /** The newcomer's track, as the trigger that is being tried. */
   private long newcomerKey;
 
+  private Atom[] order = {};
   private boolean lastWasDone;
   private long doneCount;
   private boolean allDone;
 
-  Join(Shard shard, Pattern pattern, JoinPlan plan, KeyIndex index, Proposals proposals) {
-    run = shard.run();
-    effort = shard.effort();
+  Join(Context context, JoinPlan plan, Proposals proposals) {
+    this.context = context;
+    run = context.watch.run();
+    effort = context.watch.shard().effort();
+    pattern = context.pattern;
     this.plan = plan;
-    this.index = index;
+    index = context.index;
     this.proposals = proposals;
     tracks = index.tracks();
     newcomer = index.newcomer();
@@ -61,29 +85,49 @@ final class Join {
   }
 
   /**
-   * Tries the newcomer, which is the rise of this process's track of this key, as this atom.
+   * Starts to try the newcomer, which is the rise of this process's track of this key, as this
+   * atom. Then call {@link #advance} until it is true.
    *
    * @param gate one that does not have the trigger, if there is any
    */
-  void propose(Atom trigger, Timeline process, String key, long track, @Nullable Gate gate) {
+  void begin(Atom trigger, Timeline process, String key, long track, @Nullable Gate gate) {
     newcomerKey = track << TERM_BITS | trigger.term();
-    if (binding.bind(trigger, process, key)) {
-      Atom[] others = plan.after(trigger);
-      doneCount = 0;
-      allDone = true;
-      if (!exhausted.isStill(newcomerKey, others)) {
-        if (gate == null) {
-          extend(others, 0);
-        } else {
-          long visitor = (long) process.number() << TERM_BITS | trigger.term();
-          gate.overlaps().forEach(visitor, binding, () -> extendOverlap(gate, trigger));
-        }
+    doneCount = 0;
+    allDone = true;
+    binding.undo(0);
+    if (plan.standsForItsPeers(trigger) && binding.bind(trigger, process, key)) {
+      order = plan.after(trigger);
+      if (exhausted.isStill(newcomerKey, order)) {
+        return;
       }
-      if (allDone && doneCount >= Exhausted.MIN_PROPOSALS && track != NULL) {
-        exhausted.add(newcomerKey, others);
+      if (gate == null) {
+        extend(0);
+      } else {
+        long visitor = (long) process.number() << TERM_BITS | trigger.term();
+        push(new OverlapChoice(gate, trigger, gate.overlaps().visit(visitor)), 0);
       }
     }
-    binding.undo(0);
+  }
+
+  /** Returns false if the effort, or the room for findings, ran out first. */
+  boolean advance() {
+    for (Level level = levels.peek(); level != null; level = levels.peek()) {
+      if (effort.exhausted() || !context.watch.hasRoom()) {
+        return false;
+      }
+      effort.spend(1);
+      binding.undo(level.mark);
+      Choice.Step step = level.choice.next();
+      if (step == Choice.Step.CHOSEN) {
+        extend(level.next);
+      } else if (step == Choice.Step.FINISHED) {
+        levels.pop();
+      }
+    }
+    if (allDone && doneCount >= Exhausted.MIN_PROPOSALS && newcomerKey >>> TERM_BITS != NULL) {
+      exhausted.add(newcomerKey, order);
+    }
+    return true;
   }
 
   /** Call for every rise, proposed or not. */
@@ -91,20 +135,8 @@ final class Join {
     exhausted.countRise(flag);
   }
 
-  /**
-   * Returns true if no later rise of this trigger on the newcomer's process need try this overlap.
-   */
-  private boolean extendOverlap(Gate gate, Atom trigger) {
-    effort.spend(LOOKUP_EFFORT);
-    if (!gate.atoms().stream().allMatch(this::mayOverlap)) {
-      return true;
-    }
-    Atom[] others = plan.after(trigger);
-    lastWasDone = false;
-    extend(others, 0);
-    boolean onlyInstance =
-        others.length == gate.atoms().size() && trigger.keyVariable() == Atom.NO_VARIABLE;
-    return lastWasDone && onlyInstance;
+  private void push(Choice choice, int next) {
+    levels.push(new Level(choice, binding.mark(), next));
   }
 
   /** For an atom whose variables are bound. */
@@ -117,18 +149,26 @@ final class Join {
                 requireNonNull(binding.keyOf(atom))));
   }
 
-  private void extend(Atom[] order, int from) {
+  /** Checks the atoms from this one on, up to the first that leaves a choice. */
+  private void extend(int from) {
     for (int at = from; at < order.length; at++) {
       Atom atom = order[at];
-      Timeline process = binding.processOf(atom);
       String key = binding.keyOf(atom);
       effort.spend(LOOKUP_EFFORT);
+      if (pattern.isLoose(atom)) {
+        if (key == null || pattern.count(atom) > 1) {
+          chooseLoose(at, key);
+          return;
+        }
+        continue;
+      }
+      Timeline process = binding.processOf(atom);
       if (process == null) {
-        chooseProcess(order, at);
+        chooseProcess(at, key);
         return;
       }
       if (key == null) {
-        chooseKey(order, at, process);
+        push(new KeyChoice(index, binding, atom, List.of(process)), at + 1);
         return;
       }
       if (!mayOverlap(atom)) {
@@ -140,57 +180,132 @@ final class Join {
     doneCount++;
   }
 
-  private void chooseProcess(Atom[] order, int at) {
+  private void chooseLoose(int at, @Nullable String key) {
     Atom atom = order[at];
-    String key = binding.keyOf(atom);
-    String name = binding.text(atom.processVariable());
-    int mark = binding.mark();
-    if (key == null || name != null || atom.flag() == Atom.EXISTS) {
-      List<Timeline> processes = name == null ? run.opened() : run.named(name);
-      for (Timeline process : processes) {
-        if (binding.bindProcess(atom.processVariable(), process)) {
-          extend(order, at);
-        }
-        binding.undo(mark);
-      }
-      return;
+    Predicate<Timeline> admitted = process -> pattern.admits(atom, process);
+    if (key == null) {
+      effort.spend(run.opened().size());
+      push(
+          new KeyChoice(index, binding, atom, run.opened().stream().filter(admitted).toList()), at);
+    } else {
+      push(
+          holderSets(atom, new Rivals(context, atom, key, admitted), 0, pattern.count(atom)),
+          at + 1);
     }
-    boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
-    BitSet done = isPair ? doneWith.of(newcomerKey) : NOBODY;
-    index.forEachRival(
-        atom.flag(),
-        key,
-        done,
-        track -> {
-          effort.spend(LOOKUP_EFFORT);
-          Timeline holder = tracks.timeline(track);
-          if (!binding.bind(atom, holder, key)) {
-            if (!done.isEmpty()) {
-              doneWith.add(newcomerKey, holder.number());
-            }
-          } else if (newcomer.mayOverlap(track)) {
-            extend(order, at + 1);
-            if (isPair && lastWasDone) {
-              doneWith.add(newcomerKey, holder.number());
-            }
-          } else if (done.cardinality() < MANY_DONE) {
-            index.succession().visitedInVain(track);
-          }
-          binding.undo(mark);
-        });
   }
 
-  private void chooseKey(Atom[] order, int at, Timeline process) {
+  private Choice holderSets(Atom atom, Rivals rivals, long variables, int size) {
+    Shard shard = context.watch.shard();
+    return new HolderSets(shard, binding, rivals, variables, size, plan.isWholePart(atom));
+  }
+
+  private void chooseProcess(int at, @Nullable String key) {
     Atom atom = order[at];
-    int mark = binding.mark();
-    long[] lists = {tracks.firstUp(process, atom.flag()), tracks.lastLowered(process, atom.flag())};
-    for (long first : lists) {
-      long track = first;
-      for (; track != NULL && newcomer.mayOverlap(track); track = tracks.next(track)) {
-        binding.bindText(atom.keyVariable(), index.keyOf(track));
-        extend(order, at + 1);
-        binding.undo(mark);
+    int variable = atom.processVariable();
+    String name = binding.text(variable);
+    if (key == null || name != null || atom.flag() == Atom.EXISTS) {
+      push(new ProcessChoice(variable, name == null ? run.opened() : run.named(name)), at);
+      return;
+    }
+    long peers = binding.unbound(plan.peers(variable));
+    if (Long.bitCount(peers) == 1) {
+      push(new RivalChoice(atom, key), at + 1);
+    } else {
+      var rivals = new Rivals(context, atom, key, holder -> binding.canBind(variable, holder));
+      push(holderSets(atom, rivals, peers, Long.bitCount(peers)), at + 1);
+    }
+  }
+
+  /** Each of some processes. */
+  private final class ProcessChoice implements Choice {
+    private final int variable;
+    private final List<Timeline> processes;
+    private int next;
+
+    ProcessChoice(int variable, List<Timeline> processes) {
+      this.variable = variable;
+      this.processes = processes;
+    }
+
+    @Override
+    public Step next() {
+      if (next == processes.size()) {
+        return Step.FINISHED;
       }
+      return binding.bindProcess(variable, processes.get(next++)) ? Step.CHOSEN : Step.BUSY;
+    }
+  }
+
+  /** Each holder of a key that may overlap the newcomer. */
+  private final class RivalChoice implements Choice {
+    private final Atom atom;
+    private final String key;
+    private final boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
+    private final BitSet done = isPair ? doneWith.of(newcomerKey) : NOBODY;
+    private final LongArrayList rivals = new LongArrayList();
+    private int next;
+    private @Nullable Timeline chosen;
+
+    RivalChoice(Atom atom, String key) {
+      this.atom = atom;
+      this.key = key;
+      index.forEachRival(atom.flag(), key, done, rivals::addLong);
+    }
+
+    @Override
+    public Step next() {
+      if (chosen != null && isPair && lastWasDone) {
+        doneWith.add(newcomerKey, chosen.number());
+      }
+      chosen = null;
+      if (next == rivals.size()) {
+        return Step.FINISHED;
+      }
+      effort.spend(LOOKUP_EFFORT);
+      long track = rivals.getLong(next++);
+      Timeline holder = tracks.timeline(track);
+      if (!binding.bind(atom, holder, key)) {
+        if (!done.isEmpty()) {
+          doneWith.add(newcomerKey, holder.number());
+        }
+      } else if (newcomer.mayOverlap(track)) {
+        chosen = holder;
+        return Step.CHOSEN;
+      } else if (done.cardinality() < MANY_DONE) {
+        index.succession().visitedInVain(track);
+      }
+      return Step.BUSY;
+    }
+  }
+
+  /** Each overlap of a gate, but for those that no rise of this trigger on its process need try. */
+  private final class OverlapChoice implements Choice {
+    private final Gate gate;
+    private final Overlaps.Visit visit;
+
+    /** Whether an overlap gives the same one instance at every such rise. */
+    private final boolean onlyInstance;
+
+    private boolean chosen;
+
+    OverlapChoice(Gate gate, Atom trigger, Overlaps.Visit visit) {
+      this.gate = gate;
+      this.visit = visit;
+      onlyInstance = order.length == gate.atoms().size() && trigger.keyVariable() == NO_VARIABLE;
+    }
+
+    @Override
+    public Step next() {
+      if (chosen && !(lastWasDone && onlyInstance)) {
+        visit.comeBack();
+      }
+      if (!visit.moveOn()) {
+        return Step.FINISHED;
+      }
+      effort.spend(LOOKUP_EFFORT);
+      chosen = visit.read(binding) && gate.atoms().stream().allMatch(Join.this::mayOverlap);
+      lastWasDone = false;
+      return chosen ? Step.CHOSEN : Step.BUSY;
     }
   }
 }

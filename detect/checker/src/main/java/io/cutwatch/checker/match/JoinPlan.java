@@ -17,22 +17,60 @@ final class JoinPlan {
   private final Map<Integer, List<Atom>> byTerm;
   private final Int2ObjectHashMap<Atom[]> orders = new Int2ObjectHashMap<>();
   private final List<Atom> triggers;
+  private final Pattern pattern;
 
-  JoinPlan(List<Atom> triggers) {
+  /** A bit for each of the watch's process variables that the triggers have. */
+  private final long processVariables;
+
+  JoinPlan(Pattern pattern, List<Atom> triggers) {
+    this.pattern = pattern;
     this.triggers = triggers;
+    processVariables =
+        triggers.stream()
+            .filter(atom -> atom.processVariable() != NO_VARIABLE && !pattern.isLoose(atom))
+            .mapToLong(atom -> 1L << atom.processVariable())
+            .reduce(0, (a, b) -> a | b);
     byTerm =
         triggers.stream()
             .collect(Collectors.groupingBy(Atom::term, LinkedHashMap::new, Collectors.toList()));
   }
 
+  /** The variables that are interchangeable with this one, and itself, as bits. */
+  long peers(int variable) {
+    return pattern.constraints().peers(variable) & processVariables;
+  }
+
+  /** False if a newcomer would give the same instances as an interchangeable trigger. */
+  boolean standsForItsPeers(Atom trigger) {
+    int variable = trigger.processVariable();
+    return variable == NO_VARIABLE
+        || pattern.isLoose(trigger)
+        || Long.numberOfTrailingZeros(peers(variable)) == variable;
+  }
+
+  /** Whether no other term can be on the same process as this atom. */
+  boolean isWholePart(Atom atom) {
+    return pattern
+        .allAtoms()
+        .filter(other -> other.term() != atom.term())
+        .noneMatch(
+            other ->
+                pattern.isLoose(atom)
+                    || pattern.isLoose(other)
+                    || other.process() != null
+                    || other.processVariable() == atom.processVariable());
+  }
+
   /** Whether some lookup may have to choose among a process's keys. */
   boolean choosesKeys() {
-    return triggers.stream().map(Atom::keyVariable).distinct().count() > 1;
+    return triggers.stream().map(Atom::keyVariable).distinct().count() > 1
+        || (pattern.hasQuotas() && pattern.allAtoms().anyMatch(Atom::negated));
   }
 
   /** Whether some lookup may have to choose among the holders of this flag's keys. */
   boolean choosesHolders(int flag) {
-    return triggers.stream().map(Atom::processVariable).distinct().count() > 1
+    return (pattern.hasQuotas()
+            || triggers.stream().map(Atom::processVariable).distinct().count() > 1)
         && triggers.stream()
             .anyMatch(atom -> atom.flag() == flag && atom.processVariable() != NO_VARIABLE);
   }
@@ -56,7 +94,10 @@ final class JoinPlan {
     return rivals;
   }
 
-  private static boolean areTwins(Atom one, Atom other) {
+  private boolean areTwins(Atom one, Atom other) {
+    if (pattern.isLoose(one) || pattern.isLoose(other)) {
+      return one.term() == other.term() && pattern.count(one) > 1;
+    }
     return one.keyVariable() == other.keyVariable()
         && one.key().equals(other.key())
         && one.processVariable() != NO_VARIABLE
@@ -78,7 +119,10 @@ final class JoinPlan {
     bind(trigger, bound);
     List<List<Atom>> left = new ArrayList<>(byTerm.values());
     // The trigger itself is known to hold.
-    left.remove(List.of(trigger));
+    if (pattern.count(trigger) == 1) {
+      left.remove(List.of(trigger));
+    }
+    left.removeIf(atoms -> isMoot(atoms.get(0)));
     List<Atom> order = new ArrayList<>();
     while (!left.isEmpty()) {
       left.sort(Comparator.comparingInt(atoms -> choice(atoms.get(0), bound)));
@@ -93,7 +137,15 @@ final class JoinPlan {
     return order.toArray(Atom[]::new);
   }
 
-  private static int choice(Atom atom, BitSet bound) {
+  /** Whether it binds nothing, and a join has no quick way to rule it out. */
+  private boolean isMoot(Atom atom) {
+    return pattern.isLoose(atom) && pattern.count(atom) == 1 && atom.keyVariable() == NO_VARIABLE;
+  }
+
+  private int choice(Atom atom, BitSet bound) {
+    if (pattern.isLoose(atom)) {
+      return isFree(atom.keyVariable(), bound) ? 3 : pattern.count(atom) > 1 ? 1 : 0;
+    }
     int processes = atom.flag() == Atom.EXISTS ? 4 : 1;
     return (isFree(atom.keyVariable(), bound) ? 2 : 0)
         + (isFree(atom.processVariable(), bound) ? processes : 0);

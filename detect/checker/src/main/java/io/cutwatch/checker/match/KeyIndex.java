@@ -40,7 +40,7 @@ final class KeyIndex {
     succession = new Succession(shard.scratch(), groups, tracks, newcomer);
     turns = new Turns(shard, tracks, succession, newcomer);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
-    if (watch.limits().withinMicros() == null && !plan.choosesKeys() && !gated) {
+    if (!watch.limits().hasSlack() && !plan.choosesKeys() && !gated) {
       contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
       rivals.values().removeIf(BitSet::isEmpty);
     }

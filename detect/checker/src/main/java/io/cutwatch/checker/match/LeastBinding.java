@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
 final class LeastBinding {
@@ -18,7 +19,7 @@ final class LeastBinding {
   private static final int MAX_TRIES = 20_000;
 
   private final Pattern pattern;
-  private final Set<Literal> literals;
+  private final Set<Object> terms;
   private final List<Timeline> processes;
   private final List<String> keys;
   private final Binding binding;
@@ -26,9 +27,17 @@ final class LeastBinding {
 
   private LeastBinding(Pattern pattern, Instance instance) {
     this.pattern = pattern;
-    literals = new HashSet<>(instance.literals());
+    List<Literal> literals = instance.literals();
+    terms = new HashSet<>(literals);
+    terms.addAll(instance.quotas());
     processes = literals.stream().map(Literal::process).distinct().sorted(BY_NAME).toList();
-    keys = literals.stream().map(Literal::key).distinct().sorted().toList();
+    keys =
+        Stream.concat(
+                literals.stream().map(Literal::key),
+                instance.quotas().stream().map(quota -> quota.value().key()))
+            .distinct()
+            .sorted()
+            .toList();
     binding = new Binding(pattern);
   }
 
@@ -43,17 +52,22 @@ final class LeastBinding {
   }
 
   private boolean extend(int variable) {
-    Set<Literal> given = new HashSet<>();
+    Set<Object> given = new HashSet<>();
     for (Atom atom : pattern.atoms()) {
       if (binding.covers(atom)) {
         given.add(binding.ground(atom));
       }
     }
-    if (tries++ > MAX_TRIES || !literals.containsAll(given)) {
+    for (Atom atom : pattern.looseAtoms()) {
+      if (binding.keyOf(atom) != null) {
+        given.add(binding.quota(atom));
+      }
+    }
+    if (tries++ > MAX_TRIES || !terms.containsAll(given)) {
       return false;
     }
     if (variable == pattern.variables().size()) {
-      return given.size() == literals.size();
+      return given.size() == terms.size();
     }
     boolean isProcess = pattern.isProcess(variable);
     int mark = binding.mark();

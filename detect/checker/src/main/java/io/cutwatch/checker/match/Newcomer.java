@@ -63,6 +63,10 @@ final class Newcomer {
     return !tracks.isUp(track) && limits.isTooEarly(tracks.lastWall(track), wall);
   }
 
+  Timeline process() {
+    return Objects.requireNonNull(process);
+  }
+
   long wall() {
     return wall;
   }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,16 +71,18 @@ final class Origin {
 
   /**
    * The watch's {@code since}. For a watch that was added after a trim, when a keyed flag fell may
-   * be unknown. WITHIN cannot be broken by that if every end is later than all that was trimmed.
+   * be unknown. That cannot break a limit on the wall clock if every end is later than all that was
+   * trimmed, and by as much as FOR asks.
    */
   @Nullable Long since(@Nullable Long given) {
     Long blind = standing.blindMicros();
     if (blind == null
-        || condition.withinMicros() == null
+        || condition.wallKeyword() == null
         || condition.terms().stream().noneMatch(term -> term.negated() && term.key() != null)) {
       return given;
     }
-    return given == null ? blind : Math.max(given, blind);
+    long least = blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
+    return given == null ? least : Math.max(given, least);
   }
 
   /**
@@ -159,6 +162,7 @@ final class Origin {
       return "";
     }
     return roster.stream()
+        .filter(roles::admits)
         .filter(name -> run.named(name).stream().allMatch(this::mayBeDeclaring))
         .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)))
         .map(name -> "process " + name + " to appear")

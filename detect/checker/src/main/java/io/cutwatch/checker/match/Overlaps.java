@@ -7,7 +7,6 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
-import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -74,28 +73,48 @@ final class Overlaps {
     }
   }
 
+  /** {@code visitor} stands for a process as one trigger. */
+  Visit visit(long visitor) {
+    return new Visit(visitor);
+  }
+
   /**
-   * Extends the binding by each entry that fits it, except some that this visitor is done with.
-   *
-   * @param visitor stands for a process as one trigger
-   * @param visit returns true if the visitor is done with the entry until that is added again
+   * Goes through the entries, except some that its visitor is done with until they are added again.
    */
-  void forEach(long visitor, Binding binding, BooleanSupplier visit) {
-    long skipped = doneThrough.get(visitor);
-    long done = stamps;
-    int mark = binding.mark();
-    long entry = newest;
-    for (; entry != NULL && stamp(entry) > skipped; entry = scratch.get(entry + OLDER)) {
-      if (bindings.read(entry + BINDING, binding) && !visit.getAsBoolean()) {
-        done = stamp(entry) - 1;
-      }
-      binding.undo(mark);
+  final class Visit {
+    private final long visitor;
+    private final long skipped;
+    private long done = stamps;
+    private long entry = NULL;
+
+    private Visit(long visitor) {
+      this.visitor = visitor;
+      skipped = doneThrough.get(visitor);
     }
-    if (done > skipped) {
-      if (doneThrough.size() == MAX_VISITORS) {
-        doneThrough.clear();
+
+    /** False at the end. */
+    boolean moveOn() {
+      entry = entry == NULL ? newest : scratch.get(entry + OLDER);
+      if (entry != NULL && stamp(entry) > skipped) {
+        return true;
       }
-      doneThrough.put(visitor, done);
+      if (done > skipped) {
+        if (doneThrough.size() == MAX_VISITORS) {
+          doneThrough.clear();
+        }
+        doneThrough.put(visitor, done);
+      }
+      return false;
+    }
+
+    /** Extends the binding by the entry. False if that does not fit; then undo. */
+    boolean read(Binding binding) {
+      return bindings.read(entry + BINDING, binding);
+    }
+
+    /** The visitor is not done with the entry. */
+    void comeBack() {
+      done = stamp(entry) - 1;
     }
   }
 

@@ -1,9 +1,11 @@
 package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
@@ -14,88 +16,162 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A condition for one <em>cast</em>: a choice of history for each process that it names. */
+/**
+ * A condition for one <em>cast</em>: a choice of history for each process that it names.
+ *
+ * <p>A term with AT LEAST, or on names that the cast leaves open, is a <em>loose</em> atom. It has
+ * a process variable of its own, which is no part of an instance and may equal any other.
+ */
 final class Pattern {
-  private final List<String> variables = new ArrayList<>();
-  private final List<Atom> atoms = new ArrayList<>();
-  private final List<Atom> triggers = new ArrayList<>();
-  private final boolean[] isProcess;
+  private static final Glob ANY = new Glob(List.of("", ""));
 
+  /** What a loose variable ranges over, and how many of those processes its term needs at least. */
+  private record Loose(Glob glob, int count) {}
+
+  private final Condition condition;
+  private final List<String> variables;
+  private final List<Loose> loose = new ArrayList<>();
+  private final List<Atom> atoms = new ArrayList<>();
+  private final List<Atom> looseAtoms = new ArrayList<>();
+  private final List<Atom> triggers = new ArrayList<>();
+  private final Constraints constraints;
+  private final @Nullable Atom anyStart;
+
+  /** An empty cast leaves every name open. */
   Pattern(Condition condition, Map<String, Timeline> cast, FlagNames flags) {
+    this.condition = condition;
     List<Term> terms = condition.terms();
+    variables =
+        terms.stream()
+            .flatMap(term -> Stream.of(term.key(), term.process()))
+            .filter(operand -> operand instanceof Variable)
+            .map(operand -> ((Variable) operand).name())
+            .distinct()
+            .toList();
+    constraints = new Constraints(condition, variables);
     for (int i = 0; i < terms.size(); i++) {
       expand(i, terms.get(i), cast, flags);
     }
-    atoms.stream().filter(atom -> !atom.negated()).forEach(triggers::add);
-    isProcess = new boolean[variables.size()];
-    for (int i = 0; i < isProcess.length; i++) {
+    allAtoms().filter(atom -> !atom.negated()).forEach(triggers::add);
+    for (int i = 0; i < variables.size(); i++) {
       int variable = i;
-      isProcess[i] = atoms.stream().anyMatch(atom -> atom.processVariable() == variable);
       // In "vote[$a]@$b AND NOT up@$a", nothing else would notice when $a's history arrives.
-      if (isProcess[i] && triggers.stream().noneMatch(atom -> atom.processVariable() == variable)) {
-        triggers.add(new Atom(terms.size() + i, false, Atom.EXISTS, "", "", NO_VARIABLE, null, i));
+      if (isProcess(i) && triggers.stream().noneMatch(atom -> atom.processVariable() == variable)) {
+        triggers.add(exists(terms.size() + i, i));
       }
     }
+    anyStart = hasQuotas() ? exists(terms.size() + variables.size(), loosen(ANY, 1)) : null;
   }
 
-  /** The processes that a term names, given the roster: none if its process is a variable. */
-  static List<String> namedBy(Term term, Collection<String> roster) {
-    if (term.process() instanceof Glob glob) {
+  private static Atom exists(int term, int variable) {
+    return new Atom(term, false, Atom.EXISTS, "", "", NO_VARIABLE, null, variable);
+  }
+
+  /** The processes that a term's operand names, given the roster: none if it leaves a choice. */
+  static List<String> namedBy(Operand process, Collection<String> roster) {
+    if (process instanceof Glob glob) {
       return roster.stream().filter(glob::matches).toList();
     }
-    return term.process() instanceof Name name ? List.of(name.text()) : List.of();
+    return process instanceof Name name ? List.of(name.text()) : List.of();
   }
 
   private void expand(int index, Term term, Map<String, Timeline> cast, FlagNames flags) {
-    int flag = flags.find(term.flag(), term.key() != null);
-    String key = term.key() instanceof Name name ? name.text() : "";
-    int keyVariable = number(term.key());
-    int processVariable = number(term.process());
-    List<@Nullable Timeline> processes = new ArrayList<>();
-    namedBy(term, cast.keySet()).forEach(name -> processes.add(cast.get(name)));
-    if (processVariable != NO_VARIABLE) {
-      processes.add(null);
+    Operand operand = term.process();
+    if (operand instanceof Variable) {
+      atoms.add(atom(index, flags, null, number(operand)));
+    } else if (operand instanceof AtLeast some) {
+      looseAtoms.add(atom(index, flags, null, loosen(some.glob(), some.count())));
+    } else if (cast.isEmpty()) {
+      Glob glob = operand instanceof Name name ? new Glob(List.of(name.text())) : (Glob) operand;
+      looseAtoms.add(atom(index, flags, null, loosen(glob, 1)));
+    } else {
+      namedBy(operand, cast.keySet())
+          .forEach(name -> atoms.add(atom(index, flags, cast.get(name), NO_VARIABLE)));
     }
-    for (Timeline process : processes) {
-      atoms.add(
-          new Atom(
-              index,
-              term.negated(),
-              flag,
-              term.flag(),
-              key,
-              keyVariable,
-              process,
-              processVariable));
-    }
+  }
+
+  private Atom atom(int index, FlagNames flags, @Nullable Timeline process, int processVariable) {
+    Term term = condition.terms().get(index);
+    return new Atom(
+        index,
+        term.negated(),
+        flags.find(term.flag(), term.key() != null),
+        term.flag(),
+        term.key() instanceof Name name ? name.text() : "",
+        number(term.key()),
+        process,
+        processVariable);
   }
 
   private int number(@Nullable Operand operand) {
-    if (!(operand instanceof Variable variable)) {
-      return NO_VARIABLE;
-    }
-    if (!variables.contains(variable.name())) {
-      variables.add(variable.name());
-    }
-    return variables.indexOf(variable.name());
+    return operand instanceof Variable variable ? variables.indexOf(variable.name()) : NO_VARIABLE;
   }
 
+  private int loosen(Glob glob, int count) {
+    loose.add(new Loose(glob, count));
+    return variables.size() + loose.size() - 1;
+  }
+
+  /** The watch's own. Loose ones have the numbers after these. */
   List<String> variables() {
     return variables;
   }
 
-  boolean isProcess(int variable) {
-    return isProcess[variable];
+  Constraints constraints() {
+    return constraints;
   }
 
+  boolean isProcess(int variable) {
+    return constraints.isProcess(variable);
+  }
+
+  /** Those that are not loose. */
   List<Atom> atoms() {
     return atoms;
+  }
+
+  List<Atom> looseAtoms() {
+    return looseAtoms;
+  }
+
+  Stream<Atom> allAtoms() {
+    return Stream.concat(atoms.stream(), looseAtoms.stream());
+  }
+
+  /** Whether a match has to choose processes that no variable binds. */
+  boolean hasQuotas() {
+    return !looseAtoms.isEmpty();
+  }
+
+  boolean isLoose(Atom atom) {
+    return atom.processVariable() >= variables.size();
+  }
+
+  /** How many processes the atom needs, at least. */
+  int count(Atom atom) {
+    return isLoose(atom) ? loose.get(atom.processVariable() - variables.size()).count : 1;
+  }
+
+  /** For a loose atom. */
+  boolean admits(Atom atom, Timeline process) {
+    return loose.get(atom.processVariable() - variables.size()).glob.matches(process.process());
+  }
+
+  /** For an atom that is not added. */
+  Term termOf(Atom atom) {
+    return condition.terms().get(atom.term());
   }
 
   /** The atoms whose rise can bring a new instance to life. Together they bind every variable. */
   List<Atom> triggers() {
     return triggers;
+  }
+
+  /** With quotas: a loose atom that stands for the start of any interval on a process. */
+  Atom anyStart() {
+    return requireNonNull(anyStart);
   }
 }

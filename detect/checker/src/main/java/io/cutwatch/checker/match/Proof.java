@@ -26,7 +26,6 @@ public final class Proof {
 
   private record Member(Intervals head, String label, long until) {}
 
-  private final RunIndex run;
   private final Effort effort;
   private final Cones cones;
   private final List<? extends Intervals> heads;
@@ -36,7 +35,6 @@ public final class Proof {
 
   Proof(Shard shard, List<? extends Intervals> heads) {
     cones = shard.handoffs().cones();
-    run = shard.run();
     effort = shard.effort();
     this.heads = heads;
     List<Intervals> sorted = new ArrayList<>(heads);

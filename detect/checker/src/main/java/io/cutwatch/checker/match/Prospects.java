@@ -72,6 +72,14 @@ final class Prospects {
     }
   }
 
+  /** Makes it pending, with these words in place of the parts' places. */
+  void suspend(long prospect, long[] places) {
+    scratch.set(prospect + PENDING, 1);
+    for (int i = 0; i < places.length; i++) {
+      scratch.set(prospect + PLACES + i, places[i]);
+    }
+  }
+
   void close(long prospect) {
     if (prospect != NULL) {
       scratch.set(prospect + PENDING, 0);

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Term;
@@ -15,19 +16,24 @@ import java.util.stream.Collectors;
 /** Which processes can have a part in a watch, and what such a part starts with. */
 final class Roles {
   private final RunIndex run;
+  private final Condition condition;
   private final List<Term> named;
   private final Collection<List<Term>> variable;
 
   Roles(RunIndex run, Condition condition) {
     this.run = run;
+    this.condition = condition;
     Map<Boolean, List<Term>> terms =
-        condition.terms().stream()
-            .collect(Collectors.partitioningBy(term -> term.process() instanceof Variable));
+        condition.terms().stream().collect(Collectors.partitioningBy(Roles::choosesProcesses));
     named = terms.getOrDefault(false, List.of());
     variable =
         terms.getOrDefault(true, List.of()).stream()
-            .collect(Collectors.groupingBy(Term::process))
+            .collect(Collectors.groupingBy(t -> t.process() instanceof AtLeast ? t : t.process()))
             .values();
+  }
+
+  private static boolean choosesProcesses(Term term) {
+    return term.process() instanceof Variable || term.process() instanceof AtLeast;
   }
 
   /** Whether any process could come to have a part, by declaring a flag. */
@@ -38,7 +44,13 @@ final class Roles {
   /** Whether each instance is about a single process, so that no other can matter to it. */
   boolean isSolo() {
     return named.stream().map(Term::process).distinct().count() + variable.size() == 1
-        && named.stream().noneMatch(term -> term.process() instanceof Glob);
+        && condition.terms().stream()
+            .noneMatch(t -> t.process() instanceof Glob || t.process() instanceof AtLeast);
+  }
+
+  /** Whether a process of this name could have a part, whatever flags it declares. */
+  boolean admits(String name) {
+    return condition.terms().stream().anyMatch(term -> condition.applies(term, name));
   }
 
   /** Whether the watch names it, or it has declared a flag by which a variable could bind it. */
@@ -68,6 +80,9 @@ final class Roles {
       parts.add(own);
     }
     for (List<Term> part : variable) {
+      if (!condition.applies(part.get(0), process.process())) {
+        continue;
+      }
       List<Term> raised = part.stream().filter(term -> !term.negated()).toList();
       if (raised.isEmpty()
           || raised.stream()

@@ -21,14 +21,16 @@ final class Share {
   Share(WatchContext watch, Pattern pattern) {
     this.watch = watch;
     variable =
-        pattern.atoms().stream()
+        pattern
+            .allAtoms()
             .mapToInt(Atom::keyVariable)
             .filter(key -> key != NO_VARIABLE)
             .findFirst()
             .orElse(NO_VARIABLE);
     if (variable != NO_VARIABLE && !watch.ownsAll()) {
-      pattern.atoms().forEach(atom -> sharedOut.set(atom.flag()));
-      pattern.atoms().stream()
+      pattern.allAtoms().forEach(atom -> sharedOut.set(atom.flag()));
+      pattern
+          .allAtoms()
           .filter(atom -> atom.keyVariable() != variable)
           .forEach(atom -> sharedOut.clear(atom.flag()));
     }

@@ -48,12 +48,13 @@ final class Spare {
    */
   <T extends Intervals> void keepHeads(
       List<T> parts, Predicate<T> hasHead, WatchContext context, @Nullable Timeline other) {
-    long startWall =
+    long latestStart =
         parts.stream()
             .filter(hasHead)
             .mapToLong(part -> context.limits().wallAt(part.timeline(), part.start()))
             .max()
             .orElse(HistoryFormat.NO_WALL);
+    long startWall = context.limits().orOpening(latestStart, parts);
     for (T part : parts) {
       boolean lacking =
           !hasHead.test(part)

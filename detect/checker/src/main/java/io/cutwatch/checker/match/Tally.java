@@ -9,7 +9,6 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.TermCount;
-import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
@@ -101,7 +100,7 @@ final class Tally {
   private void admit(int count) {
     for (; processesSeen < count; processesSeen++) {
       Timeline process = run.opened().get(processesSeen);
-      if (covers(process.process())) {
+      if (term.appliesTo(process.process())) {
         processes.add(process);
       }
     }
@@ -111,17 +110,10 @@ final class Tally {
     for (; firstRaisesSeen < firstRaises; firstRaisesSeen++) {
       RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen);
       Timeline process = first.timeline();
-      if (first.flag() == flag() && covers(process.process())) {
+      if (first.flag() == flag() && term.appliesTo(process.process())) {
         cursors.add(EventCursor.after(process, first.time() - 1));
       }
     }
-  }
-
-  private boolean covers(String process) {
-    if (term.process() instanceof Glob glob) {
-      return glob.matches(process);
-    }
-    return !(term.process() instanceof Name name) || name.text().equals(process);
   }
 
   void save(Saver out) {

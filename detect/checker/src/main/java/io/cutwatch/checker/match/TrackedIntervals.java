@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The intervals of a local part, worked out from its flags' tracks, from any time on. */
 final class TrackedIntervals implements Intervals {
@@ -59,9 +60,14 @@ final class TrackedIntervals implements Intervals {
 
   /** A time such that no interval that has ended by then can be in a match with the newcomer. */
   long lastExcluded(Newcomer newcomer) {
+    return lastChange(time -> newcomer.excludes(timeline, time));
+  }
+
+  /** The last change of its flags that passes a test which, once failed, no later time passes. */
+  long lastChange(LongPredicate test) {
     long last = 0;
     for (long track : trackOf) {
-      long count = tracks.countWhile(track, time -> newcomer.excludes(timeline, time));
+      long count = tracks.countWhile(track, test);
       last = count == 0 ? last : Math.max(last, tracks.time(track, count - 1));
     }
     return last;
@@ -146,6 +152,12 @@ final class TrackedIntervals implements Intervals {
   @Override
   public void drop() {
     moveTo(end);
+  }
+
+  /** Leaves it with no head. Only a further change can give it one. */
+  void passOpen() {
+    found = false;
+    lack = Lack.RISE;
   }
 
   @Override

@@ -2,17 +2,19 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import java.util.ArrayList;
+import io.cutwatch.watch.Glob;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VariableMatcher implements Matcher {
   private static final int CHANGE_EFFORT = 20;
+  private static final int TERM_EFFORT = 30;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -29,14 +32,21 @@ final class VariableMatcher implements Matcher {
   private final Pattern pattern;
   private final BitSet flags = new BitSet();
   private final Share share;
-  private final Int2ObjectHashMap<List<Atom>> triggers = new Int2ObjectHashMap<>();
   private final ChangeQueue changes;
   private final KeyIndex index;
   private final LongConsumer fell;
-  private final Decider decider;
-  private final Join join;
-  private final List<Gate> gates;
+  private final Decisions decider;
+  private final Proposer proposer;
+  private final boolean needsRoster;
   private int processesSeen;
+
+  /**
+   * By timeline: the last restart or end of a gap that was proposed, if the pattern wants those.
+   */
+  private long[] splitsSeen = {};
+
+  /** The only instance, if there are no variables. */
+  private @Nullable Instance only;
 
   /** By timeline: all that is left to see of it came after the arming had ended. */
   private final BitSet passed = new BitSet();
@@ -49,40 +59,42 @@ final class VariableMatcher implements Matcher {
     run = watch.run();
     Shard shard = watch.shard();
     effort = shard.effort();
-    JoinPlan plan = new JoinPlan(pattern.triggers());
+    JoinPlan plan = new JoinPlan(pattern, pattern.triggers());
     share = new Share(watch, pattern);
-    pattern.atoms().forEach(atom -> flags.set(atom.flag()));
-    for (Atom atom : pattern.triggers()) {
-      triggers.computeIfAbsent(atom.flag(), flag -> new ArrayList<>()).add(atom);
-    }
-    boolean byWall = watch.limits().withinMicros() != null;
+    pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
+    needsRoster =
+        pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof Glob);
+    boolean byWall = watch.limits().hasSlack();
     changes = new ChangeQueue(shard, new MergedEvents(shard, flags, share, byWall));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
 
-    decider = new Decider(watch, pattern, index, changes::through);
+    var context = new Join.Context(watch, pattern, index, changes::through);
+    decider =
+        pattern.hasQuotas()
+            ? new QuotaDecider(context)
+            : new Decider(watch, pattern, index, changes::through);
     fell = decider.agenda()::fell;
-    join = new Join(shard, pattern, plan, index, this::propose);
-    gates = gated.stream().map(atoms -> new Gate(shard, pattern, index, atoms)).toList();
+    proposer = new Proposer(context, plan, gated, this::propose);
   }
 
   @Override
   public boolean step(long nowNanos, Watermark watermark) {
     changes.poll(nowNanos, watermark);
     dormantVersion = mayRest() ? run.version() : -1;
-    if (isDormant()) {
+    // A checker that was restored is told the roster again.
+    if (isDormant() || (needsRoster && run.facts().roster() == null)) {
       return false;
     }
-    while (processesSeen < run.opened().size()) {
-      Timeline process = run.opened().get(processesSeen++);
-      join.countRise(Atom.EXISTS);
-      index.newcomer().arrive(process, 0);
-      proposeAs(Atom.EXISTS, process, "", NULL);
+    if (!proposer.advance() || !takeOpenings() || !takeSplits()) {
+      return watch.hasRoom();
     }
     if (decider.retry()) {
       return true;
     }
-    takeChanges(watermark);
+    if (!takeChanges(watermark) || !takeSplits()) {
+      return watch.hasRoom();
+    }
     boolean finished = run.facts().finished();
     boolean allSeen = watermark.isAllReady() && changes.isDrained();
     if (!finished || allSeen) {
@@ -103,7 +115,7 @@ final class VariableMatcher implements Matcher {
 
   private boolean mayRest() {
     return watch.hasEnded()
-        && processesSeen == run.opened().size()
+        && hasProposedAll()
         && run.opened().stream().allMatch(this::hasNothingForArming)
         && decider.isIdle();
   }
@@ -116,16 +128,62 @@ final class VariableMatcher implements Matcher {
     return passed.get(process.number()) || seen == process.known();
   }
 
-  private void takeChanges(Watermark watermark) {
+  private boolean hasProposedAll() {
+    return proposer.isIdle()
+        && processesSeen == run.opened().size()
+        && !(proposer.wantsSplits() && run.opened().stream().anyMatch(p -> nextSplit(p) > 0));
+  }
+
+  /** This and the next two return false if they leave a newcomer under way. */
+  private boolean takeOpenings() {
+    boolean idle = true;
+    while (idle && processesSeen < run.opened().size()) {
+      proposer.countRise(Atom.EXISTS);
+      index.newcomer().arrive(run.opened().get(processesSeen++), 0);
+      proposer.begin(Proposer.Kind.OPENING, Atom.EXISTS, "", NULL);
+      idle = proposer.advance();
+    }
+    return idle;
+  }
+
+  /** They are no changes of a process that has raised none of the flags. */
+  private boolean takeSplits() {
+    for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
+      for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
+        splitsSeen[process.number()] = time;
+        index.newcomer().arrive(process, time);
+        proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
+        if (!proposer.advance()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** 0 if all that the index has passed were proposed. */
+  private long nextSplit(Timeline process) {
+    if (process.number() >= splitsSeen.length) {
+      splitsSeen = Arrays.copyOf(splitsSeen, run.all().size());
+    }
+    long time = process.breaks().nextSplit(splitsSeen[process.number()]);
+    return time != Breaks.NEVER && time <= changes.through(process) ? time : 0;
+  }
+
+  private boolean takeChanges(Watermark watermark) {
     while (!effort.exhausted() && watch.hasRoom()) {
       if (changes.hasDrawn()) {
         take(changes.take());
+        if (!proposer.advance()) {
+          return false;
+        }
       } else if (changes.draw(watermark)) {
         index.prefetch(changes.batch());
       } else {
-        return;
+        break;
       }
     }
+    return true;
   }
 
   private void take(Change change) {
@@ -135,37 +193,30 @@ final class VariableMatcher implements Matcher {
     } else if (change.raises()) {
       raise(change);
     } else {
-      index.lower(change, fell);
+      lower(change);
     }
   }
 
   private void raise(Change rise) {
-    join.countRise(rise.flag());
+    proposer.countRise(rise.flag());
     long track = index.raise(rise);
     if (track != NULL) {
-      proposeAs(rise.flag(), rise.process(), rise.key().text(), track);
-      index.succession().advance(track);
+      proposer.begin(Proposer.Kind.RISE, rise.flag(), rise.key().text(), track);
     }
   }
 
-  private void proposeAs(int flag, Timeline process, String key, long track) {
-    List<Atom> atoms = triggers.getOrDefault(flag, List.of());
-    gates.forEach(gate -> gate.show(atoms, process, key, track));
-    for (Atom atom : atoms) {
-      boolean admitted = true;
-      Gate other = null;
-      for (Gate gate : gates) {
-        admitted &= gate.admits(atom);
-        other = gate.has(atom) ? other : gate;
-      }
-      if (admitted) {
-        join.propose(atom, process, key, track, other);
-      }
+  private void lower(Change fall) {
+    index.lower(fall, fell);
+    if (proposer.wantsFalls(fall.flag())) {
+      index.newcomer().arrive(fall.process(), fall.time());
+      proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
     }
   }
 
   private boolean propose(Binding binding) {
-    Instance instance = new Instance(pattern, binding);
+    effort.spend(only == null ? (long) TERM_EFFORT * pattern.atoms().size() : 0);
+    Instance instance = only == null ? new Instance(pattern, binding) : only;
+    only = pattern.variables().isEmpty() ? instance : null;
     return !share.owns(instance, binding) || decider.propose(instance, binding);
   }
 
@@ -175,16 +226,17 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public boolean isSettled() {
-    return isDormant() || (changes.isDrained() && decider.agenda().isSettled(version()));
+    return isDormant()
+        || (changes.isDrained() && hasProposedAll() && decider.agenda().isSettled(version()));
   }
 
   @Override
   public boolean need(Spare spare) {
-    boolean decided = processesSeen == run.opened().size() && decider.need(spare);
-    if (decided) {
-      new CommonPast(watch, pattern, flags, changes::through).limit(spare);
+    ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(spare) : null;
+    if (decidedThrough != null) {
+      new CommonPast(watch, pattern, flags, decidedThrough).limit(spare);
     }
-    return decided;
+    return decidedThrough != null;
   }
 
   @Override
@@ -194,8 +246,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public String waitingFor() {
-    Timeline awaited = decider.awaited();
-    return awaited == null ? "" : "more history from " + awaited.describe();
+    return decider.waitingFor();
   }
 
   @Override
@@ -208,7 +259,7 @@ final class VariableMatcher implements Matcher {
     changes.save(out.put(processesSeen));
     index.save(out);
     decider.save(out);
-    gates.forEach(gate -> gate.save(out));
+    proposer.save(out.put(splitsSeen, splitsSeen.length));
   }
 
   @Override
@@ -217,6 +268,7 @@ final class VariableMatcher implements Matcher {
     changes.load(in);
     index.load(in);
     decider.load(in);
-    gates.forEach(gate -> gate.load(in));
+    splitsSeen = in.nextLongs();
+    proposer.load(in);
   }
 }

@@ -60,7 +60,7 @@ public final class WatchChecker {
     condition = ConditionParser.parse(assignment.spec().condition());
     origin = new Origin(run, shard.handoffs().cones(), assignment, condition);
     Long since = origin.since(assignment.spec().sinceMicros());
-    WallLimits limits = new WallLimits(condition.withinMicros(), since, origin);
+    WallLimits limits = new WallLimits(condition, since, origin);
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming does for all.
     List<Term> counted = assignment.arming().untilMicros() == null ? condition.terms() : List.of();
@@ -144,7 +144,7 @@ public final class WatchChecker {
     if (casting == null || casting.isOutdated()) {
       casting = new Casting(run, condition);
       if (!casting.casts().isEmpty() && !closed) {
-        // Past the limit, which combinations come first changes as histories appear.
+        // Past the limit, one matcher takes over from those of the combinations.
         matchers.keySet().retainAll(casting.casts());
         casting.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
       }
@@ -160,7 +160,7 @@ public final class WatchChecker {
 
   private Matcher newMatcher(List<Timeline> cast) {
     Pattern pattern = patternOf(cast);
-    return pattern.variables().isEmpty()
+    return pattern.variables().isEmpty() && !pattern.hasQuotas()
         ? new FixedMatcher(context, pattern)
         : new VariableMatcher(context, pattern);
   }
@@ -225,11 +225,13 @@ public final class WatchChecker {
     return context.limits().excludesSeenEnd(ended.timeline(), ended.end(), HistoryFormat.NO_WALL);
   }
 
-  /** Whether WITHIN keeps apart an interval that has ended since the arming, and another. */
+  /**
+   * Whether the wall clock keeps apart an interval that has ended since the arming, and another.
+   */
   public boolean tooFar(Holding ended, Holding started) {
     WallLimits limits = context.limits();
     long startWall = limits.wallAt(started.timeline(), started.start());
-    return limits.withinMicros() != null
+    return (limits.hasSlack() || limits.whileAlive())
         && limits.excludesSeenEnd(ended.timeline(), ended.end(), startWall);
   }
 

@@ -114,6 +114,10 @@ final class WatchContext {
     return detected.find(instance.idHigh(), low -> low == instance.idLow()) != Scratch.NULL;
   }
 
+  void markDetected(Instance instance) {
+    detected.add(instance.idHigh(), instance.idLow());
+  }
+
   /** Asks the receiver of findings again. That takes a lock, so a turn does it once. */
   void beginTurn() {
     room = findings.hasRoom(assignment.key());
@@ -147,7 +151,7 @@ final class WatchContext {
   boolean yieldsToRival(Instance instance) {
     boolean committed = findings.isCommitted(assignment.key(), instance.id());
     if (committed) {
-      detected.add(instance.idHigh(), instance.idLow());
+      markDetected(instance);
     }
     return committed;
   }
@@ -161,7 +165,7 @@ final class WatchContext {
     shard.effort().spend(DETECTION_EFFORT);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
-    detected.add(instance.idHigh(), instance.idLow());
+    markDetected(instance);
     var found =
         new Detection(
             assignment.spec().name(),

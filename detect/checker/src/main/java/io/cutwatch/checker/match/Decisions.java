@@ -1,0 +1,34 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the instances that a {@link Join} proposes, and keeps those that must wait. */
+interface Decisions {
+  /** Returns whether the instance had been detected already. */
+  boolean propose(Instance instance, Binding binding);
+
+  /** Tries the prospects that are due, and says whether the effort ran out first. */
+  boolean retry();
+
+  Agenda agenda();
+
+  /** In plain words; empty if nothing in particular. */
+  String waitingFor();
+
+  /**
+   * Keeps what the instances that wait need. Returns for each process the time up to which its
+   * starts can bring no further match, or null if there are too many to say.
+   */
+  @Nullable ToLongFunction<Timeline> need(Spare spare);
+
+  /** Whether no instance waits for history, or for its turn. */
+  boolean isIdle();
+
+  void save(Saver out);
+
+  void load(Loader in);
+}

@@ -1,0 +1,18 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.checker.index.Timeline;
+
+/** A {@link Literal} without its process. */
+record FlagValue(boolean negated, int flag, String flagName, String key) {
+  Literal on(Timeline process) {
+    return new Literal(process, negated, flag, flagName, key);
+  }
+
+  /** The same on every checker, whatever numbers it gave the flags. */
+  long hash(long seed) {
+    int kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
+    return Hashes.of(Hashes.of(Hashes.mix(seed + kind), flagName), key);
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Timeline;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An interval as far as the index shows it. It may turn out shorter, but never longer. */
+final class Span {
+  static final long OPEN = Long.MAX_VALUE;
+
+  /** No span comes before one that precedes it. The order is the same on every checker. */
+  static final Comparator<Span> BY_START =
+      Comparator.<Span>comparingLong(span -> span.start)
+          .thenComparing(span -> span.timeline, LeastBinding.BY_NAME);
+
+  /** Answers are kept for so many spans of one search, which takes 4 MiB at most. */
+  private static final int MAX_REMEMBERED = 4096;
+
+  final Timeline timeline;
+  final long start;
+  final long end;
+  final long startWall;
+
+  /** See {@link WallLimits#deadline}. */
+  final long deadline;
+
+  /** Unique among the spans that it is compared with, and small. */
+  private final int number;
+
+  /** Two bits for each other span: whether it was asked about, and whether it precedes this. */
+  private @Nullable BitSet answers;
+
+  Span(int number, Timeline timeline, long start, long end, long startWall, long deadline) {
+    this.number = number;
+    this.timeline = timeline;
+    this.start = start;
+    this.end = end;
+    this.startWall = startWall;
+    this.deadline = deadline;
+  }
+
+  /** Whether the records read so far show that it ended before the other began. */
+  boolean precedes(Span other, Handoffs handoffs) {
+    if (end > other.start || timeline == other.timeline) {
+      return end <= other.start;
+    }
+    if (Math.max(number, other.number) >= MAX_REMEMBERED) {
+      return handoffs.follows(other.timeline, other.start, timeline, end);
+    }
+    BitSet known = other.answers == null ? new BitSet() : other.answers;
+    other.answers = known;
+    if (!known.get(2 * number)) {
+      known.set(2 * number);
+      known.set(2 * number + 1, handoffs.follows(other.timeline, other.start, timeline, end));
+    }
+    return known.get(2 * number + 1);
+  }
+
+  /** False only if the two are in no match together. */
+  boolean mayOverlap(Span other, Handoffs handoffs) {
+    return startWall <= other.deadline
+        && other.startWall <= deadline
+        && !precedes(other, handoffs)
+        && !other.precedes(this, handoffs);
+  }
+
+  /** The most of these that the wall clock alone lets overlap. */
+  static int mostAtOnce(List<Span> spans) {
+    long[] starts = spans.stream().mapToLong(span -> span.startWall).sorted().toArray();
+    long[] deadlines = spans.stream().mapToLong(span -> span.deadline).sorted().toArray();
+    int most = 0;
+    int over = 0;
+    for (int i = 0; i < starts.length; i++) {
+      while (over < i && deadlines[over] < starts[i]) {
+        over++;
+      }
+      most = Math.max(most, i + 1 - over);
+    }
+    return most;
+  }
+}

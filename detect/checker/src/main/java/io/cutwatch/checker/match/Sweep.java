@@ -1,0 +1,174 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.index.Timeline;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the match to report for one instance with quotas. It takes the starts of all intervals that
+ * could have a part in one order, and gives each a {@link Trial} as the last start of a match.
+ *
+ * <p>The order is by the wall clock, since only on that can an idle process be known to have passed
+ * a point. So all checkers find the same first match. Where clocks disagree with causality, one
+ * that precedes it can come later in that order, and so the sweep goes on through its past.
+ *
+ * <p>It can be left at any point, and goes on if no change has been taken meanwhile.
+ */
+final class Sweep {
+  record Start(Moment moment, Supplies.Source source) implements Comparable<Start> {
+    private static final Comparator<Start> ORDER =
+        Comparator.comparing(Start::moment)
+            .thenComparing(start -> start.source.process(), LeastBinding.BY_NAME)
+            .thenComparingInt(start -> start.source.demand());
+
+    static Start of(Supplies.Source source, Intervals head) {
+      return new Start(Moment.of(source.process(), head.start()), source);
+    }
+
+    @Override
+    public int compareTo(Start other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private record Cursor(Start start, TrackedIntervals part) {}
+
+  private final Trial.Tools tools;
+  private final WatchContext watch;
+  private final Supplies supplies;
+  private final Moment from;
+  private final boolean canonical;
+  private final boolean awaitsResumes;
+  private final Iterator<Supplies.Source> unqueued;
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>(Comparator.comparing(Cursor::start));
+
+  private @Nullable Trial trial;
+  private Trial.@Nullable Match best;
+  private @Nullable Moment retryFrom;
+  private @Nullable Timeline awaited;
+  private boolean awaitsOthers;
+  private boolean passedOver;
+  private boolean finished;
+
+  /**
+   * @param canonical all checkers must find the same match, and one that no other precedes
+   * @param awaitsResumes nothing will propose the instance when a gap ends
+   */
+  Sweep(
+      Trial.Tools tools, Supplies supplies, Moment from, boolean canonical, boolean awaitsResumes) {
+    this.tools = tools;
+    watch = tools.watch;
+    this.supplies = supplies;
+    this.from = from;
+    this.canonical = canonical;
+    this.awaitsResumes = awaitsResumes;
+    unqueued = supplies.all().toList().iterator();
+  }
+
+  /** Returns false if the effort ran out before it was done. */
+  boolean advance() {
+    while (!finished && !watch.shard().effort().exhausted()) {
+      Cursor next = cursors.peek();
+      if (unqueued.hasNext()) {
+        Supplies.Source source = unqueued.next();
+        queue(source, supplies.from(from, source));
+      } else if (next == null) {
+        finished = true;
+      } else if (trial == null) {
+        begin(next);
+      } else if (trial.advance()) {
+        conclude(trial, next);
+      }
+    }
+    return finished;
+  }
+
+  private void queue(Supplies.Source source, TrackedIntervals part) {
+    if (part.findHead()) {
+      cursors.add(new Cursor(Start.of(source, part), part));
+    } else if (awaitsResumes && part.lack() == TrackedIntervals.Lack.KNOWLEDGE) {
+      retryFrom = Moment.earlier(retryFrom, Moment.of(source.process(), source.through()));
+    }
+  }
+
+  private void begin(Cursor next) {
+    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
+    TrackedIntervals part = next.part;
+    boolean tooLate =
+        best != null
+            && best.parts().stream()
+                .noneMatch(own -> own.timeline() == part.timeline() && part.start() <= own.start())
+            && (part.isOpen() || !Trial.precedes(part.timeline(), part.end(), best, watch.shard()));
+    if (tooLate || watch.endedBefore(part.timeline(), part.start())) {
+      cursors.remove();
+    } else {
+      trial = new Trial(tools, supplies, next.start, supplies.span(0, part), best);
+    }
+  }
+
+  private void conclude(Trial done, Cursor current) {
+    trial = null;
+    Trial.Match match = done.match();
+    Moment moment = current.start.moment;
+    passedOver |= done.passedOver();
+    if (match != null || done.awaited() != null || done.passedOver()) {
+      retryFrom = Moment.earlier(retryFrom, moment);
+    }
+    if (done.awaited() != null) {
+      awaited = done.awaited();
+      best = null;
+      finished = true;
+    } else if (match == null) {
+      cursors.remove();
+      Supplies.pass(current.part);
+      queue(current.start.source, current.part);
+    } else if (canonical && !isSafe(match, moment)) {
+      best = null;
+      finished = true;
+      awaitsOthers = true;
+    } else {
+      best = match;
+      finished = !canonical;
+    }
+  }
+
+  private boolean isSafe(Trial.Match match, Moment last) {
+    return best != null
+        || (supplies.isKnownThrough(last.wall()) && supplies.hasPastOf(match.parts()));
+  }
+
+  /** Once it is done: the match to report, if it is time to. */
+  Trial.@Nullable Match best() {
+    return best;
+  }
+
+  /** Where a later sweep must begin, or null if only a further start can bring a match. */
+  @Nullable Moment rest() {
+    Cursor next = cursors.peek();
+    if (unqueued.hasNext()) {
+      return from;
+    }
+    return finished || next == null ? retryFrom : Moment.earlier(retryFrom, next.start.moment);
+  }
+
+  Supplies supplies() {
+    return supplies;
+  }
+
+  @Nullable Timeline awaited() {
+    return awaited;
+  }
+
+  /** Whether it has a match, but history that is yet to arrive could show an earlier one. */
+  boolean awaitsOthers() {
+    return awaitsOthers;
+  }
+
+  /** See {@link Trial#passedOver}. */
+  boolean passedOver() {
+    return passedOver;
+  }
+}
