@@ -7,6 +7,7 @@ import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.server.CredentialGenerator;
 import io.cutwatch.wire.Credential;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
