@@ -24,6 +24,7 @@ import io.cutwatch.probe.internal.HistoryFormat;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of one history, in the format that {@code HistoryFormat} describes.
@@ -64,7 +65,13 @@ public final class HistoryDecoder {
   private long heardAt;
   private long id;
   private long keyNumber;
-  private String text = "";
+
+  /** Null after a key, whose text is made only if it is asked for. */
+  private @Nullable String text = "";
+
+  private byte[] keyBytes = bytes;
+  private int keyOffset;
+  private int keyLength;
   private String host = "";
 
   /** Goes on from a record boundary at which a decoder had this state. */
@@ -114,45 +121,45 @@ public final class HistoryDecoder {
    * @return the index after the last receive written
    */
   public int nextReceives(int peerCount, int[] peers, long[] times, int from, int to) {
+    // No receive here adds more than a delta of three bytes, so one check of the time will do.
+    if (time > MAX_TIME - ((long) (to - from) << (3 * 7))) {
+      return from;
+    }
+    byte[] source = bytes;
     int next = at;
     int written = from;
-    int lastWord = Math.min(limit - 1, bytes.length - Long.BYTES);
+    int end = limit;
+    int lastWord = Math.min(end - 1, source.length - Long.BYTES);
     long now = time;
     long tick = direct ? 1 : 0;
     // No branch here depends on the data, except to leave: each would often be mispredicted.
     while (written < to && next <= lastWord) {
-      long word = (long) WORD.get(bytes, next);
-      long lastBytes = ~word & 0x8080_8080_8080_8080L;
-      int headBits = Long.numberOfTrailingZeros(lastBytes) + 1;
-      int bits = Long.numberOfTrailingZeros(lastBytes & (lastBytes - 1)) + 1;
-      long peer = sevens(word, headBits) >>> 1;
-      long delta = unzigzag(sevens(word >>> headBits, bits - headBits));
+      long word = (long) WORD.get(source, next);
+      int longHead = (int) word >>> 7 & 1;
+      int head = ((int) word & 0x7f) | (((int) word >>> 1 & 0x7f80) & -longHead);
+      int rest = (int) (word >>> (Byte.SIZE << longHead));
+      int second = rest >>> 7 & 1;
+      int third = rest >>> 15 & second;
+      int zigzag =
+          (rest & 0x7f) | (rest >>> 1 & 0x3f80 & -second) | (rest >>> 2 & 0x3fc000 & -third);
+      int after = next + 2 + longHead + second + third;
+      int delta = (zigzag >>> 1) ^ -(zigzag & 1);
       long sent = now + delta;
-      long latest = now + (delta & ~(delta >> (Long.SIZE - 1)));
-      int tooLong = (3 * Byte.SIZE - headBits) | (Integer.SIZE - (bits - headBits));
-      int after = next + bits / Byte.SIZE;
-      long outOfRange = sent | (MAX_TIME - 1 - latest) | (peerCount - 1 - peer);
-      if ((-(word & 1) | tooLong | outOfRange | (limit - after)) < 0) {
+      // A head that goes on has bit 14, and a delta that does has bit 21.
+      int unusual = -((head & 0x4001) | (zigzag & 0x20_0000));
+      if ((unusual | (peerCount - 1 - (head >>> 1)) | (end - after) | sent) < 0) {
         break;
       }
+      long latest = now + Math.max(0, delta);
       times[2 * written] = latest + 1;
       times[2 * written + 1] = sent;
-      peers[written++] = (int) peer;
+      peers[written++] = head >>> 1;
       next = after;
       now = latest + tick;
     }
     at = next;
     time = now;
     return written;
-  }
-
-  /** The number in the low seven bits of each of up to four bytes. */
-  private static long sevens(long word, int bits) {
-    long own = word & ((1L << bits) - 1);
-    return (own & 0x7f)
-        | ((own >> 1) & 0x3f80)
-        | ((own >> 2) & 0x1f_c000)
-        | ((own >> 3) & 0xfe0_0000);
   }
 
   private int heard(long peer, long delta) {
@@ -216,7 +223,10 @@ public final class HistoryDecoder {
       keyNumber = code >>> 1;
     } else {
       keyNumber = TEXT_KEY;
-      text = utf8(code >>> 1);
+      keyBytes = bytes;
+      keyOffset = at;
+      keyLength = skipText(code >>> 1);
+      text = null;
     }
   }
 
@@ -288,11 +298,16 @@ public final class HistoryDecoder {
   }
 
   private String utf8(long length) {
+    int count = skipText(length);
+    return cutShort() ? "" : new String(bytes, at - count, count, UTF_8);
+  }
+
+  private int skipText(long length) {
     if (length < 0 || length > MAX_TEXT_BYTES) {
       throw new CorruptHistoryException("a text is over " + MAX_TEXT_BYTES + " bytes");
     }
     at += (int) length;
-    return cutShort() ? "" : new String(bytes, at - (int) length, (int) length, UTF_8);
+    return cutShort() ? 0 : (int) length;
   }
 
   /** The index in the fed bytes of the first record not yet read. */
@@ -343,7 +358,23 @@ public final class HistoryDecoder {
 
   /** OPEN: the process. FLAG: the name. NOTE: the note. A keyed change: its key, if text. */
   public String text() {
+    if (text == null) {
+      text = keyLength == 0 ? "" : new String(keyBytes, keyOffset, keyLength, UTF_8);
+    }
     return text;
+  }
+
+  /** A change whose key is text: the bytes that were fed, which have the key's UTF-8. */
+  public byte[] keyBytes() {
+    return keyBytes;
+  }
+
+  public int keyOffset() {
+    return keyOffset;
+  }
+
+  public int keyLength() {
+    return keyLength;
   }
 
   /** OPEN: the host. */
@@ -357,6 +388,6 @@ public final class HistoryDecoder {
 
   /** RAISE_KEY and LOWER_KEY: the key. */
   public String key() {
-    return keyNumber == TEXT_KEY ? text : Long.toString(keyNumber);
+    return keyNumber == TEXT_KEY ? text() : Long.toString(keyNumber);
   }
 }

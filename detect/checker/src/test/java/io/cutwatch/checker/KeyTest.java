@@ -27,6 +27,7 @@ class KeyTest {
         "18446744073709551617"
       })
   void anyOtherSpellingStaysText(String text) {
-    assertThat(Key.of(text).spelling()).isEqualTo(text);
+    assertThat(Key.of(text).number()).isNegative();
+    assertThat(Key.of(text).text()).isEqualTo(text);
   }
 }

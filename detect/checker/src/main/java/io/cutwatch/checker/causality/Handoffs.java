@@ -4,6 +4,7 @@ import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 import static io.cutwatch.checker.causality.BidirectionalSearch.NONE;
 
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -20,6 +21,7 @@ public final class Handoffs {
 
   private final BidirectionalSearch search;
   private final Cones cones;
+  private final Frontier frontier;
 
   /**
    * The last point that needed its whole cone. Going on with that is cheaper than starting again.
@@ -31,6 +33,7 @@ public final class Handoffs {
 
   public Handoffs(RunIndex run, Effort effort) {
     search = new BidirectionalSearch(run, effort);
+    frontier = run.frontier();
     cones = new Cones(run, effort);
   }
 
@@ -65,23 +68,28 @@ public final class Handoffs {
     return true;
   }
 
+  /** Loads what a question will need into the processor's cache. The result means nothing. */
+  public long touch(Timeline from, int target, long least) {
+    return answers[slot(from.number(), target)] + frontier.hearers(target).touchFrom(least);
+  }
+
   /** The point has this time of the target in its past. */
   private void learn(Timeline from, long time, Timeline target, long found) {
-    int slot = slot(from, target);
+    int slot = slot(from.number(), target.number());
     answers[slot] = Heard.of(from.number(), time);
     answers[slot + 1] = Heard.of(target.number(), found);
   }
 
   private boolean wasShownEarlier(Timeline from, long time, Timeline target, long least) {
-    int slot = slot(from, target);
+    int slot = slot(from.number(), target.number());
     return Heard.timeline(answers[slot]) == from.number()
         && Heard.time(answers[slot]) <= time
         && Heard.timeline(answers[slot + 1]) == target.number()
         && Heard.time(answers[slot + 1]) >= least;
   }
 
-  private static int slot(Timeline from, Timeline target) {
-    int pair = from.number() * 0x9e3779b9 + target.number() * 0x85ebca6b;
+  private static int slot(int from, int target) {
+    int pair = from * 0x9e3779b9 + target * 0x85ebca6b;
     return 2 * (pair >>> (Integer.SIZE - ANSWER_BITS));
   }
 }

@@ -64,10 +64,10 @@ final class Block {
     String note = null;
     while (true) {
       int count = record.nextReceives(declared.peerCount, peers, pairs, 0, RECEIVES_AT_ONCE);
+      receives.reserve(count + 1);
       for (int i = 0; i < count; i++) {
-        pairs[2 * i + 1] = declared.heard(peers[i], pairs[2 * i + 1]);
+        receives.add(pairs[2 * i], declared.heard(peers[i], pairs[2 * i + 1]));
       }
-      receives.add(pairs, 0, 2 * count);
       long wallBefore = record.wall();
       long positionBefore = record.position();
       int type = record.next();
@@ -75,11 +75,8 @@ final class Block {
         case HistoryDecoder.INCOMPLETE -> {
           return;
         }
-        case HistoryDecoder.HEARD -> {
-          pairs[0] = record.heardAt();
-          pairs[1] = declared.heard(record.argument(), record.sentAt());
-          receives.add(pairs, 0, 2);
-        }
+        case HistoryDecoder.HEARD ->
+            receives.add(record.heardAt(), declared.heard(record.argument(), record.sentAt()));
         case NOTE -> note = record.text();
         case RAISE, LOWER, RAISE_KEY, LOWER_KEY ->
             events.addChange(type, declared.flag(type, record.argument()), record, note != null);

@@ -58,11 +58,23 @@ final class Declarations {
     return Heard.of(Heard.timeline(peers[peer(peer)]), sentAt);
   }
 
+  /** Loads what {@link #hear} will need into the processor's cache. The result means nothing. */
+  long touch(int[] numbers, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += peers[numbers[i]];
+    }
+    return sum;
+  }
+
   /** Notes the time of a new receive, and returns its {@link Heard} word. */
   long hear(int peer, long sentAt) {
     long before = peers[peer];
     long heard = (before ^ Heard.time(before)) | sentAt;
-    peers[peer] = Math.max(before, heard);
+    // A probe records only news, so this is nearly always so.
+    if (sentAt > Heard.time(before)) {
+      peers[peer] = heard;
+    }
     return heard;
   }
 

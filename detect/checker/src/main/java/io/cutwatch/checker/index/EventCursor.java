@@ -42,7 +42,7 @@ public final class EventCursor {
   private boolean findNext() {
     while (passed < timeline.position()) {
       window = timeline.eventsAfterPosition(passed);
-      next = window.lastUpTo(passed) + 1;
+      next = window.firstBeyond(passed);
       if (window.type(next) != HistoryFormat.SKIP) {
         return true;
       }
@@ -57,6 +57,19 @@ public final class EventCursor {
       findNext();
     }
     return next;
+  }
+
+  /** Passes all events up to this position, which must have been read. It never goes back. */
+  public void skipThrough(long position) {
+    if (position > passed) {
+      passed = position;
+      next = -1;
+    }
+  }
+
+  /** Passes every event that has been read. */
+  public void skipAll() {
+    skipThrough(timeline.position());
   }
 
   public void skip() {
@@ -94,7 +107,7 @@ public final class EventCursor {
       return key;
     }
     EventWindow old = timeline.blocks().after(passed).events;
-    return Objects.requireNonNull(old.key(old.lastUpTo(passed) + 1));
+    return Objects.requireNonNull(old.key(old.firstBeyond(passed)));
   }
 
   /** As {@link Key#route}, for a keyed flag, but without making the key. */

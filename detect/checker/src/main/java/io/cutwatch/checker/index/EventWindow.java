@@ -47,13 +47,12 @@ final class EventWindow extends Window {
     long kind = kind(type == RAISE || type == RAISE_KEY ? RAISE : LOWER, flag, noted);
     long detail = 0;
     if (FlagNames.isKeyed(flag)) {
-      long number = record.keyNumber();
-      Key key = number == HistoryDecoder.TEXT_KEY ? Key.of(record.text()) : Key.of(number);
+      Key key = Key.of(record);
       kind |= (long) key.route() << Integer.SIZE;
       detail = key.number();
-      if (key.spelling() != null) {
+      if (key.wordCount() > 0) {
         texts = texts == null ? new KeyTexts(budget) : texts;
-        detail = texts.add(key.spelling());
+        detail = texts.add(key);
         kind |= TEXT_KEY;
       }
     }
@@ -99,9 +98,13 @@ final class EventWindow extends Window {
     return lastAtMost(TIME, time);
   }
 
-  /** The last entry up to this position, or {@code first() - 1}. */
-  long lastUpTo(long position) {
-    return lastAtMost(POSITION, position);
+  /** The first entry beyond this position, which must be in the window. */
+  long firstBeyond(long position) {
+    // Only a SKIP keeps positions from being consecutive.
+    long counted = end - (position(end - 1) - position);
+    boolean right =
+        counted > first() && position(counted - 1) == position && position(counted) > position;
+    return right ? counted : lastAtMost(POSITION, position) + 1;
   }
 
   long time(long index) {
@@ -128,6 +131,11 @@ final class EventWindow extends Window {
     return (int) (words[slot(index) + KIND] >>> Integer.SIZE);
   }
 
+  /** The first word of the latest event's entry in a {@link ChangeLog}. */
+  long latestRouteAndFlag() {
+    return (long) route(end - 1) << Integer.SIZE | flag(end - 1);
+  }
+
   boolean hasNote(long index) {
     return (words[slot(index) + KIND] & HAS_NOTE) != 0;
   }
@@ -136,8 +144,7 @@ final class EventWindow extends Window {
   @Nullable Key key(long index) {
     long detail = words[slot(index) + DETAIL];
     if (texts != null && (words[slot(index) + KIND] & TEXT_KEY) != 0) {
-      String text = texts.get(detail);
-      return text == null ? null : new Key(HistoryDecoder.TEXT_KEY, text);
+      return texts.get(detail);
     }
     return FlagNames.isKeyed(flag(index)) ? Key.of(detail) : Key.NONE;
   }
@@ -153,6 +160,6 @@ final class EventWindow extends Window {
 
   /** Loads the place of the next entry into the processor's cache. The result means nothing. */
   long touch() {
-    return time(end);
+    return touchAhead(16) + (texts == null ? 0 : texts.touchAhead(24));
   }
 }

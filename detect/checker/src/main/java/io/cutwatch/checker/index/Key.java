@@ -1,27 +1,100 @@
 package io.cutwatch.checker.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.history.HistoryDecoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A flag's key. Most keys are decimal numbers, and making a string of each would cost as much as
- * looking it up. So such a key is held as its number, however the history spelled it.
+ * A flag's key. Making a string of each would cost as much as looking it up. So a decimal key is
+ * held as its number, however the history spelled it, and any other as words that are compared and
+ * copied whole. Immutable.
  *
- * @param number {@link HistoryDecoder#TEXT_KEY} if it has none
- * @param spelling null if it has a number
+ * <pre>
+ * words:  length in bytes, digest, then its UTF-8, padded with zeros
+ * </pre>
  */
-public record Key(long number, @Nullable String spelling) {
-  public static final Key NONE = new Key(HistoryDecoder.TEXT_KEY, "");
-
+public final class Key {
+  private static final int LENGTH = 0;
+  private static final int DIGEST = 1;
+  private static final int TEXT = 2;
+  private static final long[] NO_WORDS = {};
   private static final int MAX_DIGITS = 19;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  public static final Key NONE = of("");
+
+  private final long number;
+  private final long[] words;
+
+  private Key(long number, long[] words) {
+    this.number = number;
+    this.words = words;
+  }
 
   public static Key of(long number) {
-    return new Key(number, null);
+    return new Key(number, NO_WORDS);
   }
 
   public static Key of(String text) {
     long number = numberOf(text);
-    return number < 0 ? new Key(HistoryDecoder.TEXT_KEY, text) : of(number);
+    if (number >= 0) {
+      return of(number);
+    }
+    byte[] utf8 = text.getBytes(UTF_8);
+    return ofWords(pack(utf8, 0, utf8.length));
+  }
+
+  /** The key of the keyed change that was just read. */
+  static Key of(HistoryDecoder record) {
+    if (record.keyNumber() != HistoryDecoder.TEXT_KEY) {
+      return of(record.keyNumber());
+    }
+    byte[] bytes = record.keyBytes();
+    int length = record.keyLength();
+    long[] words = pack(bytes, record.keyOffset(), length);
+    long all = 0;
+    for (int i = TEXT; i < words.length; i++) {
+      all |= words[i];
+    }
+    boolean maybeNumber = length > 0 && length <= MAX_DIGITS && bytes[record.keyOffset()] <= '9';
+    // Bytes that are no UTF-8 must give the same key as the text that is shown for them.
+    return maybeNumber || (all & HIGH_BITS) != 0 ? of(record.text()) : ofWords(words);
+  }
+
+  /** Takes over what {@link #word} gave. */
+  public static Key ofWords(long[] words) {
+    return new Key(HistoryDecoder.TEXT_KEY, words);
+  }
+
+  /** How many words a key has that is no number, given the first. */
+  public static int wordCount(long firstWord) {
+    return TEXT + (int) ((firstWord + Long.BYTES - 1) / Long.BYTES);
+  }
+
+  private static long[] pack(byte[] bytes, int from, int length) {
+    long[] words = new long[wordCount(length)];
+    int whole = length / Long.BYTES;
+    for (int i = 0; i < whole; i++) {
+      words[TEXT + i] = (long) WORD.get(bytes, from + Long.BYTES * i);
+    }
+    for (int at = length - 1; at >= Long.BYTES * whole; at--) {
+      words[TEXT + whole] = words[TEXT + whole] << Byte.SIZE | (bytes[from + at] & 0xff);
+    }
+    long digest = length;
+    for (int i = TEXT; i < words.length; i++) {
+      digest = (digest ^ words[i]) * 0x9e3779b97f4a7c15L;
+      digest ^= digest >>> Integer.SIZE;
+    }
+    words[LENGTH] = length;
+    words[DIGEST] = digest;
+    return words;
   }
 
   /** Negative unless the text is how {@link Long#toString} writes a number from 0 up. */
@@ -42,8 +115,33 @@ public record Key(long number, @Nullable String spelling) {
     return number;
   }
 
+  /** {@link HistoryDecoder#TEXT_KEY} if it has none. */
+  public long number() {
+    return number;
+  }
+
+  /** None if it has a number. */
+  public int wordCount() {
+    return words.length;
+  }
+
+  public long word(int index) {
+    return words[index];
+  }
+
   public String text() {
-    return spelling == null ? Long.toString(number) : spelling;
+    if (words.length == 0) {
+      return Long.toString(number);
+    }
+    byte[] padded = new byte[Long.BYTES * (words.length - TEXT)];
+    for (int i = TEXT; i < words.length; i++) {
+      WORD.set(padded, Long.BYTES * (i - TEXT), words[i]);
+    }
+    return new String(padded, 0, (int) words[LENGTH], UTF_8);
+  }
+
+  public long hash(long seed) {
+    return Hashes.mix(seed * 0x9e3779b97f4a7c15L + (words.length == 0 ? number : words[DIGEST]));
   }
 
   /** Decides which share of a watch has this key. */
@@ -51,7 +149,18 @@ public record Key(long number, @Nullable String spelling) {
     return (int) (hash(0) >>> (Integer.SIZE + 1));
   }
 
-  public long hash(long seed) {
-    return spelling == null ? Hashes.mix(Hashes.mix(seed) + number) : Hashes.of(seed, spelling);
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Key key && number == key.number && Arrays.equals(words, key.words);
+  }
+
+  @Override
+  public int hashCode() {
+    return route();
+  }
+
+  @Override
+  public String toString() {
+    return text();
   }
 }

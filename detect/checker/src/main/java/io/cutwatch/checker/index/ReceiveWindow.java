@@ -11,16 +11,11 @@ public final class ReceiveWindow extends Window {
     end = 1;
   }
 
-  /** Adds the pairs of words between two indexes. */
-  void add(long[] pairs, int from, int to) {
-    reserve((to - from) / WIDTH);
-    for (int next = from; next < to; ) {
-      int slot = WIDTH * ((int) end & mask);
-      int count = Math.min(to - next, words.length - slot);
-      System.arraycopy(pairs, next, words, slot, count);
-      next += count;
-      end += count / WIDTH;
-    }
+  /** Call {@link #reserve} first. */
+  void add(long time, long heard) {
+    int slot = WIDTH * ((int) end++ & mask);
+    words[slot] = time;
+    words[slot + 1] = heard;
   }
 
   /** The least own time that has this receive in its past. */
@@ -40,10 +35,5 @@ public final class ReceiveWindow extends Window {
   /** The window has every receive after this time, as far as it reaches. */
   public long startTime() {
     return time(first());
-  }
-
-  /** Loads the place of the next entry into the processor's cache. The result means nothing. */
-  long touch() {
-    return time(end) + time(end + 4);
   }
 }

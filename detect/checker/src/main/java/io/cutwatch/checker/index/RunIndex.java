@@ -35,7 +35,7 @@ public final class RunIndex {
   private final Scratch scratch;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
-  private final Activity activity = new Activity();
+  private final ChangeLog changes = new ChangeLog();
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
   private final Long2ObjectHashMap<Timeline> byHistory = new Long2ObjectHashMap<>();
@@ -145,8 +145,8 @@ public final class RunIndex {
     return intake.watermark();
   }
 
-  public Activity activity() {
-    return activity;
+  public ChangeLog changes() {
+    return changes;
   }
 
   /** About how much confirmed history has yet to be read. */

@@ -3,6 +3,7 @@ package io.cutwatch.checker.index;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Pieces;
+import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +52,17 @@ final class Skimmer implements Runnable {
   private int unresolved;
 
   private final List<Timeline> grown = new ArrayList<>();
-  private final List<Timeline> withEvents = new ArrayList<>();
+
+  /** The histories that the unresolved receives are of, and where those of each end. */
+  private final Timeline[] unresolvedOf = new Timeline[TOUCHED_TOGETHER];
+
+  private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
+  private int unresolvedRuns;
+
+  /** The events of this step, as entries of a {@link ChangeLog}. */
+  private long[] changes = new long[64];
+
+  private int changeWords;
 
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
@@ -88,6 +99,7 @@ final class Skimmer implements Runnable {
         readBacklog(timeline);
       }
     }
+    resolve();
     work = Work.NONE;
   }
 
@@ -104,13 +116,14 @@ final class Skimmer implements Runnable {
     for (int from = 0; from < timelines.length; from += TOUCHED_TOGETHER) {
       int to = Math.min(timelines.length, from + TOUCHED_TOGETHER);
       for (int i = from; i < to; i++) {
-        touched += isOwn(timelines[i]) ? timelines[i].touch() : 0;
+        touched += isOwn(timelines[i]) ? timelines[i].touch(page.pieces().lengths()[i]) : 0;
       }
       for (int i = from; i < to; i++) {
         if (isOwn(timelines[i])) {
           readPiece(timelines[i], page.pieces(), i);
         }
       }
+      resolve();
     }
   }
 
@@ -152,7 +165,6 @@ final class Skimmer implements Runnable {
   private void read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
     Supply supply = timeline.supply();
     long offsetOfIndex0 = supply.readBytes() - from;
-    long positionBefore = timeline.position();
     timeline.resume(record);
     record.feed(bytes, from, to);
     int accepted = from;
@@ -165,7 +177,8 @@ final class Skimmer implements Runnable {
         timeline.reached(record);
         accepted = record.offset();
         if (timeline.isBlockDue(offsetOfIndex0 + accepted)) {
-          resolve(timeline);
+          endRun(timeline);
+          resolve();
           timeline.startBlockIfWhole(offsetOfIndex0 + accepted, record);
         }
         if (record.time() >= untilTime) {
@@ -179,14 +192,10 @@ final class Skimmer implements Runnable {
     } catch (CorruptHistoryException e) {
       supply.corrupt(String.valueOf(e.getMessage()));
     }
-    resolve(timeline);
+    endRun(timeline);
     supply.advance(accepted - from, tried - from);
     bytesRead += accepted - from;
     grown.add(timeline);
-    if (timeline.position() > positionBefore) {
-      eventsRead += Math.min(timeline.position() - positionBefore, accepted - from);
-      withEvents.add(timeline);
-    }
   }
 
   /** Returns false if the bytes end within the record. */
@@ -198,6 +207,9 @@ final class Skimmer implements Runnable {
       pairs[2 * count++ + 1] = record.sentAt();
     } else if (type != HistoryDecoder.INCOMPLETE) {
       timeline.take(type, record, offsetOfIndex0 + record.offset());
+      if (record.position() > timeline.position() && type != HistoryFormat.SKIP) {
+        logChange(timeline);
+      }
     }
     return type != HistoryDecoder.INCOMPLETE;
   }
@@ -209,28 +221,59 @@ final class Skimmer implements Runnable {
     }
   }
 
-  /** Finds the senders of the latest receives. In a loop of its own, the cache misses overlap. */
-  private void resolve(Timeline timeline) {
+  private void logChange(Timeline timeline) {
+    if (changeWords == changes.length) {
+      changes = Arrays.copyOf(changes, 2 * changeWords);
+    }
+    changes[changeWords++] = timeline.recentEvents().latestRouteAndFlag();
+    changes[changeWords++] = Heard.of(timeline.number(), record.position());
+    eventsRead++;
+  }
+
+  /** The receives since the last call are this history's. */
+  private void endRun(Timeline timeline) {
+    unresolvedOf[unresolvedRuns] = timeline;
+    unresolvedEnds[unresolvedRuns++] = count;
+    if (unresolvedRuns == TOUCHED_TOGETHER) {
+      resolve();
+    }
+  }
+
+  /** Finds the senders of the latest receives: of several histories, so that the misses overlap. */
+  private void resolve() {
+    for (int i = 0, from = unresolved; i < unresolvedRuns; from = unresolvedEnds[i++]) {
+      touched += unresolvedOf[i].declared.touch(peers, from, unresolvedEnds[i]);
+    }
+    for (int i = 0; i < unresolvedRuns; unresolved = unresolvedEnds[i++]) {
+      if (unresolved < unresolvedEnds[i]) {
+        resolve(unresolvedOf[i], unresolved, unresolvedEnds[i]);
+      }
+    }
+    unresolvedRuns = 0;
+  }
+
+  private void resolve(Timeline timeline, int from, int to) {
     Declarations declared = timeline.declared;
-    for (int i = unresolved; i < count; i++) {
-      pairs[2 * i + 1] = declared.hear(peers[i], pairs[2 * i + 1]);
-    }
-    if (unresolved < count) {
-      timeline.recentReceives().add(pairs, 2 * unresolved, 2 * count);
-    }
+    ReceiveWindow window = timeline.recentReceives();
+    window.reserve(to - from);
     long receiver = Heard.of(timeline.number(), 0);
-    for (int i = unresolved; i < count; i++) {
+    for (int i = from; i < to; i++) {
+      long heard = declared.hear(peers[i], pairs[2 * i + 1]);
+      window.add(pairs[2 * i], heard);
       pairs[2 * i] |= receiver;
+      pairs[2 * i + 1] = heard;
     }
-    unresolved = count;
   }
 
   /** Call for every skimmer before {@link #publish}, on one thread. */
   void publishProgress() {
-    grown.forEach(timeline -> run.frontier().readThrough(timeline.number(), timeline.known()));
+    Frontier frontier = run.frontier();
+    for (Timeline timeline : grown) {
+      frontier.readThrough(timeline.number(), timeline.known());
+    }
     grown.clear();
-    withEvents.forEach(run.activity()::add);
-    withEvents.clear();
+    run.changes().add(changes, changeWords);
+    changeWords = 0;
   }
 
   /** Tells the senders who heard from them, and returns how many receives there were. */

@@ -26,11 +26,18 @@ public final class Summaries {
   /** Keeps summaries to about a tenth of the history's size. */
   private static final int HISTORY_BYTES_PER_ENTRY = 96;
 
+  /** A hub has a thirtieth of all records or more. Every search meets it, so it gets more. */
+  private static final int HUB_BYTES_PER_ENTRY = 24;
+
+  private static final int RUN_RECORDS_PER_HUB_BYTE = 10;
+  private static final int MIN_HUB_PEERS = 64;
+
   private final Scratch scratch;
   private final Declarations declared;
   private long list = NULL;
   private long newestTime = NONE;
   private long newestOffset;
+  private long newestRunRecords;
 
   /** A checkpoint has the peers but not their times, so those start again where it is loaded. */
   private long vectorAfter;
@@ -45,12 +52,18 @@ public final class Summaries {
     this.declared = declared;
   }
 
-  /** Call where a block starts. */
-  void addIfDue(long offset, long time) {
+  /** Call where a block starts, with how many records of all histories have been read. */
+  void addIfDue(long offset, long time, long runRecords) {
+    long bytes = offset - newestOffset;
+    boolean isHub = bytes * RUN_RECORDS_PER_HUB_BYTE > runRecords - newestRunRecords;
+    long bytesPerEntry =
+        isHub && declared.peerCount >= MIN_HUB_PEERS
+            ? HUB_BYTES_PER_ENTRY
+            : HISTORY_BYTES_PER_ENTRY;
     synchronized (scratch) {
       savePeers();
       int count = declared.peerCount;
-      if (offset - newestOffset >= (long) HISTORY_BYTES_PER_ENTRY * count && time > vectorAfter) {
+      if (bytes >= bytesPerEntry * count && time > vectorAfter) {
         long summary = scratch.allocate(Arena.SUMMARIES, 2L + count);
         scratch.set(summary, vectorAfter);
         scratch.set(summary + 1, count);
@@ -61,6 +74,7 @@ public final class Summaries {
         scratch.set(lists(2).append(list, time) + 1, summary);
         newestTime = time;
         newestOffset = offset;
+        newestRunRecords = runRecords;
       }
     }
   }

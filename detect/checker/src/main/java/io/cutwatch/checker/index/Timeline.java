@@ -37,6 +37,8 @@ public final class Timeline {
   /** A long scan looks for a summary this often. */
   private static final int RECEIVES_BETWEEN_SUMMARIES = 512;
 
+  private static final int MAX_TOUCHED_WORDS = 256;
+
   private final RunIndex run;
   private final long history;
   private final int number;
@@ -88,8 +90,10 @@ public final class Timeline {
    * Loads what reading will need into the processor's cache, which is cold again at each tick. In a
    * short loop over many timelines, the misses overlap. The result means nothing.
    */
-  long touch() {
-    return known + supply.readBytes() + declared.peers.length + receives.touch() + events.touch();
+  long touch(int comingBytes) {
+    // A receive takes about three bytes, and two words.
+    int words = Math.min(MAX_TOUCHED_WORDS, comingBytes * 2 / 3);
+    return supply.readBytes() + declared.peers.length + receives.touchAhead(words) + events.touch();
   }
 
   /** Has the decoder go on from the last record that was read. */
@@ -116,7 +120,7 @@ public final class Timeline {
   void startBlockIfWhole(long offset, HistoryDecoder record) {
     if (!noted && receives.time(receives.end() - 1) <= known) {
       startBlock(offset, record);
-      summaries.addIfDue(offset, known);
+      summaries.addIfDue(offset, known, run.recordsRead());
     }
   }
 
@@ -393,7 +397,7 @@ public final class Timeline {
       return known + 1;
     }
     EventWindow window = eventsAfterPosition(passed);
-    long last = window.lastUpTo(passed);
+    long last = window.firstBeyond(passed) - 1;
     return window.type(last + 1) == SKIP ? window.time(last) + 1 : window.time(last + 1);
   }
 

@@ -10,6 +10,8 @@ package io.cutwatch.checker.index;
 public abstract class Window {
   static final int MIN_ENTRIES = 4;
 
+  private static final int LINE_WORDS = 8;
+
   private final int width;
   private final WindowBudget budget;
   long[] words;
@@ -48,6 +50,21 @@ public abstract class Window {
 
   final int capacity() {
     return mask + 1;
+  }
+
+  /**
+   * Loads about so many words after the last entry into the processor's cache. Stores that miss it
+   * wait for each other, but such loads overlap. The result means nothing.
+   */
+  final long touchAhead(int count) {
+    int from = ((int) end & mask) * width;
+    long sum = 0;
+    for (int at = from, to = Math.min(words.length, from + count + LINE_WORDS);
+        at < to;
+        at += LINE_WORDS) {
+      sum += words[at];
+    }
+    return sum;
   }
 
   /** Call before adding so many entries. They may still overwrite each other. */
@@ -108,7 +125,7 @@ public abstract class Window {
     if (lowest > bound) {
       return low - 1;
     }
-    long probe = high - (long) ((float) (highest - bound) / (highest - lowest) * (high - low));
+    long probe = guess(low, lowest, high, highest, bound);
     for (long stride = 2; high - low > 1; stride *= 3) {
       if (probe <= low || probe >= high) {
         probe = stride == 2 ? Math.max(low + 1, Math.min(high - 1, probe)) : (low + high) >>> 1;
@@ -123,5 +140,22 @@ public abstract class Window {
       stride = Math.min(stride, mask);
     }
     return low;
+  }
+
+  private static long guess(long low, long lowest, long high, long highest, long bound) {
+    return high - (long) ((float) (highest - bound) / (highest - lowest) * (high - low));
+  }
+
+  /** Loads what {@link #lastAtMost} will try first for the first word. The result means nothing. */
+  final long touchNear(long bound) {
+    long lowest = words[((int) first() & mask) * width];
+    long highest = words[((int) (end - 1) & mask) * width];
+    if (bound >= highest || bound < lowest) {
+      return 0;
+    }
+    long probe = guess(first(), lowest, end - 1, highest, bound);
+    return words[((int) (probe - 3) & mask) * width]
+        + words[((int) (probe + 1) & mask) * width]
+        + words[((int) (probe + 5) & mask) * width];
   }
 }

@@ -9,6 +9,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
@@ -27,7 +28,7 @@ final class Groups {
   private static final int FLAG = 1;
   private static final int HOLDERS = 2;
   static final int TURNS = 3;
-  private static final int TEXT = TURNS + Turns.WORDS;
+  static final int TEXT = TURNS + Turns.WORDS;
 
   private static final int TABLE = 6;
   private static final int SIZE = 7;
@@ -49,10 +50,12 @@ final class Groups {
   }
 
   private boolean is(long group, int flag, Key key) {
-    String text = key.spelling();
-    return scratch.get(group + NUMBER) == key.number()
-        && flag(group) == flag
-        && (text == null || scratch.hasText(group + TEXT, text));
+    boolean same = scratch.get(group + NUMBER) == key.number() && flag(group) == flag;
+    // The first word of a text is its length, so no word is read that the group lacks.
+    for (int i = 0; same && i < key.wordCount(); i++) {
+      same = scratch.get(group + TEXT + i) == key.word(i);
+    }
+    return same;
   }
 
   /** The address of a word that most likely points to this group. */
@@ -61,13 +64,11 @@ final class Groups {
   }
 
   long create(int flag, Key key) {
-    String text = key.spelling();
-    long group =
-        scratch.allocate(Arena.GROUPS, TEXT + (text == null ? 0L : Scratch.wordsFor(text)));
+    long group = scratch.allocate(Arena.GROUPS, (long) TEXT + key.wordCount());
     scratch.set(group + NUMBER, key.number());
     scratch.set(group + FLAG, flag);
-    if (text != null) {
-      scratch.setText(group + TEXT, text);
+    for (int i = 0; i < key.wordCount(); i++) {
+      scratch.set(group + TEXT + i, key.word(i));
     }
     index.add(key.hash(flag), group);
     return group;
@@ -79,7 +80,12 @@ final class Groups {
 
   String key(long group) {
     long number = scratch.get(group + NUMBER);
-    return number < 0 ? scratch.getText(group + TEXT) : Long.toString(number);
+    if (number >= 0) {
+      return Long.toString(number);
+    }
+    long[] words = new long[Key.wordCount(scratch.get(group + TEXT))];
+    Arrays.setAll(words, i -> scratch.get(group + TEXT + i));
+    return Key.ofWords(words).text();
   }
 
   /** Where the group's words for {@link Succession} are, or NULL if it has no track. */

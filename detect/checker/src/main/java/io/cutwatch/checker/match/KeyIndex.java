@@ -23,6 +23,9 @@ final class KeyIndex {
   private final Prefetch prefetch;
   private final Numbering numbering = new Numbering();
 
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
 
@@ -49,17 +52,21 @@ final class KeyIndex {
   /** Loads what these changes will need into the processor's cache, many misses at a time. */
   void prefetch(List<Change> changes) {
     prefetch.clear();
+    int keyWords = 0;
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
-      if (change.raises()) {
-        prefetch.add(groups.firstTried(change.flag(), change.key()));
-      }
+      prefetch.add(groups.firstTried(change.flag(), change.key()));
+      keyWords = Math.max(keyWords, change.key().wordCount());
     }
     prefetch.follow(0);
-    prefetch.load(0);
+    prefetch.load(0, Groups.TEXT + keyWords);
+    for (int i = 0; i < changes.size(); i++) {
+      if (changes.get(i).raises()) {
+        touched += turns.touchQuestion(prefetch.address(i), changes.get(i).process());
+      }
+    }
     prefetch.follow(Turns.NOTES);
-    prefetch.load(0);
-    prefetch.load(Turns.CHUNK_WORDS - 1);
+    prefetch.load(0, Turns.CHUNK_WORDS);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */

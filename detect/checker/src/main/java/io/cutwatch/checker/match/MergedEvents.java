@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.ChangeLog;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -10,10 +11,9 @@ import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +46,13 @@ final class MergedEvents {
   private final Share share;
   private final boolean byWall;
   private final List<Feed> feeds = new ArrayList<>();
-  private final Int2ObjectHashMap<Feed> byTimeline = new Int2ObjectHashMap<>();
+  private @Nullable Feed[] byTimeline = {};
   private final RankHeap ready = new RankHeap();
   private final RankHeap early = new RankHeap();
-  private final IntConsumer waking = timeline -> wake(byTimeline.get(timeline));
-  private long activitySeen = -1;
-  private long polledVersion = -1;
+
+  /** The next entry of the run's log of changes. */
+  private long logged = -1;
+
   private int firstRaisesSeen;
 
   MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
@@ -64,34 +65,62 @@ final class MergedEvents {
 
   /** Notices what has been read since the last call. */
   void poll(Watermark watermark) {
-    if (polledVersion != run.version()) {
-      polledVersion = run.version();
-      addFeeds(run.firstRaises().size());
-      if (activitySeen < 0 || !run.activity().since(activitySeen, waking)) {
-        feeds.forEach(this::wake);
-      }
-      activitySeen = run.activity().now();
-    }
     if (!early.isEmpty()) {
       for (int waiting : early.removeAll()) {
         queue(feeds.get(waiting), watermark);
       }
     }
+    followLog();
   }
 
-  private void wake(@Nullable Feed feed) {
-    if (feed != null && !feed.queued && seek(feed)) {
-      early.add(feed.number, feed.rank);
+  /** Afterwards, a feed that is not queued has no event of interest that has been read. */
+  private void followLog() {
+    ChangeLog log = run.changes();
+    if (logged == log.end()) {
+      return;
+    }
+    addFeeds(run.firstRaises().size());
+    if (logged < log.first()) {
+      feeds.forEach(this::wake);
+    } else {
+      effort.spend((log.end() - logged) / 4);
+      for (long entry = logged; entry < log.end(); entry++) {
+        int flag = log.flag(entry);
+        if (flag == FlagNames.NONE || (flags.get(flag) && share.needs(flag, log.keyRoute(entry)))) {
+          wakeAt(feedOf(log.timeline(entry)), log.position(entry));
+        }
+      }
+    }
+    logged = log.end();
+  }
+
+  private @Nullable Feed feedOf(int timeline) {
+    return timeline < byTimeline.length ? byTimeline[timeline] : null;
+  }
+
+  private void wakeAt(@Nullable Feed feed, long position) {
+    if (feed != null && !feed.queued) {
+      feed.cursor.skipThrough(position - 1);
+      wake(feed);
+    }
+  }
+
+  private void wake(Feed feed) {
+    if (!feed.queued && seek(feed)) {
+      queue(feed, run.watermark());
     }
   }
 
   private void addFeeds(int firstRaises) {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
-      if (flags.get(first.flag()) && !byTimeline.containsKey(first.timeline().number())) {
+      if (flags.get(first.flag()) && feedOf(first.timeline().number()) == null) {
         Feed feed = new Feed(feeds.size(), first);
         feeds.add(feed);
-        byTimeline.put(feed.timeline.number(), feed);
+        if (feed.timeline.number() >= byTimeline.length) {
+          byTimeline = Arrays.copyOf(byTimeline, 2 * feed.timeline.number() + 1);
+        }
+        byTimeline[feed.timeline.number()] = feed;
       }
     }
   }
@@ -143,16 +172,19 @@ final class MergedEvents {
 
   private boolean isOfInterest(EventCursor event) {
     int flag = event.flag();
-    return flag == FlagNames.NONE ? event.clearsFlags() : flags.get(flag) && share.needs(event);
+    return flag == FlagNames.NONE
+        ? event.clearsFlags()
+        : flags.get(flag) && share.needs(flag, event.keyRoute());
   }
 
   long through(Timeline timeline) {
-    Feed feed = byTimeline.get(timeline.number());
-    return feed == null ? timeline.known() : feed.cursor.through();
+    followLog();
+    Feed feed = feedOf(timeline.number());
+    return feed == null || !feed.queued ? timeline.known() : feed.cursor.through();
   }
 
   boolean isDrained() {
-    return ready.isEmpty() && early.isEmpty() && polledVersion == run.version();
+    return ready.isEmpty() && early.isEmpty() && logged == run.changes().end();
   }
 
   long eventsBehind() {
@@ -163,6 +195,8 @@ final class MergedEvents {
   }
 
   void save(Saver out) {
+    followLog();
+    feeds.stream().filter(feed -> !feed.queued).forEach(feed -> feed.cursor.skipAll());
     out.put(firstRaisesSeen);
     feeds.forEach(feed -> feed.cursor.save(out));
   }

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 
-import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.Key;
 import java.util.BitSet;
 import java.util.Objects;
@@ -37,8 +36,8 @@ final class Share {
   }
 
   /** False for a change of another share's key. */
-  boolean needs(EventCursor change) {
-    return sharedOut.isEmpty() || !sharedOut.get(change.flag()) || watch.owns(change.keyRoute());
+  boolean needs(int flag, int keyRoute) {
+    return !sharedOut.get(flag) || watch.owns(keyRoute);
   }
 
   boolean owns(Instance instance, Binding binding) {

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -49,6 +50,7 @@ final class Turns {
 
   private final RunIndex run;
   private final Scratch scratch;
+  private final Handoffs handoffs;
   private final Tracks tracks;
   private final Succession succession;
   private final Newcomer newcomer;
@@ -62,6 +64,7 @@ final class Turns {
     this.succession = succession;
     this.newcomer = newcomer;
     scratch = shard.scratch();
+    handoffs = shard.handoffs();
   }
 
   /**
@@ -84,6 +87,16 @@ final class Turns {
     scratch.set(group + LATEST_END, 0);
     open.add(group);
     return true;
+  }
+
+  /**
+   * Loads what {@link #begin} would need to compare a rise with the latest turn, if that is at this
+   * address, which may be anything. The result means nothing.
+   */
+  long touchQuestion(long group, Timeline riser) {
+    long end = scratch.peek(group + LATEST_END);
+    int holder = Heard.timeline(scratch.peek(group + LATEST));
+    return end <= 0 || holder >= run.all().size() ? 0 : handoffs.touch(riser, holder, end);
   }
 
   /** Ends the latest turn, and returns true, if that is this holder's. */

@@ -7,6 +7,8 @@ import java.util.Arrays;
  * loads that do not depend on each other overlap. It changes nothing, and reads no page from disk.
  */
 public final class Prefetch {
+  private static final int LINE_WORDS = 8;
+
   private final Scratch scratch;
   private long[] addresses = new long[16];
   private int count;
@@ -29,11 +31,18 @@ public final class Prefetch {
     addresses[count++] = address;
   }
 
-  /** Loads the word at this offset from each address. */
-  public void load(int offset) {
+  public long address(int index) {
+    return addresses[index];
+  }
+
+  /** Loads so many words, from this offset from each address. */
+  public void load(int offset, int words) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += scratch.peek(addresses[i] + offset);
+    for (int word = 0; word < words + LINE_WORDS - 1; word += LINE_WORDS) {
+      int last = offset + Math.min(word, words - 1);
+      for (int i = 0; i < count; i++) {
+        sum += scratch.peek(addresses[i] + last);
+      }
     }
     loaded = sum;
   }

@@ -66,7 +66,7 @@ public final class Scratch {
   }
 
   /** The word, or 0 if its page has not been used lately. */
-  long peek(long address) {
+  public long peek(long address) {
     int page = pageOf(address);
     long entry = places[page & (places.length - 1)];
     return entry >>> Integer.SIZE == Integer.toUnsignedLong(page) && entry != NO_PLACE

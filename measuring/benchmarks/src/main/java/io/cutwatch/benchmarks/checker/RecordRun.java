@@ -7,6 +7,7 @@ import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.os.Daemons;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
@@ -30,13 +31,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
  * Records a live run for {@link ReplayRun}: how long each spool of this host was at each tick and,
  * once the run has finished, its histories, watches and detections as the cluster has them.
- * Arguments: the directory to fill, a node's address, the spool's root, and the tick in ms.
+ * Arguments: the directory to fill, a node's address, the tick in ms, and the spools' roots.
  */
 public final class RecordRun {
   private static final long LISTING_PAUSE_NANOS = 10_000_000;
@@ -51,10 +54,15 @@ public final class RecordRun {
 
   public static void main(String[] args) throws IOException {
     Path directory = Files.createDirectories(Path.of(args[0]));
-    long tickMicros = 1_000 * Long.parseLong(args[3]);
+    long tickMicros = 1_000 * Long.parseLong(args[2]);
     var recorder = new RecordRun();
+    ExecutorService listers = Executors.newCachedThreadPool(Daemons.named("lister"));
     CompletableFuture<String> run =
-        CompletableFuture.supplyAsync(() -> recorder.findSpools(new Spool(Path.of(args[2]))));
+        Arrays.stream(args, 3, args.length)
+            .map(root -> new Spool(Path.of(root)))
+            .map(root -> CompletableFuture.supplyAsync(() -> recorder.findSpools(root), listers))
+            .reduce((one, other) -> one.thenCombine(other, (name, same) -> name))
+            .orElseThrow();
     long tickNanos = 1_000 * tickMicros;
     while (!run.isDone()) {
       LockSupport.parkNanos(tickNanos - Math.floorMod(System.nanoTime(), tickNanos));
