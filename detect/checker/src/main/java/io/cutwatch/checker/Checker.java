@@ -4,6 +4,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
+import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Assignment;
@@ -42,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
  */
 public final class Checker {
-  /** Each shard looks through the changes of the others' keys, so more would gain little. */
-  private static final int MAX_SHARDS = 8;
+  private static final int MAX_SHARDS = ChangeLogs.BUCKETS;
+  private static final int LARGE_ROSTER = 1_000;
 
   private final TaskRunner runner;
   private final ScratchFile file;
@@ -182,11 +183,19 @@ public final class Checker {
     SharedWatch present = watches.get(assignment.key());
     if (present == null || !present.assignment.equals(assignment)) {
       ShardTask emptiest = Collections.min(shards, Comparator.comparingInt(ShardTask::size));
-      List<ShardTask> tasks = assignment.dividesByKey() ? shards : List.of(emptiest);
+      List<ShardTask> tasks =
+          assignment.dividesByKey() ? shards.subList(0, parts()) : List.of(emptiest);
       var watch = new SharedWatch(assignment, tasks, Pager::newScratch, findings);
       removeWatch(assignment.key());
       watches.put(assignment.key(), watch);
     }
+  }
+
+  /** Each part costs a little at every step, even on one thread, so a small run has fewer. */
+  private int parts() {
+    List<String> roster = run.facts().roster();
+    int wanted = roster != null && roster.size() > LARGE_ROSTER ? MAX_SHARDS : MAX_SHARDS / 2;
+    return Math.min(shards.size(), wanted);
   }
 
   /** Frees the watch's memory at once, and its disk as soon as no snapshot needs that. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * pay for waking those. For that checker's thread alone.
  */
 public final class ThreadedRunner implements TaskRunner {
-  /** Waking a thread whose caches are cold costs about a tenth of this. */
-  private static final long NANOS_PER_THREAD = 700_000;
+  /** Work that moves between cores costs up to twice the CPU, so short steps stay on one. */
+  private static final long NANOS_PER_THREAD = 2_000_000;
 
   /** The last task mostly ends within this time of the others, so sleeping would cost more. */
   private static final long SPIN_NANOS = 20_000;

@@ -287,8 +287,11 @@ public final class Cone {
     if (direct && newest > run.wholeThrough()) {
       droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
     }
-    ReceiveWindow receives = timeline.receivesBy(newest);
     int left = FIRST_TURN_RECORDS + 8 * turns;
+    if (timeline.peerCount() <= left && timeline.heardNothingBeyond(newest, reached)) {
+      return;
+    }
+    ReceiveWindow receives = timeline.receivesBy(newest);
     long previous = 0;
     long next = receives.lastBy(newest);
     for (long first = receives.first(); next > first; next--) {

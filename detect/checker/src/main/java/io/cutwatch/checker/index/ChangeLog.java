@@ -1,44 +1,46 @@
 package io.cutwatch.checker.index;
 
 /**
- * The events of the last few steps, in the order in which they were read: where each is, and just
- * enough for a share to tell whether it is one of its own. So a share never visits a history for
- * the sake of other flags or keys.
+ * Where the latest events of one kind are, in the order in which they were read. A share follows
+ * the logs of its own flags and keys, so it never visits a history for the sake of others.
  *
  * <pre>
- * entry:  the key's {@link Key#route route} and the flag; timeline and position
+ * entry:  the key's {@link Key#route route}; timeline and position
  * </pre>
  */
 public final class ChangeLog {
-  static final int WIDTH = 2;
+  private static final int WIDTH = 2;
 
   /** It has room for so many of the largest steps. */
   private static final int STEPS_KEPT = 8;
 
-  private static final int MAX_WORDS = 1 << 21;
+  private static final int MAX_ENTRIES = 1 << 18;
 
-  private long[] words = new long[64];
+  private long[] words = new long[16 * WIDTH];
   private long first;
   private long end;
+  private long step;
+  private long endAtStep;
 
-  /** Adds the entries in so many words. */
-  void add(long[] entries, int count) {
-    if ((long) STEPS_KEPT * count > words.length && words.length < MAX_WORDS) {
-      grow((int) Math.min(MAX_WORDS, 2 * Long.highestOneBit((long) STEPS_KEPT * count)));
+  void add(long stepNumber, int route, long place) {
+    if (step != stepNumber) {
+      step = stepNumber;
+      endAtStep = end;
     }
-    for (int next = 0; next < count; ) {
-      int length = Math.min(count - next, words.length - slot(end));
-      System.arraycopy(entries, next, words, slot(end), length);
-      next += length;
-      end += length / WIDTH;
+    int capacity = words.length / WIDTH;
+    if (STEPS_KEPT * (end - endAtStep) > capacity && capacity < MAX_ENTRIES) {
+      grow();
     }
+    words[slot(end)] = route;
+    words[slot(end++) + 1] = place;
     first = Math.max(first, end - words.length / WIDTH);
   }
 
-  private void grow(int length) {
-    long[] larger = new long[length];
+  private void grow() {
+    long[] larger = new long[2 * words.length];
     for (long entry = first; entry < end; entry++) {
-      System.arraycopy(words, slot(entry), larger, (int) (WIDTH * entry) & (length - 1), WIDTH);
+      int to = (int) (WIDTH * entry) & (larger.length - 1);
+      System.arraycopy(words, slot(entry), larger, to, WIDTH);
     }
     words = larger;
   }
@@ -57,13 +59,8 @@ public final class ChangeLog {
     return end;
   }
 
-  /** {@link FlagNames#NONE} unless the event changes a flag. */
-  public int flag(long entry) {
-    return (int) words[slot(entry)];
-  }
-
   public int keyRoute(long entry) {
-    return (int) (words[slot(entry)] >>> Integer.SIZE);
+    return (int) words[slot(entry)];
   }
 
   public int timeline(long entry) {

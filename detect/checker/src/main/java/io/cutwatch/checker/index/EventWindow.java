@@ -131,7 +131,7 @@ final class EventWindow extends Window {
     return (int) (words[slot(index) + KIND] >>> Integer.SIZE);
   }
 
-  /** The first word of the latest event's entry in a {@link ChangeLog}. */
+  /** The latest event's first word for the {@link ChangeLogs}. */
   long latestRouteAndFlag() {
     return (long) route(end - 1) << Integer.SIZE | flag(end - 1);
   }

@@ -9,12 +9,6 @@ import org.agrona.collections.IntArrayList;
 public final class Frontier {
   private static final long NOT_BEHIND = 0;
 
-  /** The windows that so many words go to are loaded first, so that the cache misses overlap. */
-  private static final int BATCH_WORDS = 256;
-
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
-
   private final WindowBudget budget;
   private long[] known = {};
   private Hearers[] hearers = {};
@@ -48,19 +42,7 @@ public final class Frontier {
    * {@link #readThrough} first for all that was read with them, so that few seem to dangle.
    */
   void heard(long[] pairs, int words) {
-    for (int from = 0; from < words; from += BATCH_WORDS) {
-      int to = Math.min(words, from + BATCH_WORDS);
-      long sum = 0;
-      for (int i = from; i < to; i += 2) {
-        sum += hearers[Heard.timeline(pairs[i + 1])].touch();
-      }
-      touched = sum;
-      heard(pairs, from, to);
-    }
-  }
-
-  private void heard(long[] pairs, int from, int to) {
-    for (int i = from; i < to; i += 2) {
+    for (int i = 0; i < words; i += 2) {
       int sender = Heard.timeline(pairs[i + 1]);
       long sentAt = Heard.time(pairs[i + 1]);
       hearers[sender].add(sentAt, pairs[i]);

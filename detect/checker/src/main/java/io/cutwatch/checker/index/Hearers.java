@@ -39,11 +39,6 @@ public final class Hearers extends Window {
     }
   }
 
-  /** Loads the place of an entry that is soon to be added. The result means nothing. */
-  long touch() {
-    return latestAt(end + 3);
-  }
-
   /** Loads what {@link #firstFrom} will need. The result means nothing. */
   public long touchFrom(long time) {
     return touchNear(time - 1);

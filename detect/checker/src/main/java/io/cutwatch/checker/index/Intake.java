@@ -172,6 +172,7 @@ final class Intake {
   }
 
   private void publish(List<Skimmer> chosen) {
+    run.changes().beginStep();
     chosen.forEach(Skimmer::publishProgress);
     long words = 0;
     for (Skimmer skimmer : chosen) {

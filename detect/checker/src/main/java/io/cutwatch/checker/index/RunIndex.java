@@ -35,7 +35,7 @@ public final class RunIndex {
   private final Scratch scratch;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
-  private final ChangeLog changes = new ChangeLog();
+  private final ChangeLogs changes = new ChangeLogs();
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
   private final Long2ObjectHashMap<Timeline> byHistory = new Long2ObjectHashMap<>();
@@ -145,7 +145,7 @@ public final class RunIndex {
     return intake.watermark();
   }
 
-  public ChangeLog changes() {
+  public ChangeLogs changes() {
     return changes;
   }
 

@@ -59,7 +59,7 @@ final class Skimmer implements Runnable {
   private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
   private int unresolvedRuns;
 
-  /** The events of this step, as entries of a {@link ChangeLog}. */
+  /** The events of this step, for the {@link ChangeLogs}. */
   private long[] changes = new long[64];
 
   private int changeWords;

@@ -79,6 +79,10 @@ public final class Summaries {
     }
   }
 
+  boolean hasWholeVector() {
+    return vectorAfter == 0;
+  }
+
   private void savePeers() {
     Lists peers = lists(1);
     for (; savedPeerCount < declared.peerCount; savedPeerCount++) {

@@ -336,6 +336,26 @@ public final class Timeline {
     return end >= known ? 0 : end + 1;
   }
 
+  public int peerCount() {
+    return declared.peerCount;
+  }
+
+  /**
+   * Whether nothing that it had heard by this time is later than these times, which are indexed by
+   * timeline. It looks at no record, only at its peers.
+   */
+  public boolean heardNothingBeyond(long time, long[] known) {
+    // The peers' times leave out what was read before a snapshot was loaded.
+    boolean whole = summaries.hasWholeVector();
+    for (int i = 0; i < declared.peerCount; i++) {
+      long peer = declared.peers[i];
+      if (known[Heard.timeline(peer)] < (whole ? Math.min(time, Heard.time(peer)) : time)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Gives at least the latest {@link Heard} word of each sender after one time, up to another. */
   public void forEachReceive(long after, long through, LongConsumer action) {
     for (long time = through; time > after; ) {

@@ -115,7 +115,8 @@ public final class Watermark {
   }
 
   public boolean isReady(Timeline timeline, long time) {
-    return time <= orderedThrough || time <= readyThrough[timeline.number()];
+    int number = timeline.number();
+    return time <= orderedThrough || (number < readyThrough.length && time <= readyThrough[number]);
   }
 
   /** Whether all that has been confirmed has been read, and is ready. */

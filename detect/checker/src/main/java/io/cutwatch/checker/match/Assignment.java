@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Arming;
@@ -11,10 +12,19 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An arming of a watch, and which of so many shares of its instances a checker has. */
-public record Assignment(Arming arming, int share, int shares) {
+/**
+ * An arming of a watch, and which of so many shares of its instances a checker has.
+ *
+ * @param part which of so many parts of that share a shard has. Checkers may differ in their parts
+ */
+public record Assignment(Arming arming, int share, int shares, int part, int parts) {
   public Assignment {
     Objects.checkIndex(share, shares);
+    Objects.checkIndex(part, parts);
+  }
+
+  public Assignment(Arming arming, int share, int shares) {
+    this(arming, share, shares, 0, 1);
   }
 
   /** For a watch's current arming, with the ledger's id, by which a base knows it. */
@@ -36,8 +46,18 @@ public record Assignment(Arming arming, int share, int shares) {
   }
 
   /** One of so many parts of this share. */
-  public Assignment part(int part, int parts) {
-    return new Assignment(arming, share + shares * part, shares * parts);
+  public Assignment part(int number, int count) {
+    return new Assignment(arming, share, shares, number, count);
+  }
+
+  /** Whether it has the instances whose hash is this, or whose key has this route. */
+  boolean owns(long hash) {
+    return hasBucket(Math.floorMod(hash, ChangeLogs.BUCKETS))
+        && (shares == 1 || Math.floorMod(hash / ChangeLogs.BUCKETS, shares) == share);
+  }
+
+  boolean hasBucket(int bucket) {
+    return bucket % parts == part;
   }
 
   /** Whether each of its parts would have only some of its flags' changes to take. */

@@ -94,6 +94,17 @@ final class JoinPlan {
     return rivals;
   }
 
+  /** The other flags of which each trigger of this flag has a twin. */
+  BitSet otherTwinsOf(int flag) {
+    List<Atom> own = triggers.stream().filter(atom -> atom.flag() == flag).toList();
+    BitSet twins = new BitSet();
+    triggers.stream()
+        .filter(other -> other.flag() != flag && other.flag() != Atom.EXISTS)
+        .filter(other -> own.stream().allMatch(atom -> areTwins(atom, other)))
+        .forEach(other -> twins.set(other.flag()));
+    return twins;
+  }
+
   private boolean areTwins(Atom one, Atom other) {
     if (pattern.isLoose(one) || pattern.isLoose(other)) {
       return one.term() == other.term() && pattern.count(one) > 1;

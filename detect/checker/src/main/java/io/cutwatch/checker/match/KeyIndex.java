@@ -14,6 +14,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
 final class KeyIndex {
+  private static final BitSet NO_FLAGS = new BitSet();
+
   private final Groups groups;
   private final Tracks tracks;
   private final LastMiss lastMiss;
@@ -32,6 +34,9 @@ final class KeyIndex {
   /** A flag here is in no match unless it overlaps one of these, on its key and another process. */
   private final Int2ObjectHashMap<BitSet> rivals = new Int2ObjectHashMap<>();
 
+  /** A flag here is in no match unless it overlaps each of these, in the same way. */
+  private final Int2ObjectHashMap<BitSet> otherTwins = new Int2ObjectHashMap<>();
+
   /** {@code gated}: a {@link Gate} needs to see every rise. */
   KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, boolean gated) {
     Shard shard = watch.shard();
@@ -45,6 +50,7 @@ final class KeyIndex {
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
     if (!watch.limits().hasSlack() && !plan.choosesKeys() && !gated) {
       contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
+      contested.stream().forEach(flag -> otherTwins.put(flag, plan.otherTwinsOf(flag)));
       rivals.values().removeIf(BitSet::isEmpty);
     }
   }
@@ -94,7 +100,23 @@ final class KeyIndex {
     if (contested.get(flag)) {
       succession.admit(track);
     }
+    if (followsAnOtherTwin(rise)) {
+      // Such as a reader, among other readers, that follows the last writer.
+      succession.advance(track);
+      return NULL;
+    }
     return track;
+  }
+
+  private boolean followsAnOtherTwin(Change rise) {
+    BitSet twins = otherTwins.getOrDefault(rise.flag(), NO_FLAGS);
+    for (int flag = twins.nextSetBit(0); flag >= 0; flag = twins.nextSetBit(flag + 1)) {
+      long group = groups.find(flag, rise.key());
+      if (group == NULL || turns.followsOthers(group, rise.process())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean followsOtherRivals(Change rise, BitSet against) {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.ChangeLog;
+import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -33,10 +34,25 @@ final class MergedEvents {
     long rank;
     boolean queued;
 
+    /** The position of its first event of interest in the logs that are being followed. */
+    long firstLogged = Long.MAX_VALUE;
+
     Feed(int number, FirstRaise first) {
       this.number = number;
       timeline = first.timeline();
       cursor = EventCursor.after(timeline, first.time() - 1);
+    }
+  }
+
+  private static final class Subscription {
+    final int flag;
+    final ChangeLog log;
+    long next;
+
+    Subscription(int flag, ChangeLog log) {
+      this.flag = flag;
+      this.log = log;
+      next = log.end();
     }
   }
 
@@ -50,9 +66,9 @@ final class MergedEvents {
   private final RankHeap ready = new RankHeap();
   private final RankHeap early = new RankHeap();
 
-  /** The next entry of the run's log of changes. */
-  private long logged = -1;
-
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<Feed> logged = new ArrayList<>();
+  private long followedVersion = -1;
   private int firstRaisesSeen;
 
   MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
@@ -61,6 +77,16 @@ final class MergedEvents {
     run = shard.run();
     effort = shard.effort();
     this.flags = flags;
+    subscribe(FlagNames.NONE);
+    flags.stream().forEach(this::subscribe);
+  }
+
+  private void subscribe(int flag) {
+    for (int bucket = 0; bucket < ChangeLogs.BUCKETS; bucket++) {
+      if (share.needsBucket(flag, bucket)) {
+        subscriptions.add(new Subscription(flag, run.changes().follow(flag, bucket)));
+      }
+    }
   }
 
   /** Notices what has been read since the last call. */
@@ -70,45 +96,47 @@ final class MergedEvents {
         queue(feeds.get(waiting), watermark);
       }
     }
-    followLog();
+    followLogs();
   }
 
   /** Afterwards, a feed that is not queued has no event of interest that has been read. */
-  private void followLog() {
-    ChangeLog log = run.changes();
-    if (logged == log.end()) {
+  private void followLogs() {
+    if (followedVersion == run.changes().version()) {
       return;
     }
+    boolean missed = followedVersion < 0;
+    followedVersion = run.changes().version();
     addFeeds(run.firstRaises().size());
-    if (logged < log.first()) {
-      feeds.forEach(this::wake);
-    } else {
-      effort.spend((log.end() - logged) / 4);
-      for (long entry = logged; entry < log.end(); entry++) {
-        int flag = log.flag(entry);
-        if (flag == FlagNames.NONE || (flags.get(flag) && share.needs(flag, log.keyRoute(entry)))) {
-          wakeAt(feedOf(log.timeline(entry)), log.position(entry));
-        }
+    for (Subscription subscription : subscriptions) {
+      missed |= subscription.next < subscription.log.first();
+      follow(subscription);
+    }
+    for (Feed feed : missed ? feeds : logged) {
+      feed.cursor.skipThrough(missed ? 0 : feed.firstLogged - 1);
+      feed.firstLogged = Long.MAX_VALUE;
+      if (!feed.queued && seek(feed)) {
+        queue(feed, run.watermark());
       }
     }
-    logged = log.end();
+    logged.clear();
+  }
+
+  private void follow(Subscription subscription) {
+    ChangeLog log = subscription.log;
+    for (long entry = Math.max(subscription.next, log.first()); entry < log.end(); entry++) {
+      Feed feed = feedOf(log.timeline(entry));
+      if (feed != null && !feed.queued && share.needs(subscription.flag, log.keyRoute(entry))) {
+        if (feed.firstLogged == Long.MAX_VALUE) {
+          logged.add(feed);
+        }
+        feed.firstLogged = Math.min(feed.firstLogged, log.position(entry));
+      }
+    }
+    subscription.next = log.end();
   }
 
   private @Nullable Feed feedOf(int timeline) {
     return timeline < byTimeline.length ? byTimeline[timeline] : null;
-  }
-
-  private void wakeAt(@Nullable Feed feed, long position) {
-    if (feed != null && !feed.queued) {
-      feed.cursor.skipThrough(position - 1);
-      wake(feed);
-    }
-  }
-
-  private void wake(Feed feed) {
-    if (!feed.queued && seek(feed)) {
-      queue(feed, run.watermark());
-    }
   }
 
   private void addFeeds(int firstRaises) {
@@ -178,13 +206,13 @@ final class MergedEvents {
   }
 
   long through(Timeline timeline) {
-    followLog();
+    followLogs();
     Feed feed = feedOf(timeline.number());
     return feed == null || !feed.queued ? timeline.known() : feed.cursor.through();
   }
 
   boolean isDrained() {
-    return ready.isEmpty() && early.isEmpty() && logged == run.changes().end();
+    return ready.isEmpty() && early.isEmpty() && followedVersion == run.changes().version();
   }
 
   long eventsBehind() {
@@ -195,7 +223,7 @@ final class MergedEvents {
   }
 
   void save(Saver out) {
-    followLog();
+    followLogs();
     feeds.stream().filter(feed -> !feed.queued).forEach(feed -> feed.cursor.skipAll());
     out.put(firstRaisesSeen);
     feeds.forEach(feed -> feed.cursor.save(out));

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 
+import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import java.util.BitSet;
 import java.util.Objects;
@@ -14,7 +15,7 @@ final class Share {
   private final WatchContext watch;
   private final int variable;
 
-  /** The flags whose key is always that variable. None if there is only one share. */
+  /** The flags whose key is always that variable. */
   private final BitSet sharedOut = new BitSet();
 
   Share(WatchContext watch, Pattern pattern) {
@@ -26,13 +27,20 @@ final class Share {
             .filter(key -> key != NO_VARIABLE)
             .findFirst()
             .orElse(NO_VARIABLE);
-    if (variable != NO_VARIABLE && !watch.ownsAll()) {
+    if (variable != NO_VARIABLE) {
       pattern.allAtoms().forEach(atom -> sharedOut.set(atom.flag()));
       pattern
           .allAtoms()
           .filter(atom -> atom.keyVariable() != variable)
           .forEach(atom -> sharedOut.clear(atom.flag()));
     }
+  }
+
+  /** False if all the flag's changes in this bucket of keys are other shares'. */
+  boolean needsBucket(int flag, int bucket) {
+    return FlagNames.isKeyed(flag)
+        ? !sharedOut.get(flag) || watch.assignment().hasBucket(bucket)
+        : bucket == 0;
   }
 
   /** False for a change of another share's key. */

@@ -94,13 +94,13 @@ final class WatchContext {
                     endedBefore(part.timeline(), part.findHead() ? part.start() : part.through()));
   }
 
-  boolean ownsAll() {
-    return assignment.shares() == 1;
+  Assignment assignment() {
+    return assignment;
   }
 
-  /** Whether this checker has the instances with this hash. */
+  /** Whether this shard has the instances with this hash. */
   boolean owns(long hash) {
-    return Math.floorMod(hash, assignment.shares()) == assignment.share();
+    return assignment.owns(hash);
   }
 
   /** Frees the watch's scratch, if it can. An instance may then be reported a second time. */
