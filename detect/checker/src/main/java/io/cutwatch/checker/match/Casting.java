@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import java.util.Set;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -23,9 +24,17 @@ final class Casting {
 
   private final List<List<Timeline>> casts = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
+  private final Set<String> named;
+
+  /** The named processes that had yet to appear, and how many of the first have since. */
+  private final List<String> absent;
+
+  private int appeared;
+  private final boolean awaitsProcess;
+  private final boolean lacksProcess;
   private final String waitingFor;
   private final RunIndex run;
-  private final int processCount;
+  private int processCount;
   private final int flagCount;
   private final long factsVersion;
 
@@ -65,11 +74,14 @@ final class Casting {
           .filter(glob -> roster.stream().noneMatch(glob::matches))
           .forEach(glob -> addGap("the roster has no process for " + glob));
     }
-    List<String> absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
+    named = Set.copyOf(names);
+    lacksProcess = !unmatched.isEmpty();
+    absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
+    awaitsProcess = undeclared.isEmpty() && !absent.isEmpty();
     if (!undeclared.isEmpty()) {
       waitingFor = "a process to declare the flag " + undeclared.get(0);
-    } else if (!absent.isEmpty()) {
-      waitingFor = "process " + absent.get(0) + " to appear";
+    } else if (awaitsProcess) {
+      waitingFor = "a process to appear";
     } else if (!unmatched.isEmpty()) {
       waitingFor = "the roster";
     } else {
@@ -79,10 +91,10 @@ final class Casting {
   }
 
   private boolean matchesNobody(Term term, List<String> roster) {
-    List<String> named = Pattern.namedBy(term.process(), roster);
+    List<String> own = Pattern.namedBy(term.process(), roster);
     return term.process() instanceof Glob
-        ? named.isEmpty()
-        : named.stream().anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
+        ? own.isEmpty()
+        : own.stream().anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
   }
 
   private void combine(List<String> names, boolean counts) {
@@ -110,10 +122,20 @@ final class Casting {
     gaps.add(Gap.late(Gap.WHOLE_RUN, reason));
   }
 
+  /** Takes note of new processes, at a cost that follows how many they are and not the roster. */
   boolean isOutdated() {
-    return processCount != run.opened().size()
-        || flagCount != run.flagNames().all().size()
-        || factsVersion != run.facts().version();
+    if (flagCount != run.flagNames().all().size() || factsVersion != run.facts().version()) {
+      return true;
+    }
+    boolean matters = processCount == 0 && !run.opened().isEmpty();
+    for (; processCount < run.opened().size(); processCount++) {
+      boolean isNamed = named.contains(run.opened().get(processCount).process());
+      matters |= isNamed && (absent.isEmpty() || lacksProcess);
+    }
+    while (appeared < absent.size() && !run.named(absent.get(appeared)).isEmpty()) {
+      matters |= ++appeared == absent.size();
+    }
+    return matters;
   }
 
   /** None while the watch must wait: for its flags, its processes or the roster. */
@@ -123,7 +145,7 @@ final class Casting {
 
   /** Empty once the watch can be checked. */
   String waitingFor() {
-    return waitingFor;
+    return awaitsProcess ? "process " + absent.get(appeared) + " to appear" : waitingFor;
   }
 
   /** What keeps this watch, though not the run as a whole, from ending never held. */
