@@ -15,8 +15,22 @@ on up to a thousand machines, which come and go during a run.
 It is one file to copy, and the same mutual TLS serves HTTP, the stores and the ledger. Without it nothing listens or
 dials beyond loopback. The certificate is valid at any date, so a wall clock that jumps cuts no link.
 
-The price: there are no roles, a browser needs [setting up](../docs/explain.md#with-a-credential), and revoking means a
-restart of everything.
+The price: there are no roles, and revoking means a restart of everything.
+
+## Viewers
+
+To look at the page, a person needed the credential, which can delete every run, and a resolver override for the
+certificate's one name. These options were argued, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Make the credential an authority that signs nodes' names and viewers' certificates | A browser that trusts it lets every host with the credential pose as other sites. All three protocols would have to tell a viewer's certificate from a member's |
+| A password on the main port | That port could no longer demand a client certificate, so one missed check would open `/peer/` and the changes |
+| A password derived from the credential | Revoking one viewer would restart every node and shipper |
+| **A port of its own, with its own certificate and password** | Chosen |
+
+That port's server has no route that changes anything, and threads of its own. Its files are PEM, so a certificate from
+the user's own authority drops in.
 
 ## What went wrong
 

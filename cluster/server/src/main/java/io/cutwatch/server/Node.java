@@ -34,6 +34,7 @@ import io.cutwatch.server.http.LivePage;
 import io.cutwatch.server.http.Metrics;
 import io.cutwatch.server.http.PeerRoutes;
 import io.cutwatch.server.http.RequestMemory;
+import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.RaftLedgerConfig;
@@ -50,6 +51,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /** One node of a cluster: a store, a ledger, checkers and the HTTP API. */
 public final class Node implements AutoCloseable {
@@ -136,19 +138,39 @@ public final class Node implements AutoCloseable {
     var debugger =
         new LocalDebugger(
             new LocalDebugger.Parts(ledger, changes, peers, removal), UUID::randomUUID);
+    serveHttp(debugger, local);
+    resources.add(changes);
+  }
+
+  private void serveHttp(LocalDebugger debugger, LocalPeer local) {
+    Address self = config.self();
     var memory = new RequestMemory();
+    var api = new ApiRoutes(debugger, memory, serving::get);
+    var metrics = new Metrics(debugger, ledger.view());
+    BooleanSupplier inTouch = () -> quorum(ledger.status()).inTouch();
     resources.add(
-        new HttpServer(
+        HttpServer.forMembers(
             self,
             config.listen(),
             config.credential(),
             List.of(
-                new ApiRoutes(debugger, memory, serving::get),
-                new DetectionStream(debugger, memory, () -> quorum(ledger.status()).inTouch()),
+                api,
+                new DetectionStream(debugger, memory, inTouch),
                 new PeerRoutes(local),
-                new LivePage(),
-                new Metrics(debugger, ledger.view()))));
-    resources.add(changes);
+                new LivePage(self, /* readOnly= */ false),
+                metrics)));
+    ViewerAccess viewers = config.viewers();
+    if (viewers != null) {
+      resources.add(
+          HttpServer.forViewers(
+              config.listen().host(),
+              viewers,
+              List.of(
+                  api.withoutChanges(),
+                  new DetectionStream(debugger, memory, inTouch),
+                  new LivePage(self, /* readOnly= */ true),
+                  metrics)));
+    }
   }
 
   /** Returns once the node listens. It serves requests once it has caught up with its cluster. */

@@ -1,6 +1,7 @@
 package io.cutwatch.server;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen where it serves HTTP
  * @param peers what {@code start} asks for
  * @param credential needed beyond loopback
+ * @param viewers null to serve no viewers
  */
 public record NodeConfig(
     Address self,
@@ -21,7 +23,8 @@ public record NodeConfig(
     Path directory,
     Start start,
     List<Address> peers,
-    @Nullable Credential credential) {
+    @Nullable Credential credential,
+    @Nullable ViewerAccess viewers) {
 
   /** A lost disk must never pass for a first start, so the user says which start this is. */
   public enum Start {
@@ -45,13 +48,13 @@ public record NodeConfig(
     }
   }
 
-  /** A node that listens at the address that is its name. */
+  /** A node that listens at the address that is its name, and serves no viewers. */
   public NodeConfig(
       Address self,
       Path directory,
       Start start,
       List<Address> peers,
       @Nullable Credential credential) {
-    this(self, self, directory, start, peers, credential);
+    this(self, self, directory, start, peers, credential, null);
   }
 }

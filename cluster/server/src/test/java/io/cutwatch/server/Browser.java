@@ -11,14 +11,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 
 /** Headless Chromium. Opening it skips the test where it or its driver is not on the PATH. */
@@ -29,7 +32,7 @@ final class Browser implements AutoCloseable {
   private final ChromeDriver driver;
 
   /** Chromium leaves files behind, so it gets a temporary directory that the caller deletes. */
-  Browser(Path temporary) {
+  Browser(Path temporary, String... arguments) {
     SELENIUM_LOG.setLevel(Level.SEVERE);
     var options = new ChromeOptions().setBinary(onPath("chromium"));
     options.addArguments(
@@ -42,6 +45,7 @@ final class Browser implements AutoCloseable {
         "--disable-background-networking",
         "--disable-component-update",
         "--disable-sync");
+    options.addArguments(arguments);
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
@@ -64,7 +68,30 @@ final class Browser implements AutoCloseable {
   }
 
   void open(Address node, String place) {
-    driver.get("http://" + node + "/#" + place);
+    open("http://" + node + "/#" + place);
+  }
+
+  void open(String url) {
+    driver.get(url);
+  }
+
+  /** What is left of the elements that match once hidden ones are taken away. */
+  long countShown(String selector) {
+    return driver.findElements(By.cssSelector(selector)).stream()
+        .filter(WebElement::isDisplayed)
+        .count();
+  }
+
+  Object evaluate(String expression) {
+    return Objects.requireNonNull(driver.executeScript("return " + expression));
+  }
+
+  void pointAt(String selector) {
+    new Actions(driver).moveToElement(driver.findElement(By.cssSelector(selector))).perform();
+  }
+
+  void clickWherePointing() {
+    new Actions(driver).click().perform();
   }
 
   /** Of all the elements that match. */

@@ -142,7 +142,7 @@ class HttpApiTest {
     Address name = free.get(0);
     Address listen = free.get(1);
     var config =
-        new NodeConfig(name, listen, root, NodeConfig.Start.INITIALISE, List.of(name), null);
+        new NodeConfig(name, listen, root, NodeConfig.Start.INITIALISE, List.of(name), null, null);
     try (Node unused = Node.start(config);
         var client = new ClusterClient(List.of(listen))) {
       client.startRun("r", RunStart.watching(List.of()));

@@ -36,6 +36,11 @@ class LivePageTest {
   private static final int WORKERS = 600;
   private static final int LOCKS = 10_000;
 
+  private static final String NAMES_AS_DRAWN =
+      "[...document.querySelectorAll('.names text')].map(text => text.firstChild.data)";
+  private static final String ANY_CLIPPED =
+      "[...document.querySelectorAll('.pair td')].some(td => td.scrollWidth > td.clientWidth)";
+
   private static Browser browser;
   private static TestCluster cluster;
   private static Address node;
@@ -51,6 +56,7 @@ class LivePageTest {
   @AfterEach
   void theBrowserSawNoError() {
     assertThat(browser.errors()).isEmpty();
+    browser.pointAt("h1");
   }
 
   @AfterAll
@@ -107,6 +113,105 @@ class LivePageTest {
   }
 
   @Test
+  void aRearmedWatchShowsANearMissUntilItIsDetectedAgain() {
+    start("rearmed", new WatchSpec("clash", "up@a AND up@b", null));
+    try (Probe a = cluster.probe("rearmed", "a");
+        Probe b = cluster.probe("rearmed", "b")) {
+      List.of(a, b).forEach(probe -> probe.flag("up").set(true));
+      List.of(a, b).forEach(probe -> probe.flag("up").set(false));
+      browser.open(node, "run=rearmed&watch=clash");
+      browser.await("#explanation", "Detection 1 of clash");
+      browser.click("button[data-action=rearm]");
+      browser.await("#explanation", "No near miss");
+
+      a.flag("up").set(true);
+      a.flag("up").set(false);
+      b.accept(a.stamp());
+      b.flag("up").set(true, "after re-arming");
+      Patience.eventually(
+          "there is a near miss",
+          () -> cluster.client.explainWatch("rearmed", "clash").excerpt() != null);
+      browser.click("button[data-action=refresh]");
+      browser.await("#explanation", "b raised up (after re-arming)");
+      browser.clickLink("First detection");
+      browser.await("#explanation", "Detection 1 of clash");
+      browser.open(node, "run=rearmed&watch=clash");
+      browser.await("#explanation", "A recent near miss");
+
+      a.flag("up").set(true);
+      browser.await("#explanation", "Detection 2 of clash");
+    }
+  }
+
+  @Test
+  void aLinkToARemovedWatchShowsNoOther() {
+    start("removed", new WatchSpec("gone", "up@a", null), new WatchSpec("other", "up@a", null));
+    try (Probe a = cluster.probe("removed", "a")) {
+      a.flag("up").set(true);
+    }
+    browser.open(node, "run=removed&watch=gone");
+    browser.await("#explanation", "of gone");
+    cluster.client.removeWatch("removed", "gone");
+    browser.await("#explanation", "This run has no watch gone");
+    browser.await("#found", "no such watch");
+  }
+
+  @Test
+  void aClickInAGrowingListOpensTheRowThatWasPointedAt() {
+    start("moving", new WatchSpec("held", "lock[$k]@a", null));
+    try (Probe a = cluster.probe("moving", "a")) {
+      IntStream.range(0, 20).forEach(key -> a.keyedFlag("lock").set(key, true));
+      browser.open(node, "run=moving");
+      browser.await("#paging", "11–20 of 20");
+      browser.await("#explanation", "Detection 1 of held");
+      browser.pointAt("#found tbody tr:nth-child(3)");
+      IntStream.range(20, 25).forEach(key -> a.keyedFlag("lock").set(key, true));
+      browser.await("#paging", "11–20 of 25");
+      browser.clickWherePointing();
+      browser.await("#explanation", "Detection 18 of held");
+      browser.pointAt("h1");
+      browser.await("#paging", "16–25 of 25");
+    }
+  }
+
+  @Test
+  void detectionsAreFilteredAndPodsAreToldApart() throws IOException {
+    String pod = "payments-settlement-coordinator-7d9f8b6c5d-";
+    start(
+        "pods",
+        new WatchSpec("double", "lock[$k]@$a AND lock[$k]@$b", null),
+        new WatchSpec("seven", "lock[7]@" + pod + "x2k4p", null));
+    try (Probe one = cluster.probe("pods", pod + "x2k4p");
+        Probe two = cluster.probe("pods", pod + "x2k4q");
+        Probe rare = cluster.probe("pods", pod + "zz9zz")) {
+      List.of(one, rare).forEach(probe -> probe.keyedFlag("lock").set("07", true));
+      for (Probe probe : List.of(one, two)) {
+        IntStream.range(0, 30).forEach(key -> probe.keyedFlag("lock").set(key, true));
+      }
+      browser.open(node, "run=pods");
+      browser.await("#paging", "of 32");
+      browser.type("#filter [name=key]", "7\n");
+      browser.await("#paging", "2 fit in 1–32");
+      browser.click("#filter option[value=double]");
+      browser.await("#paging", "1 fits in 1–31");
+      browser.click("#found tbody tr");
+      browser.await("#explanation", "$k = 7,");
+      assertThat(browser.evaluate(NAMES_AS_DRAWN).toString()).contains("-x2k4p", "-x2k4q");
+      assertThat(browser.evaluate(ANY_CLIPPED)).isEqualTo(false);
+      browser.screenshot("pods");
+
+      browser.open(node, "run=pods&with=*zz9zz");
+      browser.await("#paging", "1 fits in 1–32");
+      assertThat(browser.text("#found")).contains("$k = 07", pod + "zz9zz");
+      browser.pointAt("h1");
+      List.of(two, rare).forEach(probe -> probe.keyedFlag("lock").set("new", true));
+      browser.await("#paging", "2 fit in 1–33");
+      browser.type("#filter [name=with]", "nobody\n");
+      browser.await("#found", "No detection fits");
+    }
+  }
+
+  @Test
   void usersTextStaysText() {
     String quoted = '"' + MARKUP + '"';
     var watch = new WatchSpec(MARKUP, quoted + "[$k]@" + quoted + " AND up@b", null);
@@ -116,7 +221,7 @@ class LivePageTest {
       a.keyedFlag(MARKUP).set(MARKUP, true, MARKUP);
       b.flag("up").set(true);
       browser.open(node, "run=absent");
-      browser.await("#trouble", "there is no run");
+      browser.await("#health", "there is no run");
       browser.await("#runs", MARKUP);
       browser.clickLink(MARKUP);
       for (String part : List.of("#watches", "#detections", ".words", ".diagram")) {
@@ -141,6 +246,12 @@ class LivePageTest {
     browser.click("#detections tbody tr:first-child a");
     browser.await("#explanation", "Detection " + number + " of double-lock");
     assertThat(browser.count("*")).isLessThan(1_000);
+    browser.open(node, "run=wide&key=3");
+    browser.await("#paging", "1 fits in 1–10,001");
+    browser.evaluate("scrollTo(0, 1e6) ?? ''");
+    assertThat(browser.evaluate("document.querySelector('header').getBoundingClientRect().top"))
+        .isEqualTo(0L);
+    assertThat(browser.text("header")).contains("wide");
 
     browser.clickLink("all-stuck");
     browser.await("#explanation", "3 of the cut's 600 processes");
@@ -149,6 +260,10 @@ class LivePageTest {
     browser.screenshot("wide");
     browser.activate(".overview a[href$='worker-123']");
     browser.await(".names", "worker-123");
+  }
+
+  private static void start(String run, WatchSpec... watches) {
+    cluster.client.startRun(run, RunStart.watching(List.of(watches)));
   }
 
   private static void addWatch(String name, String condition) {

@@ -27,19 +27,33 @@ import org.jspecify.annotations.Nullable;
 public final class TestCluster implements AutoCloseable {
   final List<Address> addresses;
   final Debugger client;
+  private final List<Address> spare;
+  private final @Nullable Path viewers;
   private final Path root;
   private final @Nullable Credential credential;
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private @Nullable Shipper shipper;
 
   TestCluster(Path root, int size, @Nullable Credential credential) {
+    this(root, size, credential, null);
+  }
+
+  /** With {@code viewers}, each node also serves them, on {@link #viewersPort}. */
+  TestCluster(Path root, int size, @Nullable Credential credential, @Nullable Path viewers) {
     this.root = root;
     this.credential = credential;
-    addresses = FreePorts.forNodes(size);
+    this.viewers = viewers;
+    List<Address> free = FreePorts.forNodes(viewers == null ? size : 2 * size);
+    addresses = free.subList(0, size);
+    spare = free.subList(size, free.size());
     for (int i = 0; i < size; i++) {
       start(i, NodeConfig.Start.INITIALISE);
     }
     client = new ClusterClient(addresses, credential, PATIENCE);
+  }
+
+  int viewersPort(int node) {
+    return spare.get(node).port();
   }
 
   Path directory(int node) {
@@ -47,9 +61,11 @@ public final class TestCluster implements AutoCloseable {
   }
 
   Node start(int node, NodeConfig.Start start) {
+    Address self = addresses.get(node);
+    var access = viewers == null ? null : ViewerFiles.load(viewers, viewersPort(node));
     Node started =
         Node.start(
-            new NodeConfig(addresses.get(node), directory(node), start, addresses, credential));
+            new NodeConfig(self, self, directory(node), start, addresses, credential, access));
     nodes.put(node, started);
     return started;
   }

@@ -42,6 +42,7 @@ final class Commands implements Runnable {
           "node",
           "ship",
           "credential",
+          "viewers",
           "start",
           "finish",
           "runs",
@@ -96,6 +97,7 @@ final class Commands implements Runnable {
       case "node" -> new NodeCommand();
       case "ship" -> new ShipCommand();
       case "credential" -> new CredentialCommand();
+      case "viewers" -> new ViewersCommand();
       case "start" -> new StartCommand();
       case "finish" -> new FinishCommand();
       case "runs" -> new RunsCommand();

@@ -57,6 +57,11 @@ final class ExplainCommand implements Callable<Integer> {
       description = "In a wide cut, show what this process had heard. Up to 6.")
   List<String> processes = new ArrayList<>();
 
+  @Option(
+      names = "--near-miss",
+      description = "With --watch, a near miss even if it has a detection, as after re-arming.")
+  boolean nearMiss;
+
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
 
@@ -73,6 +78,9 @@ final class ExplainCommand implements Callable<Integer> {
     if (number == null && watch == null && (json || shiviz != null || !processes.isEmpty())) {
       throw new BadInputException(
           "--json, --shiviz and --process need a detection's number or --watch");
+    }
+    if (nearMiss && watch == null) {
+      throw new BadInputException("--near-miss needs --watch");
     }
     ReportOptions.requireWritable(shiviz);
     try (Debugger debugger = cluster.connect()) {
@@ -101,7 +109,7 @@ final class ExplainCommand implements Callable<Integer> {
   /** Its first detection, or else why it has none. */
   private Explanation ofWatch(Debugger debugger, String name) {
     List<Reported> first = debugger.detections(run, name, 0, 1);
-    return first.isEmpty()
+    return nearMiss || first.isEmpty()
         ? debugger.explainWatch(run, name)
         : debugger.explainDetection(run, first.get(0).sequence(), processes);
   }

@@ -6,6 +6,8 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.server.Node;
 import io.cutwatch.server.NodeConfig;
+import io.cutwatch.server.ViewerFiles;
+import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Option;
       "      --peers db1:7400 --credential cluster.p12"
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final int MAX_PORT = 65_535;
+
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Its data.")
   Path directory;
 
@@ -48,6 +52,18 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT[,...]",
       description = "With --init, all founding nodes, itself included. Otherwise any of the nodes.")
   @Nullable String peers;
+
+  @Option(
+      names = "--viewers",
+      paramLabel = "DIR",
+      description = "Also serve the page read-only, with the files of `cutwatch viewers`.")
+  @Nullable Path viewers;
+
+  @Option(
+      names = "--viewers-port",
+      paramLabel = "PORT",
+      description = "The port for viewers. Default: that of --listen, plus 3.")
+  @Nullable Integer viewersPort;
 
   @ArgGroup Mode mode = new Mode();
   @Mixin CredentialOption credential;
@@ -76,8 +92,10 @@ final class NodeCommand implements Callable<Integer> {
             : mode.join ? NodeConfig.Start.JOIN : NodeConfig.Start.RESTART;
     List<Address> others = peers == null ? List.of(self) : Address.parseList(peers);
     Lifetime.endIfTheHeapRunsOut();
-    try (Node node =
-        Node.start(new NodeConfig(self, address, directory, start, others, credential.load()))) {
+    var config =
+        new NodeConfig(
+            self, address, directory, start, others, credential.load(), viewerAccess(address));
+    try (Node node = Node.start(config)) {
       Lifetime.onSignal(
           () -> {
             Lifetime.sayWhyItStops("a signal asked for it");
@@ -87,5 +105,19 @@ final class NodeCommand implements Callable<Integer> {
       node.awaitTermination();
     }
     return ExitStatus.OK;
+  }
+
+  private @Nullable ViewerAccess viewerAccess(Address address) {
+    if (viewers == null) {
+      if (viewersPort != null) {
+        throw new BadInputException("--viewers-port needs --viewers");
+      }
+      return null;
+    }
+    int port = viewersPort == null ? address.ledger().port() + 1 : viewersPort;
+    if (port < 1 || port > MAX_PORT) {
+      throw new BadInputException("the port for viewers is from 1 to " + MAX_PORT);
+    }
+    return ViewerFiles.load(viewers, port);
   }
 }

@@ -67,6 +67,8 @@ class ClusterIT {
         .contains("Detection 1 of split", "a sent a message, which b received");
     assertThat(on("explain", "live", 1, "--json").expect(0).json().at("/excerpt/lanes"))
         .isNotEmpty();
+    assertThat(on("explain", "live", "--watch", "split", "--near-miss").expect(0).out())
+        .contains("near miss");
     assertThat(on("clock", "live", 1, "b").expect(0).json().has("b")).isTrue();
 
     on("watch", "remove", "live", "split").expect(0);

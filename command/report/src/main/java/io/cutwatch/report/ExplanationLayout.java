@@ -53,7 +53,7 @@ final class ExplanationLayout {
     layout.title(watch);
     if (excerpt != null) {
       nearMiss(excerpt);
-    } else if (watch.detectionCount() == 0) {
+    } else {
       page.heading("No near miss");
       page.sentence("No recent interval was found to have ended just too soon for another.");
     }

@@ -12,6 +12,7 @@ import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Settled;
 import io.cutwatch.ledger.RecordedDetection;
@@ -24,6 +25,7 @@ import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.report.Outline;
 import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
+import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -38,6 +40,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** {@link Debugger} over HTTP. {@link io.cutwatch.api.ClusterClient} is the other end. */
 public final class ApiRoutes implements Routes {
@@ -68,26 +71,19 @@ public final class ApiRoutes implements Routes {
 
   @Override
   public void addTo(RoutesConfig routes) {
+    addQueries(routes);
+    addChanges(routes);
+  }
+
+  public Routes withoutChanges() {
+    return this::addQueries;
+  }
+
+  private void addQueries(RoutesConfig routes) {
     routes.get("/api/status", request -> answer(request, debugger.status()));
     routes.get("/api/ready", query(r -> Map.of("version", debugger.caughtUp().version())));
-
-    routes.get("/api/runs", query(r -> debugger.runs()));
-    routes.post("/api/runs", change((d, r) -> d.startRun(run(r), body(r, RunStart.class))));
-    routes.delete("/api/runs", change((d, r) -> d.deleteRun(run(r))));
-    routes.post("/api/finish", change((d, r) -> d.finishRun(run(r), body(r, RunFinish.class))));
-    routes.post("/api/abandon", change((d, r) -> d.abandon(run(r), body(r, Abandon.class))));
-
+    routes.get("/api/runs", query(this::runs));
     routes.get("/api/watches", query(r -> debugger.watches(run(r))));
-    routes.post(
-        "/api/watches",
-        change((d, r) -> d.addWatches(run(r), List.of(body(r, WatchSpec[].class)))));
-    routes.delete("/api/watches", change((d, r) -> d.removeWatch(run(r), text(r, "watch"))));
-    routes.post(
-        "/api/rearm",
-        change(
-            (d, r) ->
-                d.rearmWatch(run(r), text(r, "watch"), Routes.optionalNumber(r, "since_micros"))));
-
     routes.get(
         "/api/report",
         granted(
@@ -107,14 +103,32 @@ public final class ApiRoutes implements Routes {
                     debugger.headlines(
                         run(r), r.queryParam("watch"), number(r, "skip", 0), limit(r)))));
     routes.get("/api/explain", granted(r -> pageBytes(r, EXPLANATION_COPIES), this::explain));
+    routes.get(
+        "/api/search",
+        granted(r -> pageBytes(r, DetectionSearch.MAX_BATCH), r -> answer(r, search(r))));
     routes.get("/api/settled", query(this::settled));
-
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get(
         "/api/history",
         granted(r -> number(r, "length"), r -> Routes.answerWithHistory(r, debugger::readHistory)));
+  }
+
+  private void addChanges(RoutesConfig routes) {
+    routes.post("/api/runs", change((d, r) -> d.startRun(run(r), body(r, RunStart.class))));
+    routes.delete("/api/runs", change((d, r) -> d.deleteRun(run(r))));
+    routes.post("/api/finish", change((d, r) -> d.finishRun(run(r), body(r, RunFinish.class))));
+    routes.post("/api/abandon", change((d, r) -> d.abandon(run(r), body(r, Abandon.class))));
+    routes.post(
+        "/api/watches",
+        change((d, r) -> d.addWatches(run(r), List.of(body(r, WatchSpec[].class)))));
+    routes.delete("/api/watches", change((d, r) -> d.removeWatch(run(r), text(r, "watch"))));
+    routes.post(
+        "/api/rearm",
+        change(
+            (d, r) ->
+                d.rearmWatch(run(r), text(r, "watch"), Routes.optionalNumber(r, "since_micros"))));
     routes.delete("/api/hosts", change((d, r) -> d.forgetHost(text(r, "host"))));
     routes.delete(
         "/api/members", change((d, r) -> d.removeMember(Address.parse(text(r, "address")))));
@@ -142,6 +156,32 @@ public final class ApiRoutes implements Routes {
     return chunked
         ? HttpServer.MAX_BODY_BYTES
         : Math.min(request.req().getContentLengthLong(), HttpServer.MAX_BODY_BYTES);
+  }
+
+  private List<RunInfo> runs(Context request) {
+    List<RunInfo> runs = debugger.runs();
+    return "false".equals(request.queryParam("rosters"))
+        ? runs.stream().map(RunInfo::withoutRoster).toList()
+        : runs;
+  }
+
+  private DetectionSearch.Step search(Context request) {
+    var filter =
+        new DetectionSearch.Filter(
+            name(request, "watch"), name(request, "key"), name(request, "process"));
+    long after = number(request, "after", 0);
+    long through = number(request, "through", Long.MAX_VALUE);
+    int limit = limit(request);
+    Inputs.checkRange("after", after, 0, Long.MAX_VALUE);
+    Inputs.checkRange("through", through, 0, Long.MAX_VALUE);
+    Inputs.checkRange("the limit", limit, 1, Debugger.MAX_PAGE);
+    return new DetectionSearch(debugger.caughtUp(), run(request), filter)
+        .step(after, through, limit);
+  }
+
+  private static @Nullable String name(Context request, String parameter) {
+    String name = request.queryParam(parameter);
+    return name == null ? null : Names.normalize(name, "the " + parameter);
   }
 
   private void explain(Context request) {

@@ -25,7 +25,7 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 
-/** A node's HTTP server. With a credential, it speaks only TLS, and only to holders of the same. */
+/** One of a node's HTTP servers. */
 public final class HttpServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(HttpServer.class.getName());
   static final int MAX_BODY_BYTES = 8 << 20;
@@ -35,8 +35,32 @@ public final class HttpServer implements AutoCloseable {
 
   private final Javalin javalin;
 
-  public HttpServer(
+  /** With a credential, it speaks only TLS, and only to holders of the same. */
+  public static HttpServer forMembers(
       Address self, Address listen, @Nullable Credential credential, List<Routes> routes) {
+    SslContextFactory.Server tls = null;
+    if (credential != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(credential.sslContext());
+      tls.setNeedClientAuth(true);
+    }
+    var guard = new SameSiteGuard(List.of(self, listen), credential != null);
+    return new HttpServer(listen, tls, List.of(guard), routes);
+  }
+
+  /** It has threads of its own, so viewers cannot use up those that serve the other nodes. */
+  public static HttpServer forViewers(String host, ViewerAccess access, List<Routes> routes) {
+    var tls = new SslContextFactory.Server();
+    tls.setSslContext(access.tls());
+    List<Routes> guards = List.of(new SameSiteGuard(List.of(), /* tls= */ true), access);
+    return new HttpServer(new Address(host, access.port()), tls, guards, routes);
+  }
+
+  private HttpServer(
+      Address listen,
+      SslContextFactory.@Nullable Server tls,
+      List<Routes> guards,
+      List<Routes> routes) {
     javalin =
         Javalin.create(
             config -> {
@@ -45,9 +69,8 @@ public final class HttpServer implements AutoCloseable {
               config.startup.startupWatcherEnabled = false;
               config.http.maxRequestSize = MAX_BODY_BYTES;
               config.http.compressionStrategy = CompressionStrategy.NONE;
-              config.jetty.addConnector(
-                  (server, http) -> connector(server, http, listen, credential));
-              new SameSiteGuard(List.of(self, listen), credential != null).addTo(config.routes);
+              config.jetty.addConnector((server, http) -> connector(server, http, listen, tls));
+              guards.forEach(guard -> guard.addTo(config.routes));
               routes.forEach(group -> group.addTo(config.routes));
               explainFailures(config.routes);
             });
@@ -59,13 +82,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static ServerConnector connector(
-      Server server, HttpConfiguration http, Address listen, @Nullable Credential credential) {
+      Server server,
+      HttpConfiguration http,
+      Address listen,
+      SslContextFactory.@Nullable Server tls) {
     http.setRequestHeaderSize(MAX_HEADER_BYTES);
-    SslContextFactory.Server tls = null;
-    if (credential != null) {
-      tls = new SslContextFactory.Server();
-      tls.setSslContext(credential.sslContext());
-      tls.setNeedClientAuth(true);
+    if (tls != null) {
       http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     }
     var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));

@@ -1,5 +1,6 @@
 package io.cutwatch.server.http;
 
+import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +27,9 @@ public final class LivePage implements Routes {
           "place.js",
           "units.js",
           "cluster.js",
+          "health.js",
+          "header.js",
+          "search.js",
           "watches.js",
           "detections.js",
           "explanation.js",
@@ -35,8 +39,18 @@ public final class LivePage implements Routes {
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+  /** Which node serves the page, and whether it takes changes at this address. */
+  private record Access(String node, boolean readOnly) {}
+
+  private final Access access;
+
+  public LivePage(Address self, boolean readOnly) {
+    access = new Access(self.toString(), readOnly);
+  }
+
   @Override
   public void addTo(RoutesConfig routes) {
+    routes.get("/api/access", request -> Routes.answer(request, access));
     serve(routes, "/", "index.html");
     FILES.forEach(file -> serve(routes, "/page/" + file, file));
   }

@@ -17,7 +17,7 @@ import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** A group of HTTP routes. Names travel in the query, never in the path, so any name will do. */
-interface Routes {
+public interface Routes {
   /** Leaves it to the server when bytes are sent, and so when a status can no longer change. */
   ObjectWriter UNFLUSHED_JSON =
       Json.MAPPER.writer().without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM.mappedFeature());

@@ -9,12 +9,16 @@ export function query(values) {
   return new URLSearchParams(pairs).toString();
 }
 
-export const address = (path, values = {}) => `api/${path}?${query(values)}`;
+export class SilentError extends Error {}
+
+// Not relative, since fetch refuses the password that the page's own address may hold.
+export const address = (path, values = {}) =>
+  `${location.origin}${location.pathname}api/${path}?${query(values)}`;
 
 async function send(path, values, options) {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const response = await fetch(address(path, values), { ...options, signal }).catch(() => {
-    throw new Error("This node does not answer.");
+    throw new SilentError("This node does not answer.");
   });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({}));

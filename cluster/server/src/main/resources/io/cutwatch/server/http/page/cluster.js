@@ -1,22 +1,26 @@
 // The health of the nodes and hosts, and the processes that lag most.
 
-import { badge, html, table, update } from "./dom.js";
+import { advice, badge, html, table, update } from "./dom.js";
 import { bytes, count, duration } from "./units.js";
 
 const MAX_ROWS = 4;
 
-const health = (node) =>
+export const nodeHealth = (node) =>
   !node.up ? "down" : node.problems.length > 0 || node.missing_copies > 0 ? "troubled" : "up";
 
-export function showCluster({ nodes, hosts, runs }, here) {
-  const processes = runs.find((run) => run.name === here.run && !run.finished)?.processes ?? [];
-  update("pulse",
-    nodes.map((node) => html("span", { class: `dot ${health(node)}`, title: node.address })),
-    `${nodes.filter((node) => node.up).length} of ${count(nodes.length, "node")} up`);
+// With no status, nothing is shown that may have ceased to be true.
+export function showCluster(status, concerns, here) {
   update("cluster",
     html("h2", {}, "Cluster"),
+    concerns.filter((each) => each.advice !== "").map((each) =>
+      html("div", { class: `gap ${each.level}` }, each.title, html("p", {}, advice(each.advice)))),
+    status && tables(status, here));
+}
+
+function tables({ nodes, hosts, runs }, here) {
+  const processes = runs.find((run) => run.name === here.run && !run.finished)?.processes ?? [];
+  return [
     table([["node", "", "disk", "free"], ...nodes.map(nodeRow)]),
-    nodes.filter((node) => node.up).map(problems),
     worst(hosts, ["host", "hosts"], (host) => (host.connected ? host.spool_bytes : Number.MAX_VALUE),
       ["", "in its spool"],
       (host) => [
@@ -28,22 +32,18 @@ export function showCluster({ nodes, hosts, runs }, here) {
       (process) => [
         process.lag_millis === undefined ? "" : `${duration(process.lag_millis * 1000)} ago`,
         bytes(process.confirmed_bytes),
-      ]));
-}
-
-function nodeRow(node) {
-  const sizes = [node.disk_used_bytes + node.checker_disk_bytes, node.disk_free_bytes];
-  return [
-    node.address,
-    badge(health(node), health(node) === "up" && node.leader ? "leader" : health(node)),
-    ...sizes.map((size) => (node.up ? bytes(size) : "")),
+      ]),
   ];
 }
 
-function problems(node) {
-  const lacks = node.missing_copies > 0 ? [`lacks ${count(node.missing_copies, "copy", "copies")}`] : [];
-  return [...node.problems, ...lacks].map((problem) =>
-    html("div", { class: "gap" }, `${node.address}: ${problem}`));
+function nodeRow(node) {
+  const health = nodeHealth(node);
+  const sizes = [node.disk_used_bytes + node.checker_disk_bytes, node.disk_free_bytes];
+  return [
+    node.address,
+    badge(health, health === "up" && node.leader ? "leader" : health),
+    ...sizes.map((size) => (node.up ? bytes(size) : "")),
+  ];
 }
 
 // There may be thousands, so only those that are furthest behind get a row.
@@ -51,5 +51,5 @@ function worst(all, [noun, plural], badness, headings, cells) {
   const rows = all.toSorted((a, b) => badness(b) - badness(a)).slice(0, MAX_ROWS);
   const title = all.length > MAX_ROWS ? `slowest of ${count(all.length, noun, plural)}` : noun;
   return all.length > 0
-    && table([[title, ...headings], ...rows.map((each) => [each.name, ...cells(each)])]);
+    && table([[title, ...headings], ...rows.map((each) => [html("bdi", { class: "where" }, each.name), ...cells(each)])]);
 }

@@ -1,45 +1,77 @@
-// One page of a run's or a watch's detections, the newest first.
+// One page of the detections that fit the filter, the newest first.
 
-import { get } from "./api.js";
-import { html, table, update } from "./dom.js";
+import { html, isHeld, table, update } from "./dom.js";
 import { linkWith } from "./place.js";
-import { number, time } from "./units.js";
+import { PAGE, search } from "./search.js";
+import { count, number, time } from "./units.js";
 
-const PAGE = 10;
+// The list as it is on screen: for which filter and page, and from which place back.
+let shown = {};
 
-// Detections never change, so a page is fetched again only when it would hold others.
-let fetched = {};
+// A long search goes on beside the page's refreshes, until the user asks for something else.
+let running;
 
-export async function showDetections(report, here, isCurrent) {
+export async function showDetections(report, here) {
   const watch = report.watches.find((each) => each.name === here.watch);
-  const total = watch ? watch.detection_count : report.last_sequence;
-  const through = Math.min(here.through ?? total, total);
-  const skip = Math.max(0, through - PAGE);
-  const request = { run: report.run, watch: watch?.name, skip, limit: through - skip };
-  const key = JSON.stringify([request, watch?.condition]);
-  const headlines =
-    key === fetched.key ? fetched.headlines : through > 0 ? await get("headlines", request) : [];
-  fetched = { key, headlines };
-  if (!isCurrent()) {
+  showWatchChoice(report, here);
+  if (here.watch !== undefined && !watch) {
+    shown = {};
+    running = undefined;
+    update("paging");
+    update("found", html("p", { class: "empty" }, "The run has no such watch."));
     return;
   }
-  const turn = (text, isPossible, to) =>
-    html("a", { class: "button", href: isPossible && linkWith({ through: to }) }, text);
-  update("detections",
-    html("div", { class: "line" },
-      html("h2", {}, "Detections", watch && [" of ", html("bdi", {}, watch.name)]),
-      total > 0 && html("div", { class: "tools" },
-        html("span", { class: "muted" }, `${number(skip + 1)}–${number(through)} of ${number(total)}`),
-        turn("Newest", here.through !== undefined, undefined),
-        turn("Newer", through < total, through + PAGE),
-        turn("Older", skip > 0, skip),
-        turn("Oldest", skip > 0, PAGE))),
-    total > 0
-      ? table([
-        ["#", "watch", "where", "at"],
-        ...headlines.toReversed().map((headline) => row(headline, here)),
-      ])
-      : html("p", { class: "empty" }, "Nothing has been detected."));
+  const total = watch ? watch.detection_count : report.last_sequence;
+  const filter = { run: report.run, watch: watch?.name, key: here.key, process: here.with };
+  const subject = JSON.stringify([filter, here.through]);
+  if (running?.subject === subject) {
+    return;
+  }
+  const mine = (running = { subject });
+  // Rows must not move under a pointer that is about to click one.
+  const isStill = () => shown.subject === subject && shown.hasRows && isHeld("found");
+  const top = Math.min(total, isStill() ? shown.top : here.through ?? total);
+  await search(filter, watch?.condition, top, () => mine === running, (found) => {
+    if (!isStill() || top <= shown.top) {
+      shown = { subject, top, hasRows: found.matches.length > 0 };
+      show(found, total, here);
+    }
+  }).finally(() => {
+    running = mine === running ? undefined : running;
+  });
+}
+
+function showWatchChoice(report, here) {
+  const names = report.watches.map((watch) => watch.name);
+  const all = here.watch === undefined || names.includes(here.watch) ? names : [...names, here.watch];
+  const choice = document.getElementById("filter-watch");
+  update(choice.id,
+    html("option", { value: "" }, "any watch"),
+    all.map((name) => html("option", { value: name }, name)));
+  if (choice.value !== (here.watch ?? "")) {
+    choice.value = here.watch ?? "";
+  }
+}
+
+function show({ matches, top, rest }, total, here) {
+  const isFiltered = here.key !== undefined || here.with !== undefined;
+  const isSearching = matches.length < PAGE && rest > 0;
+  const range = `${number(rest + 1)}–${number(top)} of ${number(total)}`;
+  const turn = (text, isPossible, through) =>
+    html("a", { class: "button", href: isPossible && linkWith({ through }) }, text);
+  update("paging", total > 0 && [
+    html("span", { class: "muted" },
+      here.through === undefined && top < total && "held while you point · ",
+      isFiltered ? `${count(matches.length, "fits", "fit")} in ${range}` : range),
+    turn("Newest", here.through !== undefined, undefined),
+    !isFiltered && turn("Newer", here.through < total, top + PAGE),
+    turn("Older", rest > 0 && !isSearching, rest),
+    !isFiltered && turn("Oldest", rest > 0, PAGE),
+  ]);
+  const nothing = total === 0 ? "Nothing has been detected." : "No detection fits the filter.";
+  update("found", matches.length > 0
+    ? table([["#", "watch", "where", "at"], ...matches.map((match) => row(match.headline, here))])
+    : html("p", { class: "empty" }, isSearching ? "Searching…" : nothing));
 }
 
 function row(headline, here) {
@@ -51,11 +83,14 @@ function row(headline, here) {
   return [
     html("a", {
       class: "whole-row",
-      href: linkWith({ detection: sequence, process: [] }),
+      href: linkWith({ detection: sequence, process: [], view: undefined }),
       "aria-current": sequence === here.detection,
     }, number(sequence)),
     headline.watch,
-    [keys.length > 0 && html("code", {}, `${keys.join(", ")} `), processes.join(", ") + others],
+    html("div", { class: "where" },
+      keys.length > 0 && html("code", {}, `${keys.join(", ")} `),
+      processes.map((process, i) => [i > 0 && ", ", html("bdi", {}, process)]),
+      others),
     headline.micros === undefined ? "" : time(headline.micros),
   ];
 }

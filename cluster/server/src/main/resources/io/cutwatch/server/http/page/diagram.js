@@ -2,12 +2,12 @@
 // each point stands to the right of its causes.
 
 import { html, svg } from "./dom.js";
-import { count, shorten, time } from "./units.js";
+import { count, shorten, shortenNames, time } from "./units.js";
 
 const LANE_HEIGHT = 64;
 const GO_BETWEEN_HEIGHT = 26;
 const MARGIN = 30;
-const NAME_LETTERS = 22;
+const NAME_LETTERS = 28;
 const LEAST_COLUMN = 18;
 const BAR_HEIGHT = 20;
 const LETTER_WIDTH = 7;
@@ -25,15 +25,15 @@ export function diagram(excerpt, room) {
       news.chain.some((hop) => JSON.stringify(hop) === JSON.stringify(message))),
   }));
   const lanes = [...rows.values()];
-  const longestName = Math.max(...lanes.map((row) => [...row.lane.process].length));
-  const namesWidth = 24 + Math.min(NAME_LETTERS, longestName) * LETTER_WIDTH * 1.1;
+  const names = shortenNames(lanes.map((row) => row.lane.process), NAME_LETTERS);
+  const namesWidth = 24 + Math.max(...names.map((text) => [...text].length)) * LETTER_WIDTH * 1.15;
   const width = spread(lanes, messages, Math.floor(room - namesWidth));
   const height = lanes.at(-1).y + MARGIN + 8;
   const hasCut = lanes[0].lane.cut !== undefined;
   return html("figure", { class: "diagram" },
     html("div", { class: "frame" },
       svg("svg", { width: namesWidth, height, class: "names" },
-        lanes.map((row) => name(row, namesWidth))),
+        lanes.map((row, i) => name(row, names[i], namesWidth))),
       html("div", { class: "scroll" },
         svg("svg", { width, height, role: "img", "aria-label": "Space-time diagram" },
           svg("defs", {}, arrowhead("message"), arrowhead("chain")),
@@ -122,9 +122,9 @@ function delaySends(points, messages, limitOf) {
   }
 }
 
-const name = ({ lane, isMain, y }, width) =>
+const name = ({ lane, isMain, y }, text, width) =>
   svg("text", { x: width - 10, y: y + 4, class: isMain ? "member" : "" },
-    shorten(lane.process, NAME_LETTERS), svg("title", {}, lane.process));
+    text, svg("title", {}, lane.process));
 
 const arrowhead = (kind) =>
   svg("marker", {

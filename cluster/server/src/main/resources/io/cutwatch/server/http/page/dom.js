@@ -30,6 +30,27 @@ const cell = (content) => html("td", { class: content.length > 30 && "long" }, c
 
 export const badge = (kind, text) => html("span", { class: `badge ${kind}` }, text);
 
+// Commands stand between backquotes.
+export const advice = (text) =>
+  text.split("`").map((piece, i) => (i % 2 === 1 ? html("code", {}, piece) : piece));
+
+// Whether the user is about to choose something in it, by pointer or by keyboard.
+export function isHeld(id) {
+  const element = document.getElementById(id);
+  return element.matches(":hover") || element.querySelector(":focus-visible") !== null;
+}
+
+const orders = new Map();
+
+// While the list is held, its items keep their places, and new ones come last.
+export function steady(id, items) {
+  const before = new Map((isHeld(id) ? orders.get(id) ?? [] : []).map((name, i) => [name, i]));
+  const placeOf = (item) => before.get(item.name) ?? before.size;
+  const ordered = items.toSorted((a, b) => placeOf(a) - placeOf(b));
+  orders.set(id, ordered.map((item) => item.name));
+  return ordered;
+}
+
 // Changes only what differs, so that a refresh loses no focus, selection or half-made click.
 export function update(id, ...children) {
   patchChildren(document.getElementById(id), html("div", {}, children));

@@ -4,8 +4,12 @@ import { address, get } from "./api.js";
 import { diagram } from "./diagram.js";
 import { html, table, update } from "./dom.js";
 import { overview } from "./overview.js";
+import { linkWith } from "./place.js";
 
 let shownKey;
+
+// While a re-armed watch shows a near miss for want of a new detection: how many it had.
+let shownMissAt;
 
 export function forgetExplanation() {
   shownKey = undefined;
@@ -17,12 +21,16 @@ export async function showExplanation(report, here) {
   const detected = watch ? watch.detection_count > 0 : report.last_sequence > 0;
   const key = JSON.stringify([
     report.run,
-    here.detection ?? [watch?.name, detected, report.settled],
+    here.detection
+      ?? [here.watch, watch?.condition, watch?.since_micros, here.view, detected,
+        report.finished, report.settled],
     here.process,
   ]);
-  if (key === shownKey) {
+  const isOutdated = shownMissAt !== undefined && shownMissAt !== watch?.detection_count;
+  if (key === shownKey && !isOutdated) {
     return;
   }
+  shownMissAt = undefined;
   shownKey = key;
   const card = document.getElementById("explanation");
   card.setAttribute("aria-busy", true);
@@ -46,10 +54,11 @@ function centre(line) {
 }
 
 async function explain(run, watch, detected, here, room) {
-  let { detection } = here;
-  if (detection === undefined && detected) {
-    detection = (await get("headlines", { run, watch: watch?.name, limit: 1 }))[0].sequence;
+  if (here.detection === undefined && here.watch !== undefined && !watch) {
+    return html("p", { class: "empty" },
+      "This run has no watch ", html("bdi", {}, here.watch), ". It may have been removed.");
   }
+  const detection = here.detection ?? (detected ? await usualDetection(run, watch, here) : undefined);
   if (detection === undefined && !watch) {
     return html("p", { class: "empty" }, "Choose a watch to see how close it has come to holding.");
   }
@@ -61,6 +70,10 @@ async function explain(run, watch, detected, here, room) {
     html("div", { class: "line" },
       html("h2", { class: "title" }, title.heading),
       html("div", { class: "tools" },
+        watch && detected && html("a", {
+          class: "button",
+          href: linkWith({ view: detection === undefined ? "first" : "miss", detection: undefined, process: [] }),
+        }, detection === undefined ? "First detection" : "Near miss"),
         html("button", { "data-action": "refresh" }, "Refresh"),
         excerpt && html("a", {
           class: "button",
@@ -70,6 +83,19 @@ async function explain(run, watch, detected, here, room) {
     excerpt && [overview(excerpt, detection), diagram(excerpt, room)],
     html("div", { class: "words" }, rest.map(block)),
   ];
+}
+
+// The first one. A re-armed watch shows its newest since then, and until there is one a near miss.
+async function usualDetection(run, watch, { view }) {
+  if (watch && view === "miss") {
+    return undefined;
+  }
+  if (watch?.since_micros === undefined || view === "first") {
+    return (await get("headlines", { run, watch: watch?.name, limit: 1 }))[0].sequence;
+  }
+  const [newest] = (await get("search", { run, watch: watch.name, limit: 1 })).matches;
+  shownMissAt = newest.armed ? undefined : watch.detection_count;
+  return newest.armed ? newest.headline.sequence : undefined;
 }
 
 function block(words) {

@@ -1,61 +1,102 @@
 // Keeps the page up to date, and handles what the user does.
 
-import { get, post } from "./api.js";
+import { get, post, SilentError } from "./api.js";
 import { showCluster } from "./cluster.js";
 import { showDetections } from "./detections.js";
 import { update } from "./dom.js";
 import { forgetExplanation, showExplanation } from "./explanation.js";
-import { linkTo, place } from "./place.js";
+import { showHeader } from "./header.js";
+import { concernsOf, isBlind } from "./health.js";
+import { linkTo, linkWith, place } from "./place.js";
 import { GAPS_FETCHED, showRuns, showWatches } from "./watches.js";
 
 const RUN_REFRESH_MS = 1000;
-const STATUS_REFRESH_MS = 3000;
+const STATUS_REFRESH_MS = 2000;
 
-const troubles = new Map();
-let status;
+// A node that waits for paused peers still answers within this time. A paused node does not.
+const SILENCE_MS = 5000;
+
+// An older status, as after the tab was hidden, says nothing about now.
+const STATUS_LIFE_MS = 10000;
+
+const known = { access: undefined, status: undefined, statusAt: 0, runs: [], report: undefined };
+const failures = new Map();
+const askedAt = new Map();
+let answeredAt = Date.now();
 let latestRefresh = 0;
 
 async function attempt(task, ...args) {
   try {
     await task(...args);
-    troubles.delete(task);
+    failures.delete(task);
   } catch (error) {
-    troubles.set(task, error.message);
+    failures.set(task, error);
   }
-  update("trouble", [...new Set(troubles.values())].join(" "));
+  showKnown();
+}
+
+// It also runs on a timer, since silence brings no answer to draw.
+function showKnown() {
+  const here = place();
+  const now = Date.now();
+  const run = known.runs.find((each) => each.name === here.run);
+  const report = run && known.report?.run === run.name ? known.report : undefined;
+  const errors = [...failures.values()];
+  const isSilent = errors.some((error) => error instanceof SilentError)
+    || [...askedAt.values()].some((at) => now - at > SILENCE_MS);
+  const concerns = concernsOf({
+    silentSince: isSilent ? answeredAt : undefined,
+    refusal: errors[0]?.message,
+    status: now - known.statusAt < STATUS_LIFE_MS ? known.status : undefined,
+    run,
+    report,
+  });
+  document.body.classList.toggle("has-run", report !== undefined);
+  document.body.classList.toggle("may-change", known.access?.read_only === false);
+  showHeader(concerns, { ...known, run, isSilent });
+  showCluster(isSilent ? undefined : known.status, concerns, here);
+  if (report) {
+    showWatches(report, known.status, isBlind(concerns), here);
+  }
 }
 
 async function refreshRun() {
   const refresh = ++latestRefresh;
-  const isCurrent = () => refresh === latestRefresh;
   const here = place();
-  const runs = await get("runs");
-  if (!isCurrent()) {
+  const runs = await get("runs", { rosters: false });
+  if (refresh !== latestRefresh) {
     return;
   }
+  known.runs = runs;
+  if (!runs.some((run) => run.name === here.run)) {
+    failures.delete(showDetections);
+  }
   showRuns(runs, here);
-  const known = runs.some((run) => run.name === here.run);
-  document.body.classList.toggle("has-run", known);
   if (here.run === undefined) {
     const first = runs.findLast((run) => !run.finished) ?? runs.at(-1);
     return first && location.replace(linkTo({ run: first.name }));
   }
   const report = await get("report", { run: here.run, limit: 0, gaps: GAPS_FETCHED });
-  if (isCurrent()) {
-    showWatches(report, status, here);
+  if (refresh === latestRefresh) {
+    known.report = report;
+    answeredAt = Date.now();
+    showKnown();
     showExplanation(report, here);
-    await showDetections(report, here, isCurrent);
+    attempt(showDetections, report, here);
   }
 }
 
 async function refreshStatus() {
-  status = await get("status");
-  showCluster(status, place());
+  known.access ??= await get("access");
+  known.status = await get("status");
+  known.statusAt = Date.now();
 }
 
 async function keepRefreshing(task, pauseMs) {
   if (!document.hidden) {
+    askedAt.set(task, Date.now());
     await attempt(task);
+    askedAt.delete(task);
   }
   setTimeout(keepRefreshing, pauseMs, task, pauseMs);
 }
@@ -80,19 +121,48 @@ async function addWatch(event) {
 
 async function act({ action, watch }) {
   if (action === "rearm") {
-    await post("rearm", { run: place().run, watch });
+    const { run } = place();
+    try {
+      await post("rearm", { run, watch });
+      update("add-error");
+      location.hash = linkTo({ run, watch });
+    } catch (error) {
+      update("add-error", error.message);
+    }
   }
   forgetExplanation();
   await attempt(refreshRun);
 }
 
+const filter = document.getElementById("filter");
+
+function applyFilter(event) {
+  event.preventDefault();
+  const value = (name) => filter.elements[name].value || undefined;
+  const chosen = { key: value("key"), with: value("with"), through: undefined };
+  location.hash = event.target.name === "watch"
+    ? linkTo({ ...chosen, run: place().run, watch: value("watch") })
+    : linkWith(chosen);
+}
+
+function followAddress() {
+  const here = place();
+  filter.elements.key.value = here.key ?? "";
+  filter.elements.with.value = here.with ?? "";
+  return attempt(refreshRun);
+}
+
 document.getElementById("add-watch").addEventListener("submit", addWatch);
+filter.addEventListener("change", applyFilter);
+filter.addEventListener("submit", applyFilter);
 document.addEventListener("click", (event) => {
   const button = event.target.closest("button[data-action]");
   if (button) {
-    attempt(act, button.dataset);
+    act({ ...button.dataset });
   }
 });
-window.addEventListener("hashchange", () => attempt(refreshRun));
+window.addEventListener("hashchange", followAddress);
+followAddress();
 keepRefreshing(refreshRun, RUN_REFRESH_MS);
 keepRefreshing(refreshStatus, STATUS_REFRESH_MS);
+setInterval(showKnown, RUN_REFRESH_MS);

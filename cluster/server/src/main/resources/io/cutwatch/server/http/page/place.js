@@ -10,6 +10,11 @@ export function place() {
     watch: values.get("watch") ?? undefined,
     detection: number("detection"),
     process: values.getAll("process"),
+    // "miss" or "first": which of the two a watch that has a detection shows.
+    view: values.get("view") ?? undefined,
+    // The list has only the detections with this key, and with this process.
+    key: values.get("key") || undefined,
+    with: values.get("with") || undefined,
     // The list ends with this many-th detection. With none, it follows the newest.
     through: number("through"),
   };

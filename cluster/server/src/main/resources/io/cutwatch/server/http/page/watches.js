@@ -1,8 +1,8 @@
 // The runs, and one run's watches with their verdicts.
 
-import { badge, html, update } from "./dom.js";
+import { advice, badge, html, steady, update } from "./dom.js";
 import { linkTo } from "./place.js";
-import { bytes, count, time } from "./units.js";
+import { bytes, count, date, time } from "./units.js";
 
 // Each watch may have a gap for each of thousands of processes.
 export const GAPS_FETCHED = 20;
@@ -17,28 +17,29 @@ export function showRuns(runs, here) {
         html("bdi", { class: "name" }, run.name),
         run.finished ? badge("quiet", "finished") : badge("live", "live")),
       html("div", { class: "muted" },
-        `${count(run.watches, "watch", "watches")} · ${count(run.detections, "detection")}`));
+        `${date(run.started_micros)} · ${count(run.detections, "detection")}`));
   update("runs", runs.length > 0
-    ? runs.toReversed().map(row)
+    ? steady("runs", runs.toReversed()).map(row)
     : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."));
 }
 
-export function showWatches(report, status, here) {
+// While the debugger is blind to some of the run, no watch may pass for one that has not held.
+export function showWatches(report, status, isBlind, here) {
   const checked = status?.runs.find((run) => run.name === report.run)?.watches ?? [];
   const detectedFirst = (a, b) => (b.detection_count > 0) - (a.detection_count > 0);
-  const rows = report.watches.toSorted(detectedFirst).map((watch) =>
-    watchRow(report, watch, checked.find((each) => each.name === watch.name), here));
+  const rows = steady("watches", report.watches.toSorted(detectedFirst)).map((watch) =>
+    watchRow(report, watch, checked.find((each) => each.name === watch.name), isBlind, here));
   update("watches", rows.length > 0 ? rows : html("p", { class: "empty" }, "No watch yet."));
 }
 
-function watchRow(report, watch, progress, here) {
+function watchRow(report, watch, progress, isBlind, here) {
   const chosen = watch.name === here.watch;
   const gaps = watch.gaps.filter((gap) => report.finished || !USUAL_WHILE_LIVE.includes(gap.reason));
   const atLeast = watch.gaps.length === GAPS_FETCHED ? "at least " : "";
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
     watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,
-    !report.settled && (chosen || progress?.lag_bytes > 0) && progress
+    !report.settled && (progress?.lag_bytes > 0 || (chosen && !isBlind && progress))
       && `lag ${bytes(progress.lag_bytes)}`,
     !chosen && gaps.length > 0 && atLeast + count(gaps.length, "gap"),
     chosen && !report.settled && progress?.waiting_for && `waits for ${progress.waiting_for}`,
@@ -48,14 +49,18 @@ function watchRow(report, watch, progress, here) {
     html("a", { href: linkTo({ run: report.run, watch: watch.name }) },
       html("div", { class: "line" },
         html("bdi", { class: "name" }, watch.name),
-        isWatching ? badge("quiet", "not so far") : badge(watch.verdict, watch.verdict)),
+        !isWatching ? badge(watch.verdict, watch.verdict)
+          : isBlind ? badge("incomplete", "not known") : badge("quiet", "not so far")),
       html("code", { title: watch.condition }, watch.condition),
-      html("div", { class: "muted" }, facts.filter(Boolean).join(" · "))),
-    chosen && gaps.slice(0, MAX_GAPS).map((gap) =>
-      html("div", { class: "gap" }, gap.process === "*" ? "" : `${gap.process}: `, gap.reason)),
+      html("div", { class: "muted facts" }, facts.filter(Boolean).join(" · "))),
+    chosen && gaps.slice(0, MAX_GAPS).map((gap, i) =>
+      html("div", { class: "gap" }, gap.process === "*" ? "" : `${gap.process}: `, gap.reason,
+        gap.history !== undefined && ` (history ${gap.history})`,
+        gap.advice !== gaps[i + 1]?.advice || i === MAX_GAPS - 1 ? html("p", {}, advice(gap.advice)) : "")),
     chosen && gaps.length > MAX_GAPS
       && html("div", { class: "gap" }, `and ${atLeast}${count(gaps.length - MAX_GAPS, "more gap")}`),
     chosen && !report.finished && html("button", {
+      class: "changes",
       "data-action": "rearm",
       "data-watch": watch.name,
       title: "Check afresh, for intervals that have not ended by now. Earlier detections stay.",

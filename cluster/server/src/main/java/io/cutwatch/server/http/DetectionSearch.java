@@ -1,0 +1,147 @@
+package io.cutwatch.server.http;
+
+import io.cutwatch.api.Headline;
+import io.cutwatch.api.Reported;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.RecordedDetection;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Operand;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of a search through detections, from the newest back. A detection's place counts from 1
+ * among those of the run or, if the filter has a watch, of that watch.
+ */
+final class DetectionSearch {
+  /** A step ends once it has read this many intervals, so that no request reads millions. */
+  private static final int MAX_INTERVALS = 20_000;
+
+  static final int MAX_BATCH = 256;
+
+  /** Each part may be null, for any. In {@code process}, a star is any text. */
+  record Filter(@Nullable String watch, @Nullable String key, @Nullable String process) {}
+
+  /**
+   * One that fits.
+   *
+   * @param armed it was found since its watch was added or last re-armed
+   */
+  record Match(long place, boolean armed, Headline headline) {}
+
+  /**
+   * What a step found, the newest first.
+   *
+   * @param rest the place from which to go on; {@code after} if nothing is left
+   */
+  record Step(List<Match> matches, long rest) {}
+
+  private final LedgerView ledger;
+  private final Run run;
+  private final Filter filter;
+  private final @Nullable Glob process;
+  private final Map<Long, Optional<List<Operand>>> keysByArming = new HashMap<>();
+
+  DetectionSearch(LedgerView ledger, String run, Filter filter) {
+    this.ledger = ledger;
+    this.run = ledger.run(run);
+    this.filter = filter;
+    String pattern = filter.process();
+    process = pattern == null ? null : new Glob(List.of(pattern.split("\\*", -1)));
+  }
+
+  Step step(long after, long through, int limit) {
+    String watch = filter.watch();
+    long place =
+        Math.min(through, watch == null ? run.detections() : run.watch(watch).detections());
+    List<Match> matches = new ArrayList<>();
+    int count = MAX_BATCH;
+    for (long read = 0; place > after && matches.size() < limit && read < MAX_INTERVALS; ) {
+      List<RecordedDetection> batch = endingAt(place, (int) Math.min(place - after, count));
+      count = Math.min(MAX_BATCH, 2 * batch.size());
+      for (int i = batch.size() - 1; i >= 0 && matches.size() < limit; i--, place--) {
+        RecordedDetection found = batch.get(i);
+        Detection detection = found.detection();
+        read += detection.cut().size();
+        if (hasKey(found.watchId(), detection) && hasProcess(detection)) {
+          Headline headline = Headline.of(new Reported(found.sequence(), detection));
+          matches.add(new Match(place, isArmed(found.watchId()), headline));
+        }
+      }
+    }
+    return new Step(matches, Math.max(after, place));
+  }
+
+  /** Up to so many, of which the last has this place. A page of wide cuts holds fewer. */
+  private List<RecordedDetection> endingAt(long place, int count) {
+    String watch = filter.watch();
+    List<RecordedDetection> page =
+        watch == null
+            ? ledger.detections(run.name(), place - count, count)
+            : ledger.detections(run.name(), watch, place - count, count);
+    if (page.isEmpty()) {
+      throw new UnavailableException("the run or its watch has just been removed");
+    }
+    return page.size() == count ? page : endingAt(place, page.size());
+  }
+
+  private boolean isArmed(long arming) {
+    return run.watches().stream().anyMatch(watch -> watch.id() == arming);
+  }
+
+  private boolean hasProcess(Detection detection) {
+    Glob wanted = process;
+    return wanted == null
+        || detection.cut().stream().map(DetectionSearch::name).anyMatch(wanted::matches);
+  }
+
+  /** Without the history, which a cut adds to a name that two of its processes share. */
+  private static String name(CutEntry entry) {
+    String label = entry.process();
+    String suffix = "#" + entry.history();
+    return label.endsWith(suffix) ? label.substring(0, label.length() - suffix.length()) : label;
+  }
+
+  /** The condition of a removed watch is gone, so any of its bindings may be a key. */
+  private boolean hasKey(long arming, Detection detection) {
+    String key = filter.key();
+    Map<String, String> bindings = detection.bindings();
+    return key == null
+        || keysByArming
+            .computeIfAbsent(arming, this::keysOf)
+            .map(keys -> keys.stream().anyMatch(each -> key.equals(value(each, bindings))))
+            .orElseGet(() -> bindings.containsValue(key));
+  }
+
+  private Optional<List<Operand>> keysOf(long arming) {
+    return run.watches().stream()
+        .filter(watch -> watch.armings().stream().anyMatch(each -> each.id() == arming))
+        .findFirst()
+        .map(DetectionSearch::keysOf);
+  }
+
+  private static List<Operand> keysOf(Watch watch) {
+    return ConditionParser.parse(watch.spec().condition()).terms().stream()
+        .map(Term::key)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static @Nullable String value(Operand key, Map<String, String> bindings) {
+    return key instanceof Variable variable ? bindings.get(variable.name()) : ((Name) key).text();
+  }
+}

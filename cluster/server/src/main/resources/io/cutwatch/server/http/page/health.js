@@ -1,0 +1,96 @@
+// Judges whether what the page shows of a run can be relied on. It draws nothing.
+
+import { bytes, count } from "./units.js";
+
+// More than is on its way under the standard load.
+const BACKLOG_BYTES = 8 << 20;
+const NAMED = 3;
+
+// The most pressing come first. "bad" and "late" mean that a match may have gone unseen so far.
+const LEVELS = ["bad", "late", "warn", "unknown", "good"];
+
+const concern = (level, title, advice) => ({ level, title, advice });
+
+const names = (all) =>
+  all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
+
+export const isBlind = ([worst]) => !["good", "warn"].includes(worst.level);
+
+// Never empty. `status` is undefined unless it is fresh, and `run` and `report` if there is no run.
+export function concernsOf({ silentSince, refusal, status, run, report }) {
+  if (silentSince !== undefined) {
+    const since = new Date(silentSince).toISOString().slice(11, 19);
+    return [concern("bad", "This node does not answer", `What you see is from ${since}Z.`)];
+  }
+  const all = [
+    refusal && concern("bad", "This node cannot show the run", refusal),
+    status && run && report && [ofHosts(status, run), ofCheckers(status, report), ofGaps(report)],
+    status && ofNodes(status.nodes),
+    !status || (run && !report)
+      ? concern("unknown", "Asking the node", "")
+      : concern("good", !run ? "No run is shown" : report.settled ? "Verdicts are final" : "Keeping up", ""),
+  ].flat(Infinity).filter(Boolean).sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
+  return all.length > 1 ? all.filter((each) => each.level !== "good") : all;
+}
+
+function ofHosts({ hosts }, run) {
+  const awaited = new Set(run.awaited_hosts);
+  const connected = hosts.filter((host) => host.connected && awaited.has(host.name));
+  const present = new Set(connected.map((host) => host.name));
+  const away = run.awaited_hosts.filter((name) => !present.has(name));
+  const slow = connected.filter((host) => host.spool_bytes > BACKLOG_BYTES);
+  return [
+    away.length > 0 && concern("bad", `No shipper on ${names(away)}`,
+      "Nothing from there is being checked. Start `cutwatch ship` there again."),
+    !run.finished && awaited.size === 0 && concern("bad", "No shipper feeds this run",
+      "Start `cutwatch ship` on each host of the application."),
+    slow.length > 0 && concern("late", `Shipping is behind on ${names(slow.map((host) => host.name))}`,
+      `${bytes(slow.reduce((sum, host) => sum + host.spool_bytes, 0))} waits in spools, so detections `
+      + "come late. Look at the shippers' CPU and network, and the nodes' disks."),
+  ];
+}
+
+function ofCheckers({ nodes, runs }, report) {
+  if (report.settled) {
+    return [];
+  }
+  const checked = runs.find((run) => run.name === report.run);
+  if (!checked) {
+    return !report.finished && concern("unknown", "Asking the node", "");
+  }
+  const unchecked = checked.watches.filter((watch) => watch.waiting_for.startsWith("a checker"));
+  const jobs = nodes.flatMap((node) => node.jobs).filter((job) => job.run === report.run);
+  const isBehind = jobs.some(({ part }) => jobs.every((job) => job.part !== part || job.behind));
+  const lag = Math.max(0, ...checked.watches.map((watch) => watch.lag_bytes));
+  return [
+    isBehind && concern("late", `Checking is behind${lag > 0 ? ` by ${bytes(lag)}` : ""}`,
+      "Detections come late, and none is dropped. If this lasts, give the nodes more cores."),
+    unchecked.length > 0
+      && concern("late", `No checker yet for ${names(unchecked.map((watch) => watch.name))}`,
+        "One should start within seconds. If not, look at the nodes' logs."),
+  ];
+}
+
+function ofGaps({ watches, settled }) {
+  const gap = watches.flatMap((watch) => watch.gaps).find((each) => each.lost || settled);
+  return gap && concern("warn", `There is a gap: ${gap.reason}`, gap.advice);
+}
+
+function ofNodes(nodes) {
+  const down = nodes.filter((node) => !node.up).map((node) => node.address);
+  const up = nodes.filter((node) => node.up);
+  const hasMajority = 2 * up.length > nodes.length;
+  return [
+    down.length > 0 && concern(hasMajority ? "warn" : "bad", `${names(down)} down`,
+      hasMajority
+        ? "The others carry on. Restart it, or take it out with `cutwatch cluster leave`."
+        : "Nothing is confirmed without a majority of the nodes. Restart them."),
+    up.map((node) => [
+      node.problems.map((problem) =>
+        concern("warn", `${node.address}: ${problem}`, "If this lasts, look at that node's log.")),
+      node.missing_copies > 0
+        && concern("warn", `${node.address} lacks ${count(node.missing_copies, "copy", "copies")}`,
+          "It is fetching them. Stop no other node until it is done."),
+    ]),
+  ];
+}
