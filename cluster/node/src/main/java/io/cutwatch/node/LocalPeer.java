@@ -111,7 +111,7 @@ public final class LocalPeer implements Peer {
   @Override
   public List<Held> histories(String run) {
     List<Held> unnamed = new ArrayList<>();
-    histories.list(
+    histories.listKept(
         run, (ignored, id, length, alive) -> unnamed.add(new Held(id, "", length, alive)));
     return unnamed.stream()
         .filter(held -> held.length() > 0)

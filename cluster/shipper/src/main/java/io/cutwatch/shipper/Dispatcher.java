@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +24,37 @@ import org.jspecify.annotations.Nullable;
  * successor cannot learn from the spools and the stores. All calls come from one thread.
  */
 public final class Dispatcher {
-  /** The world, as a shipper sees it. */
-  public record Environment(Clock clock, Spools spools, Link.Dialer dialer) {}
+  /**
+   * The world, as a shipper sees it.
+   *
+   * @param streamNumbers random, since no two streams may share a number
+   * @param windowBytes the most memory for pages that are not yet confirmed
+   */
+  public record Environment(
+      Clock clock,
+      Spools spools,
+      Link.Dialer dialer,
+      LongSupplier streamNumbers,
+      int windowBytes) {}
 
   private interface SpoolWork {
     void run() throws IOException;
   }
 
+  /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */
+  private static final long SHORTEST_TICK_MILLIS = 5;
+
+  /** A host with more live processes doubles its tick, since a piece of each has a fixed cost. */
+  private static final int HISTORIES_PER_SHORTEST_TICK = 2_000;
+
   /**
-   * A longer tick saves CPU in stores and checkers too, and adds 0.8 of its length to the delay.
+   * For the copy that no reader waits for. It bounds the delay when one of the other two stalls.
    */
-  private static final long TICK_MILLIS = 12;
+  private static final long LAZY_MILLIS = 40;
 
   private static final long IDLE_TICK_MILLIS = 50;
   private static final long UPKEEP_MILLIS = 100;
-  private static final long OVERDUE_MILLIS = 250;
+
   private static final long REPORT_MILLIS = 1_000;
   private static final long MIN_PROCESS_CHECK_MILLIS = 100;
   private static final int PROCESS_CHECKS_PER_MILLI = 4;
@@ -46,6 +63,7 @@ public final class Dispatcher {
   final Clock clock;
   final Requests requests;
   final Warnings warnings;
+  final Streams streams;
 
   private final @Nullable String onlyRun;
   private final Spools spools;
@@ -62,9 +80,10 @@ public final class Dispatcher {
   private boolean retiring;
   private boolean leaving;
   private boolean retired;
-  private long lastTick;
+  private long tickMillis = SHORTEST_TICK_MILLIS;
+  private long lastLazyTurn;
   private long upkeepAtMillis;
-  private long overdueAtMillis;
+
   private long reportAtMillis;
   private long processCheckAtMillis;
 
@@ -77,6 +96,7 @@ public final class Dispatcher {
     spools = world.spools();
     requests = new Requests(clock);
     warnings = new Warnings(clock);
+    streams = new Streams(world.streamNumbers(), world.windowBytes(), warnings);
     router = new Router(this, world.dialer(), stores);
   }
 
@@ -94,12 +114,8 @@ public final class Dispatcher {
       viewHandled = true;
     }
     runs.values().forEach(run -> attempt(() -> run.discover(false)));
-    long wallMicros = clock.wallMicros();
-    for (RunShipping run : runs.values()) {
-      for (Shipment shipment : run.shipments()) {
-        attempt(() -> shipment.look(wallMicros));
-      }
-    }
+    long wallMillis = Math.round(clock.wallMicros() / 1e3 / tickMillis) * tickMillis;
+    ship(wallMillis);
     if (now >= processCheckAtMillis) {
       checkProcesses(now);
     }
@@ -109,16 +125,6 @@ public final class Dispatcher {
             attempt(run::finish);
           }
         });
-    if (!routed) {
-      routed = true;
-      router.route(placement, runs.values());
-    }
-    long tick = Math.round(wallMicros / (1e3 * TICK_MILLIS));
-    Turns turns = Turns.between(lastTick, tick);
-    lastTick = tick;
-    for (StoreLink link : router.links()) {
-      link.pump(turns);
-    }
     if (upkeep) {
       upkeep(now);
     }
@@ -127,23 +133,36 @@ public final class Dispatcher {
     for (RunShipping run : runs.values()) {
       idle &= run.isDone();
     }
-    long untilNextMillis = (tick + 1) * TICK_MILLIS - Math.round(clock.wallMicros() / 1e3);
-    return idle ? IDLE_TICK_MILLIS : Math.max(1, Math.min(2 * TICK_MILLIS, untilNextMillis));
+    long untilNextMillis = wallMillis + tickMillis - Math.round(clock.wallMicros() / 1e3);
+    return idle ? IDLE_TICK_MILLIS : Math.max(1, Math.min(2 * tickMillis, untilNextMillis));
+  }
+
+  private void ship(long wallMillis) {
+    if (!routed) {
+      routed = true;
+      router.route(placement, streams.all());
+    }
+    streams.write(clock);
+    long lazyTurn = wallMillis / Math.max(LAZY_MILLIS, 2 * tickMillis);
+    for (StreamWriter stream : streams.all()) {
+      stream.send(lazyTurn != lastLazyTurn);
+    }
+    lastLazyTurn = lazyTurn;
+    router.links().forEach(StoreLink::flush);
   }
 
   private void upkeep(long now) {
     upkeepAtMillis = now + UPKEEP_MILLIS;
     router.connect();
-    boolean overdue = now >= overdueAtMillis;
-    if (overdue) {
-      overdueAtMillis = now + OVERDUE_MILLIS;
-      routed &= !router.isOutdated();
+    if (streams.removeDone() || router.isOutdated()) {
+      routeSoon();
     }
-    for (Shipment shipment : shipments()) {
-      attempt(shipment::releaseDelivered);
-      if (overdue) {
-        attempt(shipment::releaseOverdue);
-      }
+    tickMillis =
+        streams.histories() > HISTORIES_PER_SHORTEST_TICK
+            ? 2 * SHORTEST_TICK_MILLIS
+            : SHORTEST_TICK_MILLIS;
+    for (StoreLink link : router.links()) {
+      tickMillis = Math.max(tickMillis, link.hints().tickMillis());
     }
     if (now >= reportAtMillis) {
       reportAtMillis = now + REPORT_MILLIS;
@@ -307,11 +326,6 @@ public final class Dispatcher {
     view = null;
     registered = false;
     leaving = false;
-  }
-
-  int spreadOf(String run) {
-    ClusterView.Run known = knownRuns.get(run);
-    return known == null ? 1 : known.spread();
   }
 
   private boolean isFinished(String run) {

@@ -18,14 +18,10 @@ import java.util.stream.Stream;
 final class LocalSpools implements Spools {
   private static final int MAX_STALE_MAPPINGS = 100;
 
-  /** Spools beyond this many cost more CPU and less resident memory. */
-  private static final int MAX_FULLY_OPEN = 1_000;
-
   private final Spool spool;
   private final DirectoryWatch watch;
   private List<String> runNames = List.of();
   private int staleMappings;
-  private int fullyOpen;
 
   LocalSpools(Path root) {
     spool = new Spool(root);
@@ -115,12 +111,10 @@ final class LocalSpools implements Spools {
   private final class LocalHistory implements History {
     private final SpoolEntry entry;
     private final SpoolReader reader;
-    private final boolean frugal = fullyOpen >= MAX_FULLY_OPEN;
 
     LocalHistory(SpoolEntry entry) throws IOException {
       this.entry = entry;
-      this.reader = frugal ? entry.openFrugally() : entry.open();
-      fullyOpen += frugal ? 0 : 1;
+      this.reader = entry.open();
     }
 
     @Override
@@ -139,8 +133,8 @@ final class LocalSpools implements Spools {
     }
 
     @Override
-    public void read(long offset, byte[] into) throws IOException {
-      reader.read(offset, into, 0, into.length);
+    public void read(long offset, byte[] into, int at, int count) throws IOException {
+      reader.read(offset, into, at, count);
     }
 
     @Override
@@ -172,7 +166,7 @@ final class LocalSpools implements Spools {
     @Override
     public void close() {
       reader.close();
-      fullyOpen -= frugal ? 0 : 1;
+
       staleMappings++;
     }
 

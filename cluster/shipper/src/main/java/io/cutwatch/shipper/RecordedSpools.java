@@ -57,8 +57,8 @@ final class RecordedSpools extends OneRunSpools {
     }
 
     @Override
-    public void read(long offset, byte[] into) {
-      System.arraycopy(history.bytes(), (int) offset, into, 0, into.length);
+    public void read(long offset, byte[] into, int at, int count) {
+      System.arraycopy(history.bytes(), (int) offset, into, at, count);
     }
 
     @Override

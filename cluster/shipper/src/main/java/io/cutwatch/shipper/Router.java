@@ -1,6 +1,6 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.shipper.StoreLink.Delivery;
+import io.cutwatch.shipper.StreamWriter.Delivery;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Placement;
@@ -8,15 +8,12 @@ import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Keeps links to the stores that a host needs, and puts each history on those of its copies. */
+/** Keeps links to the stores that a host needs, and puts each stream on those of its copies. */
 final class Router {
   /** Every host dialling every seed would be a storm of its own, so each tries a few at a time. */
   private static final int SEEDS_AT_ONCE = 3;
@@ -28,7 +25,6 @@ final class Router {
   private final Redialer<StoreLink> links;
   private Set<Address> needed = Set.of();
   private List<StoreLink> stalled = List.of();
-  private boolean moving;
 
   Router(Dispatcher dispatcher, Link.Dialer dialer, List<Address> seeds) {
     this.dispatcher = dispatcher;
@@ -62,79 +58,58 @@ final class Router {
 
   /** Whether {@link #route} would decide otherwise by now, though nothing has called for it. */
   boolean isOutdated() {
-    return moving || !stalled.equals(stalledLinks());
+    return !stalled.equals(stalledLinks());
   }
 
   private List<StoreLink> stalledLinks() {
     return links().stream().filter(StoreLink::isStalled).toList();
   }
 
-  /** Call when members, histories or links have changed. */
-  void route(Placement placement, Collection<RunShipping> runs) {
+  /** Call when members, streams or links have changed. */
+  void route(Placement placement, Collection<StreamWriter> streams) {
     needed = new LinkedHashSet<>();
     stalled = stalledLinks();
-    moving = false;
-    for (RunShipping run : runs) {
-      Map<StoreLink, List<Shipment>> added = new LinkedHashMap<>();
-      for (Shipment shipment : run.shipments()) {
-        if (shipment.isShippable()) {
-          route(shipment, placement, added);
-        }
-      }
-      added.forEach(StoreLink::declare);
-    }
+    streams.forEach(stream -> route(stream, placement));
     if (needed.isEmpty()) {
       // Even a host with no histories needs a few stores, to hear of runs and reach the ledger.
-      needed.addAll(placement.storesOf(dispatcher.host.hashCode()));
+      needed.addAll(
+          placement.storesOfGroup(Math.floorMod(dispatcher.host.hashCode(), Placement.GROUPS)));
     }
     connect();
   }
 
-  private void route(Shipment shipment, Placement placement, Map<StoreLink, List<Shipment>> added) {
-    List<Address> stores = placement.storesOf(shipment.id);
+  private void route(StreamWriter stream, Placement placement) {
+    List<Address> stores = placement.storesOfGroup(stream.id.group());
     needed.addAll(stores);
-    List<Delivery> working = new ArrayList<>();
+    List<Delivery> before = List.copyOf(stream.deliveries);
+    stream.deliveries.clear();
     for (Address store : stores) {
       StoreLink link = links.upTo(store);
-      Delivery delivery = deliveryOn(link, shipment);
-      if (delivery != null && delivery.isLevel()) {
-        working.add(delivery);
-      } else if (delivery != null) {
-        moving = true;
-      } else if (link != null) {
-        added.computeIfAbsent(link, key -> new ArrayList<>()).add(shipment);
+      if (link != null) {
+        stream.deliveries.add(
+            before.stream()
+                .filter(old -> old.link == link)
+                .findAny()
+                .orElseGet(() -> new Delivery(link)));
       }
     }
-    int promptPeriod = Turns.periodAtSpread(dispatcher.spreadOf(shipment.run));
-    // A store that a newcomer has displaced goes on counting until the newcomer has caught up.
-    boolean settled = working.size() == stores.size();
-    for (Delivery delivery : List.copyOf(shipment.deliveries)) {
-      Address store = delivery.link().address;
-      delivery.period = Math.max(Turns.LAZY, promptPeriod);
-      if (stores.contains(store)) {
-        continue;
-      }
-      if (settled || !delivery.isLevel() || !placement.stores().contains(store)) {
-        delivery.drop();
-      } else {
+    // A store that a newcomer has displaced goes on counting until all the new ones answer.
+    boolean settled = stream.deliveries.size() == stores.size();
+    for (Delivery old : before) {
+      Address store = old.link.address;
+      if (!settled
+          && old.link.isUp()
+          && !stores.contains(store)
+          && placement.stores().contains(store)) {
         needed.add(store);
-        working.add(delivery);
+        stream.deliveries.add(old);
       }
     }
-
-    working.removeIf(delivery -> stalled.contains(delivery.link()));
-    for (Delivery delivery :
-        Placement.prompt(working, delivery -> delivery.link().mirrors(shipment.run))) {
-      delivery.period = promptPeriod;
-    }
-  }
-
-  private static @Nullable Delivery deliveryOn(@Nullable StoreLink link, Shipment shipment) {
-    for (Delivery delivery : shipment.deliveries) {
-      if (delivery.link() == link) {
-        return delivery;
-      }
-    }
-    return null;
+    List<Delivery> working =
+        stream.deliveries.stream().filter(each -> !stalled.contains(each.link)).toList();
+    List<Delivery> prompt =
+        Placement.prompt(
+            working, each -> each.link.hints().mirroredRuns().contains(stream.id.run()));
+    stream.deliveries.forEach(each -> each.prompt = prompt.contains(each));
   }
 }

@@ -80,7 +80,9 @@ final class RunShipping {
       throw e;
     }
     shipments.put(id, shipment);
-    dispatcher.routeSoon();
+    if (shipment.isShippable() && dispatcher.streams.add(shipment)) {
+      dispatcher.routeSoon();
+    }
     if (shipment.isLost()) {
       dispatcher.requests.add(
           new HostRequest.ReportLoss(name, new RunFacts.Loss(id, spool.process(), REBOOT)));
@@ -142,7 +144,7 @@ final class RunShipping {
     for (Shipment shipment : List.copyOf(shipments.values())) {
       if (shipment.isDelivered()) {
         shipments.remove(shipment.id);
-        shipment.close();
+        close(shipment);
         shipment.spool.delete();
       }
     }
@@ -185,7 +187,15 @@ final class RunShipping {
   }
 
   void close() {
-    shipments.values().forEach(Shipment::close);
+    shipments.values().forEach(this::close);
     shipments.clear();
+    dispatcher.streams.removeRun(name);
+  }
+
+  private void close(Shipment shipment) {
+    if (shipment.isShippable()) {
+      dispatcher.streams.remove(shipment);
+    }
+    shipment.close();
   }
 }

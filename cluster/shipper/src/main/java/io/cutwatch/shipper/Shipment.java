@@ -2,21 +2,15 @@ package io.cutwatch.shipper;
 
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.spool.SpoolReader.State;
-import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.PageBuilder;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
-  private static final int MAX_KEPT_BYTES = 2048;
 
   final String run;
   final long id;
   final Spools.History spool;
-
-  /** One for each link that carries it. */
-  final List<StoreLink.Delivery> deliveries = new ArrayList<>(Placement.COPIES);
 
   /** As of the last look at the spool. */
   long length;
@@ -30,12 +24,12 @@ final class Shipment {
   private State state;
   private boolean lost;
   private long confirmed;
-  private long confirmedEarlier;
+  private long measured;
+  private long paged;
+  private long pagedAliveMicros;
   private long lookedAtMicros;
   private boolean grew;
   private long released;
-  private byte[] lastRead = {};
-  private long lastReadOffset;
 
   Shipment(String run, long id, Spools.History spool) throws IOException {
     this.run = run;
@@ -44,32 +38,29 @@ final class Shipment {
     state = spool.state();
     released = spool.released();
     confirmed = released;
+    paged = released;
+    length = released;
     if (state == State.EARLIER_BOOT) {
       // Whatever else a power loss did to the spool, what it had released was confirmed.
       lost = !spool.isEndedAndReleased();
-      length = confirmed;
     } else {
       state = State.CHANGING;
     }
   }
 
-  /** Notes any growth, and takes it at once if it is small, while the spool is in the cache. */
-  void look(long wallMicros) throws IOException {
-    if (state == State.EARLIER_BOOT) {
-      return;
-    }
-    long before = length;
-    long latest = spool.length();
-    if (latest > length) {
+  void measure() {
+    measured = spool.length();
+  }
+
+  /** Notes any growth up to the last {@link #measure}, which came after this wall time. */
+  void look(long wallMicros) {
+    if (measured > length) {
       // The process wrote since the last look, so it was alive then.
-      advance(latest, lookedAtMicros);
+      advance(measured, lookedAtMicros);
       grew = true;
       state = State.CHANGING;
     }
     lookedAtMicros = wallMicros;
-    if (length > before && length - before <= MAX_KEPT_BYTES && before >= released) {
-      read(before, (int) (length - before));
-    }
   }
 
   /** As {@link #checkProcess}, unless growth has shown that the process lives. */
@@ -106,48 +97,33 @@ final class Shipment {
     }
   }
 
-  /** Stores that keep up all want the same bytes, so a small read is kept for the next of them. */
-  byte[] read(long offset, int count) throws IOException {
-    if (offset == lastReadOffset && count == lastRead.length) {
-      return lastRead;
+  /** Adds its new bytes and sighting, if it has any, and returns whether some bytes did not fit. */
+  boolean addPiece(PageBuilder page, int maxBytes) throws IOException {
+    if (paged == length && (pagedAliveMicros == aliveMicros || length == 0)) {
+      return false;
     }
-    byte[] bytes = new byte[count];
-    spool.read(offset, bytes);
-    if (count <= MAX_KEPT_BYTES) {
-      lastRead = bytes;
-      lastReadOffset = offset;
-    }
-    return bytes;
+    int count = (int) Math.min(maxBytes, length - paged);
+    spool.read(paged, page.room(count), page.position(), count);
+    boolean more = paged + count < length;
+    page.add(id, paged, count, more ? 0 : aliveMicros);
+    paged += count;
+    pagedAliveMicros = more ? pagedAliveMicros : aliveMicros;
+    return more;
   }
 
   void confirm(long upTo) {
-    // A store can know of more than was here at the last look, from an earlier shipper.
-    confirmed = Math.max(confirmed, upTo <= length ? upTo : Math.min(upTo, spool.length()));
+    confirmed = Math.max(confirmed, upTo);
   }
 
   long confirmed() {
     return confirmed;
   }
 
-  /** Frees the confirmed bytes that every connected store of the history has. */
-  void releaseDelivered() throws IOException {
-    long upTo = confirmed;
-    for (int i = 0; i < deliveries.size(); i++) {
-      upTo = Math.min(upTo, deliveries.get(i).held());
-    }
-    release(upTo);
-  }
-
-  /** Frees what was confirmed by the last call. A store that still lacks it asks its peers. */
-  void releaseOverdue() throws IOException {
-    release(confirmedEarlier);
-    confirmedEarlier = confirmed;
-  }
-
-  private void release(long upTo) throws IOException {
-    if (upTo > released) {
-      released = upTo;
-      spool.release(upTo);
+  /** Frees the bytes that are confirmed. */
+  void release() throws IOException {
+    if (confirmed > released) {
+      released = confirmed;
+      spool.release(released);
     }
   }
 
@@ -185,7 +161,7 @@ final class Shipment {
   }
 
   void close() {
-    List.copyOf(deliveries).forEach(StoreLink.Delivery::drop);
+
     spool.close();
   }
 }

@@ -11,6 +11,7 @@ import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Ships the spools of a host, on a thread of its own. Thread-safe. */
 public final class Shipper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
+  private static final int WINDOW_BYTES = 16 << 20;
 
   private final Runnable unlock;
   private final Transport transport;
@@ -40,7 +42,9 @@ public final class Shipper implements AutoCloseable {
       Runnable unlock) {
     this.unlock = unlock;
     transport = new Transport("shipper", credential);
-    var world = new Dispatcher.Environment(Clock.SYSTEM, spools, transport);
+    var world =
+        new Dispatcher.Environment(
+            Clock.SYSTEM, spools, transport, new SecureRandom()::nextLong, WINDOW_BYTES);
     dispatcher = new Dispatcher(host, stores, onlyRun, world);
     transport.execute(this::tick);
   }

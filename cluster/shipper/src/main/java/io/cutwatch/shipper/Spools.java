@@ -40,7 +40,7 @@ public interface Spools {
 
     long released();
 
-    void read(long offset, byte[] into) throws IOException;
+    void read(long offset, byte[] into, int at, int count) throws IOException;
 
     void release(long offset) throws IOException;
 

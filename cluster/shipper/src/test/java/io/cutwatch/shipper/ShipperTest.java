@@ -103,8 +103,8 @@ class ShipperTest {
       awaitCopies(cluster, expected, 0, 1, 2);
       cluster.store(0).close();
       cluster.restart(0);
-      await("the log to be filed", () -> files(cluster.directory(0), "log-.*").isEmpty());
-      Path file = files(cluster.directory(0), "[0-9a-f]{12}").get(0);
+      await("the log to be filed", () -> files(cluster.directory(0), "pages-.*").isEmpty());
+      Path file = files(cluster.directory(0), "segment-.*[0-9]").get(0);
       try (RandomAccessFile damaged = new RandomAccessFile(file.toFile(), "rw")) {
         damaged.seek(10_000);
         damaged.writeBytes("not history");
@@ -291,7 +291,7 @@ class ShipperTest {
   void storesThatJoinTakeTheirShareEvenWhereAllThreeCopiesMove() throws Exception {
     List<RecordedHistory> histories =
         IntStream.rangeClosed(1, 300)
-            .mapToObj(i -> new RecordedHistory(i, "p" + i, new byte[] {(byte) i}))
+            .mapToObj(i -> new RecordedHistory((long) i << 39, "p" + i, new byte[] {(byte) i}))
             .toList();
     try (TestCluster cluster = new TestCluster(directory, 3, null)) {
       cluster.setRun(RunState.FINISHED, "host");

@@ -1,38 +1,45 @@
 package io.cutwatch.store;
 
-import io.cutwatch.model.HistoryIds;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Page;
 import io.cutwatch.wire.Placement;
-import java.io.IOException;
+import io.cutwatch.wire.StreamId;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** All the copies of a store, and the rule by which their bytes become confirmed. */
+/** All the runs, partitions and streams of a store. For its thread, except where noted. */
 final class Catalog {
+  final BlockPool pool;
+
+  /** The bytes of the pages that are for this disk, and not confirmed. */
+  long unconfirmedBytes;
+
+  /** The confirmed bytes that are in memory, not yet in segments. It may be too high. */
+  long unfiledBytes;
+
   private final String member;
   private final Disk disk;
-  private final int blockBytes;
-  private final GrowthListener listener;
+  private final StoreLimits limits;
+  private final DirectoryCache directories;
   private final Map<String, StoredRun> runs = new ConcurrentHashMap<>();
-  private final List<Copy> copies = new ArrayList<>();
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
   private final Set<String> deletedRuns = new HashSet<>();
-  private final Map<String, List<String>> unclaimedFiles = new HashMap<>();
   private Placement placement = new Placement(List.of());
 
-  /** Only keeps the compiler from removing the loads of {@link Copy#touch}. */
-  long touched;
-
-  Catalog(String member, Disk disk, int blockBytes, GrowthListener listener) {
+  Catalog(String member, Disk disk, StoreLimits limits) {
     this.member = member;
     this.disk = disk;
-    this.blockBytes = blockBytes;
-    this.listener = listener;
+    this.limits = limits;
+    pool = new BlockPool(8 * limits.blockBytes(), limits.maxLogBytes());
+    directories = new DirectoryCache(disk);
   }
 
   /** Any thread may call this. */
@@ -40,61 +47,76 @@ final class Catalog {
     return runs.get(name);
   }
 
-  List<Copy> copies() {
-    return copies;
+  boolean isDeleted(String run) {
+    return deletedRuns.contains(run);
+  }
+
+  List<Partition> partitions() {
+    return partitions;
+  }
+
+  Collection<Stream> streams() {
+    return streams.values();
   }
 
   Placement placement() {
     return placement;
   }
 
-  /** That of a deleted run is a dummy. */
+  /** The run must not be deleted. */
   StoredRun findOrMakeRun(String name) {
-    boolean deleted = deletedRuns.contains(name);
-    StoredRun run = deleted ? new StoredRun(name) : runs.computeIfAbsent(name, StoredRun::new);
-    run.deleted = deleted;
-    return run;
+    return runs.computeIfAbsent(name, StoredRun::new);
   }
 
-  /** Finds or makes a copy. That of a deleted run is a dummy, which takes no bytes. */
-  Copy copy(String runName, long history) {
+  /** Finds or makes a partition of a run that is not deleted. */
+  Partition partition(String runName, int group) {
     StoredRun run = findOrMakeRun(runName);
-    Copy copy = run.copies.get(history);
-    if (copy == null) {
-      String path = run.directory + "/" + HistoryIds.format(history);
-      copy = new Copy(run, history, new HistoryFile(disk, path, history, blockBytes));
-      copy.belongsHere = placement.belongsOn(member, history);
-      run.copies.put(history, copy);
-      copy.startWhereTrimmed();
-      if (!run.deleted) {
-        copies.add(copy);
-      }
+    Partition partition = run.partitions.get(group);
+    if (partition == null) {
+      partition = new Partition(run, group, disk, limits, pool, directories);
+      partition.belongsHere = placement.belongsOn(member, group);
+      run.partitions.put(group, partition);
+      partitions.add(partition);
     }
-    return copy;
+    return partition;
   }
 
-  /** Call at the start, for each run's directory. */
-  void listFiles(String directory) throws IOException {
-    unclaimedFiles.put(directory, disk.list(directory));
+  @Nullable Stream findStream(StreamId id) {
+    return streams.get(id);
   }
 
-  /** Gives each file of a run its copy. A crash can leave one that no manifest names. */
-  void claimFiles(String runName) {
-    List<String> names =
-        unclaimedFiles.isEmpty() ? null : unclaimedFiles.remove(StoredRun.directoryOf(runName));
-    for (String name : names == null ? List.<String>of() : names) {
-      if (name.matches("[0-9a-f]{12}")) {
-        copy(runName, HistoryIds.parse(name)).contents.file.present = true;
-      }
+  /** Finds or makes a stream of a run that is not deleted. */
+  Stream stream(StreamId id) {
+    Stream stream = streams.get(id);
+    if (stream == null) {
+      stream = new Stream(id, partition(id.run(), id.group()), this);
+      streams.put(id, stream);
     }
+    return stream;
   }
 
   void setMembers(List<ClusterView.Member> members) {
     placement = new Placement(members);
-    for (Copy copy : copies) {
-      copy.belongsHere = placement.belongsOn(member, copy.history);
-      update(copy, copy.held());
-    }
+    partitions.forEach(
+        partition -> partition.belongsHere = placement.belongsOn(member, partition.group));
+  }
+
+  /** Moves the starts of a run's histories to where its file of starts now has them. */
+  void setStarts(StoredRun run, Map<Long, Long> starts) {
+    Map<Long, Long> before = run.starts;
+    run.starts = starts;
+    Mirror mirror = run.mirror;
+    starts.forEach(
+        (history, start) -> {
+          if (!start.equals(before.get(history))) {
+            Partition partition = partition(run.name, Placement.groupOf(history));
+            partition.coverage.add(history, 0, start, 0);
+            partition.trimmed = true;
+            if (mirror != null) {
+              mirror.raise(history, start, 0);
+            }
+          }
+        });
   }
 
   /** Forgets a run, and returns false if it had already. */
@@ -105,43 +127,30 @@ final class Catalog {
     StoredRun run = runs.remove(runName);
     if (run != null) {
       run.deleted = true;
-      copies.removeIf(copy -> copy.run.deleted);
-      run.copies.values().forEach(copy -> copy.contents.discard());
+      run.mirror = null;
+      partitions.removeIf(partition -> partition.run.deleted);
+      streams.values().removeIf(stream -> stream.partition.run.deleted);
+      unconfirmedBytes = streams.values().stream().mapToLong(Stream::countedBytes).sum();
+      recountUnfiled();
     }
     return true;
   }
 
-  /** Call when some store, this one or a peer, has come to hold so much of a history. */
-  void update(Copy copy, long held) {
-    // The last of three stores to sync confirms nothing new, so its news needs no count.
-    if (held > copy.confirmed) {
-      boolean alone = copy.belongsHere && placement.quorum() == 1;
-      copy.confirmed = Math.max(copy.confirmed, alone ? copy.held() : copy.heldTwice());
+  /** Makes a page readable, and then tells of it. Unless {@code kept}, it is only cached. */
+  void pageConfirmed(Partition partition, Page page, boolean kept) {
+    Mirror mirror = partition.run.mirror;
+    if (kept) {
+      partition.recent.add(page);
+      unfiledBytes += page.length();
+    } else if (mirror != null) {
+      mirror.cache.add(page);
     }
-    publish(copy);
-  }
-
-  /** Call when a copy has new bytes or sightings. */
-  void publish(Copy copy) {
-    if (!copy.run.deleted) {
-      copy.publish(listener);
+    if (mirror != null) {
+      mirror.pageConfirmed(page);
     }
   }
 
-  /** Call after a change to {@link Copy#held}, which others wait to hear of. */
-  void updateHeld(Copy copy) {
-    update(copy, copy.held());
-    for (Announcer.Subscription listener : copy.listeners) {
-      listener.markChanged();
-    }
-  }
-
-  /** The bytes that are in memory, not yet in their files. */
-  long unfiledBytes() {
-    long bytes = 0;
-    for (Copy copy : copies) {
-      bytes += copy.contents.length() - copy.contents.filed().length();
-    }
-    return bytes;
+  void recountUnfiled() {
+    unfiledBytes = partitions.stream().mapToLong(partition -> partition.recent.bytes()).sum();
   }
 }

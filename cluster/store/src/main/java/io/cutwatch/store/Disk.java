@@ -15,17 +15,24 @@ public interface Disk {
   /** 0 for a missing file. */
   long size(String file) throws IOException;
 
-  /** Fills the array, or throws. */
-  void read(String file, long position, byte[] into) throws IOException;
+  /** Fills the start of the array, or throws. */
+  void read(String file, long position, byte[] into, int length) throws IOException;
 
-  /** Creates the file and its directory if need be. */
-  void write(String file, long position, byte[] bytes) throws IOException;
+  default byte[] read(String file, long position, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    read(file, position, bytes, length);
+    return bytes;
+  }
+
+  /** Writes the start of the array. Creates the file and its directory if need be. */
+  void write(String file, long position, byte[] bytes, int length) throws IOException;
 
   void sync(String file) throws IOException;
 
   /** As {@link #write} and then {@link #sync}. */
-  default void writeAndSync(String file, long position, byte[] bytes) throws IOException {
-    write(file, position, bytes);
+  default void writeAndSync(String file, long position, byte[] bytes, int length)
+      throws IOException {
+    write(file, position, bytes, length);
     sync(file);
   }
 

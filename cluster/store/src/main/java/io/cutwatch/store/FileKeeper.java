@@ -1,34 +1,33 @@
 package io.cutwatch.store;
 
-import io.cutwatch.model.HistoryIds;
-import io.cutwatch.store.HistoryFile.Extent;
 import io.cutwatch.wire.Clock;
-import java.nio.ByteBuffer;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageCursor;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Looks after the history files: fills, checks, patches and deletes them. It runs one job at a
- * time, so each job sees the files as the last one left them.
+ * Decides which work on the segments comes next. It runs one job at a time, so each job sees the
+ * files as the last one left them.
  */
 final class FileKeeper {
-  private record Patch(long offset, ByteBuffer bytes) {}
+  private interface Work {
+    void run() throws IOException;
+  }
 
-  private record Checked(Extent filed, long damagedAt) {}
+  /** Work on a partition, and what follows it on the store's thread whether or not it failed. */
+  private record Chore(Partition partition, Work work, Runnable then) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(FileKeeper.class);
   private static final long MAX_LOG_AGE_MILLIS = 60_000;
-  private static final long RECHECK_MILLIS = 5_000;
+  private static final long RECOVERED_LOG_AGE_MILLIS = 1_000;
 
   private final Disk disk;
   private final Worker worker;
@@ -36,17 +35,20 @@ final class FileKeeper {
   private final Catalog catalog;
   private final WriteAheadLog log;
   private final StoreLimits limits;
+  private final Runnable onRoom;
   private final DiskHealth health;
   private final Scrubber scrubber;
-  private final Trimmer trimmer;
   private final Queue<String> doomedRuns = new ArrayDeque<>();
-  private final Map<Copy, Patch> patches = new LinkedHashMap<>();
-  private final Map<Copy, Long> suspects = new LinkedHashMap<>();
-  private final Set<StoredRun> patchedRuns = new LinkedHashSet<>();
+  private final Map<String, Map<Long, Long>> trims = new LinkedHashMap<>();
+  private final Queue<Chore> chores = new ArrayDeque<>();
   private long sealAtMillis;
-  private long recheckAtMillis;
+  private boolean filingWanted;
   private boolean busy;
-  private boolean filedLast;
+
+  /**
+   * The kind of job whose turn it is, so that one which is always due or failing starves no other.
+   */
+  private int turn;
 
   FileKeeper(
       Disk disk,
@@ -54,135 +56,99 @@ final class FileKeeper {
       Clock clock,
       Catalog catalog,
       WriteAheadLog log,
-      StoreLimits limits) {
+      StoreLimits limits,
+      Runnable onRoom) {
     this.disk = disk;
     this.worker = worker;
     this.clock = clock;
     this.catalog = catalog;
     this.log = log;
     this.limits = limits;
-    this.health = new DiskHealth("write its history files", clock);
+    this.onRoom = onRoom;
+    this.health = new DiskHealth("write its segments", clock);
     this.scrubber = new Scrubber(catalog, clock);
-    this.trimmer = new Trimmer(disk, catalog, limits.blockBytes());
-    this.sealAtMillis = clock.millis() + MAX_LOG_AGE_MILLIS;
+    // What the log has brought back is filed as soon as peers have had time to confirm it.
+    this.sealAtMillis = clock.millis() + RECOVERED_LOG_AGE_MILLIS;
   }
 
   void deleteRun(String name) {
     doomedRuns.add(name);
-  }
-
-  /** A read from this offset on has failed. */
-  void suspect(Copy copy, long offset) {
-    if (offset >= copy.contents.file.start()) {
-      suspects.merge(copy, offset, Math::min);
-    }
+    trims.remove(name);
   }
 
   void trim(String run, Map<Long, Long> offsets) {
-    trimmer.request(run, offsets);
+    trims.put(run, offsets);
   }
 
-  /** Offers good bytes for the place where a file is damaged. */
-  void patch(Copy copy, long offset, byte[] bytes) {
-    patches.put(copy, new Patch(offset, ByteBuffer.wrap(bytes)));
-  }
-
-  /** Empties copies that are needed no more. Those that it cannot just now are left for later. */
-  void dropIfIdle(List<Copy> copies) {
-    if (copies.isEmpty() || busy || health.isResting()) {
-      return;
-    }
-    List<Copy> filed =
-        copies.stream()
-            .filter(copy -> copy.contents.length() == copy.contents.filed().length())
-            .toList();
-    if (filed.size() < copies.size()) {
-      log.seal();
-    }
-    for (Copy copy : filed) {
-
-      // Like any copy that is cut back, it counts as damaged until its manifest says so too.
-      copy.damagedAt = copy.contents.file.start();
-      cutBack(copy);
-      catalog.updateHeld(copy);
-    }
-    run(
-        () -> {
-          for (Copy copy : filed) {
-            copy.contents.file.delete();
+  /** Files confirmed bytes that a peer has sent. */
+  void file(Partition partition, Page page, Runnable then) {
+    SegmentFiles.Source source =
+        segment -> {
+          for (PageCursor piece = new PageCursor(page); piece.next(); ) {
+            segment.addUnlessFiled(
+                piece.history(), piece.offset(), page.bytes(), piece.start(), piece.length());
           }
-          return filed.size();
-        },
-        count -> health.succeeded());
+        };
+    chores.add(new Chore(partition, () -> partition.files.add(source), then));
+    step();
   }
 
-  /** Whether patches wait, so that fetching more would only fill memory. */
-  boolean hasPatches() {
-    return !patches.isEmpty();
+  /** Deletes the segments of partitions, unless a job is running that may add to them. */
+  void dropIfIdle(List<Partition> partitions) {
+    if (!partitions.isEmpty() && !busy && !health.isResting()) {
+      run(
+          () -> {
+            for (Partition partition : partitions) {
+              partition.files.drop();
+            }
+          },
+          () -> {},
+          () -> {});
+    }
   }
 
   @Nullable String problem() {
     return health.problem();
   }
 
-  /** Starts the most pressing job, if none is running. */
+  /** Starts the next job, if none is running. */
   void step() {
+    sealLogIfDue();
     if (busy || health.isResting()) {
       return;
     }
-    sealLogIfDue();
-    recheckDamageIfDue();
-    boolean filingDue = !log.sealed().isEmpty() || !patchedRuns.isEmpty();
-    boolean mendingDue = !patches.isEmpty() || !suspects.isEmpty();
     if (!doomedRuns.isEmpty()) {
       deleteRuns();
-    } else if (filingDue && !(filedLast && mendingDue)) {
-      file();
-    } else if (!patches.isEmpty()) {
-      Copy copy = patches.keySet().iterator().next();
-      applyPatch(copy, Objects.requireNonNull(patches.remove(copy)));
-    } else if (!suspects.isEmpty()) {
-      Copy copy = suspects.keySet().iterator().next();
-      check(copy, Objects.requireNonNull(suspects.remove(copy)), Long.MAX_VALUE);
-    } else if (!trimSome()) {
-      Scrubber.Stretch stretch = scrubber.next();
-      if (stretch != null) {
-        check(stretch.copy(), stretch.from(), stretch.to());
+      return;
+    }
+    List<BooleanSupplier> kinds =
+        List.of(this::fileRecent, this::doChore, this::writeStarts, this::tidy);
+    for (int tries = 0; tries < kinds.size(); tries++) {
+      turn = (turn + 1) % kinds.size();
+      if (kinds.get(turn).getAsBoolean()) {
+        return;
       }
     }
-  }
-
-  private boolean trimSome() {
-    Trimmer.Task task = trimmer.next(catalog::updateHeld);
-    if (task != null) {
-      run(
-          task.job(),
-          result -> {
-            health.succeeded();
-            task.done().run();
-            log.recountUnfiled();
-          });
+    Scrubber.Turn next = scrubber.next();
+    if (next != null) {
+      run(() -> next.partition().files.check(next.segment()), () -> {}, () -> {});
     }
-    return task != null;
   }
 
   private void sealLogIfDue() {
-    long logBytes = log.openSegmentBytes();
-    if (logBytes >= limits.logBytesFor(catalog.copies().size()) || clock.millis() >= sealAtMillis) {
+    if (log.hasOldFiles() || filingWanted) {
+      return;
+    }
+    if (log.diskBytes() == 0 && catalog.unfiledBytes == 0) {
+      sealAtMillis = clock.millis() + MAX_LOG_AGE_MILLIS;
+      return;
+    }
+    long growing = catalog.partitions().stream().filter(each -> each.recent.bytes() > 0).count();
+    if (Math.max(log.newBytes(), catalog.unfiledBytes) >= limits.logBytesFor(growing)
+        || clock.millis() >= sealAtMillis) {
       sealAtMillis = clock.millis() + MAX_LOG_AGE_MILLIS;
       log.seal();
-    }
-  }
-
-  /** What looked like damage may have been a passing error, such as a lack of file handles. */
-  private void recheckDamageIfDue() {
-    if (clock.millis() >= recheckAtMillis) {
-      recheckAtMillis = clock.millis() + RECHECK_MILLIS;
-      for (Copy copy : catalog.copies()) {
-        if (copy.damagedAt != Copy.UNDAMAGED) {
-          suspect(copy, copy.damagedAt);
-        }
-      }
+      filingWanted = !log.hasOldFiles();
     }
   }
 
@@ -194,122 +160,136 @@ final class FileKeeper {
             disk.delete(StoredRun.directoryOf(name));
           }
           disk.delete(WriteAheadLog.SPARE);
-          return runs.size();
         },
-        count -> {
+        () -> {
           runs.forEach(name -> doomedRuns.remove());
           log.seal();
-        });
+        },
+        () -> {});
   }
 
-  private void file() {
-    Filing filing = new Filing(disk, catalog, log.sealed(), patchedRuns);
-    run(
-        filing::write,
-        done -> {
-          health.succeeded();
-          patchedRuns.clear();
-          done.apply(log);
-        });
-    filedLast = true;
-  }
-
-  private void applyPatch(Copy copy, Patch patch) {
-    if (!canMend(copy) || patch.offset() != copy.damagedAt) {
-      return;
+  private boolean fileRecent() {
+    List<LogFile> spent = List.copyOf(log.spent());
+    if (spent.isEmpty() && !filingWanted) {
+      return false;
     }
-    HistoryFile file = copy.contents.file;
-    Extent before = copy.contents.filed();
-    long end = patch.offset() + patch.bytes().capacity();
-    if (end < Math.min(before.length(), patch.offset() + limits.blockBytes())) {
-      dropUnconfirmedEnd(copy, end);
-      return;
-    }
+    List<Partition> partitions =
+        catalog.partitions().stream().filter(each -> each.recent.bytes() > 0).toList();
     run(
         () -> {
-          Extent after = file.patch(before, patch.offset(), patch.bytes().array());
-          file.sync();
-          disk.syncDirectory(copy.run.directory);
-          disk.syncDirectory("");
-          return new Checked(after, file.findDamage(after, patch.offset(), after.length()));
+          for (Partition partition : partitions) {
+            partition.files.fileRecent();
+          }
+          for (LogFile file : spent) {
+            recycle(file);
+          }
         },
-        checked -> {
-          health.succeeded();
-          if (!copy.run.deleted && !checked.filed().equals(before)) {
-            copy.contents.setFiled(checked.filed());
-            patchedRuns.add(copy.run);
-          }
-          setDamage(copy, checked.damagedAt());
-        });
+        () -> {
+          log.spent().removeAll(spent);
+          filingWanted = false;
+          catalog.recountUnfiled();
+          onRoom.run();
+        },
+        () -> {});
+    return true;
   }
 
-  /**
-   * Handles a damaged block in which the peers' copies end, as they may for good once a host is
-   * lost. No patch can cover it, so the copy is cut back to the block's start, and grows from
-   * there.
-   */
-  private void dropUnconfirmedEnd(Copy copy, long peersEnd) {
-    if (peersEnd >= Math.max(copy.confirmed, copy.longestClaim())
-        && copy.contents.length() == copy.contents.filed().length()) {
-      cutBack(copy);
+  /** A file that ended by being full is kept as the spare, since more is likely to come. */
+  private void recycle(LogFile file) throws IOException {
+    disk.delete(WriteAheadLog.SPARE);
+    if (file.bytes() >= limits.minLogBytes() && disk.size(file.name()) > 0) {
+      disk.rename(file.name(), WriteAheadLog.SPARE);
     }
+    disk.delete(file.name());
   }
 
-  private void cutBack(Copy copy) {
-    copy.contents.truncate(copy.damagedAt);
-    copy.synced = copy.damagedAt;
-    patchedRuns.add(copy.run);
-  }
+  private boolean doChore() {
 
-  /** A copy must not pass for sound before its manifest agrees with its file. */
-  private boolean canMend(Copy copy) {
-    return !copy.run.deleted
-        && (copy.damagedAt == Copy.UNDAMAGED || !patchedRuns.contains(copy.run));
-  }
-
-  private void check(Copy copy, long from, long to) {
-    if (!canMend(copy) || from > copy.damagedAt) {
-      return;
+    Chore chore = chores.poll();
+    if (chore != null) {
+      run(chore.partition().run.deleted ? () -> {} : chore.work(), chore.then(), chore.then());
     }
-    Extent filed = copy.contents.filed();
-    long end = Math.min(to, filed.length());
+    return chore != null;
+  }
+
+  /** A history's start moves on the disk first, so that a restart finds no hole before it. */
+  private boolean writeStarts() {
+    for (String name : List.copyOf(trims.keySet())) {
+      StoredRun run = catalog.findOrMakeRun(name);
+      Map<Long, Long> starts = run.startsAfter(trims.getOrDefault(name, Map.of()));
+      if (!starts.equals(run.starts)) {
+        run(
+            () -> run.writeStarts(disk, starts),
+            () -> {
+              if (!run.deleted) {
+                catalog.setStarts(run, starts);
+              }
+            },
+            () -> {});
+        return true;
+      }
+      trims.remove(name);
+    }
+    return false;
+  }
+
+  /** Mends, frees or merges segments. */
+  private boolean tidy() {
+    for (Partition partition : catalog.partitions()) {
+      Segment suspect =
+          partition.segments.suspects.stream()
+              .min(Comparator.comparingLong(Segment::number))
+              .orElse(null);
+      List<Segment> small = partition.files.mergeable();
+      if (suspect != null) {
+        run(() -> partition.files.check(suspect), () -> {}, () -> {});
+      } else if (partition.trimmed && chores.isEmpty()) {
+        shed(partition);
+      } else if (!small.isEmpty()) {
+        run(() -> partition.files.rewrite(small), () -> {}, () -> {});
+      }
+      if (busy) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void shed(Partition partition) {
+    List<Segment> bloated = new ArrayList<>();
+    partition.trimmed = false;
     run(
-        () -> copy.contents.file.findDamage(filed, from, end),
-        found -> {
-          if (found != Copy.UNDAMAGED || end == filed.length()) {
-            setDamage(copy, found);
+        () -> bloated.addAll(partition.files.bloated()),
+        () -> {
+          for (Segment segment : bloated) {
+            // Looking again afterwards is what retries a failure.
+            chores.add(
+                new Chore(
+                    partition,
+                    () -> partition.files.rewrite(List.of(segment)),
+                    () -> partition.trimmed = true));
           }
-        });
+        },
+        () -> partition.trimmed = true);
   }
 
-  private void setDamage(Copy copy, long damagedAt) {
-    if (damagedAt == copy.damagedAt) {
-      return;
-    }
-    String history = HistoryIds.format(copy.history);
-    if (copy.damagedAt == Copy.UNDAMAGED) {
-      LOG.warn("The copy of history {} is damaged at byte {}", history, damagedAt);
-    } else if (damagedAt == Copy.UNDAMAGED && copy.synced > copy.damagedAt) {
-      LOG.info("The copy of history {} is whole again", history);
-    }
-    copy.damagedAt = damagedAt;
-    copy.fetchAgainAtMillis = 0;
-    catalog.updateHeld(copy);
-  }
-
-  private <T> void run(Worker.Job<T> job, Consumer<T> done) {
+  private void run(Work work, Runnable done, Runnable failed) {
     busy = true;
-    filedLast = false;
     worker.submit(
-        job,
+        () -> {
+          work.run();
+          return true;
+        },
         result -> {
           busy = false;
-          done.accept(result);
+          health.succeeded();
+          done.run();
           step();
         },
         failure -> {
           busy = false;
           health.failed(failure);
+          failed.run();
         });
   }
 }

@@ -1,153 +1,207 @@
 package io.cutwatch.store;
 
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A store's end of the link on which another store hears what it holds, and fetches from it. */
 final class FollowerSession implements Link.Handler {
-  private record Read(Copy copy, Message.Piece piece) {}
+  static final int MAX_OPEN_FETCHES = 64;
 
-  private static final int MAX_HISTORIES_PER_DECLARE = 10_000;
+  private static final int MAX_ITEMS_PER_MESSAGE = 1_000;
+  private static final int MAX_PAGE_BYTES_PER_ANSWER = 1 << 20;
 
   /** A follower that keeps asking but does not read would fill this store's memory. */
-  private static final int MAX_UNREAD_ANSWERS = 8;
+  private static final long MAX_UNREAD_BYTES = 32 << 20;
 
   private final Store store;
   private final Link link;
-  private final Announcer announcer;
-  private final Set<Copy> declared = new HashSet<>();
+
+  /** The version of each partition's coverage that the follower has been told. */
+  private final Map<Partition, Long> told = new HashMap<>();
+
   private String member = "";
   private Set<String> mirroredRuns = Set.of();
   private Set<Integer> surplusGroups = Set.of();
   private long placement;
-  private int copiesConsidered;
-  private int unreadAnswers;
-  private boolean fetching;
+  private long unreadBytes;
+  private int openFetches;
 
   FollowerSession(Store store, Link link) {
     this.store = store;
     this.link = link;
-    this.announcer = new Announcer(link);
   }
 
   @Override
   public void received(Message message) {
     if (message instanceof Message.Follow follow) {
-      member = follow.member();
-      mirroredRuns = new HashSet<>(follow.mirroredRuns());
-      surplusGroups = new HashSet<>(follow.surplusGroups());
-      placement = follow.placement();
-      store.pacer.reconsider();
-      reconsider();
-      announce();
-    } else if (message instanceof Message.Fetch fetch && !fetching) {
-      serve(fetch.ranges());
+      follow(follow);
+    } else if (message instanceof Message.FetchPages fetch) {
+      servePages(fetch.positions());
+    } else if (message instanceof Message.FetchBytes fetch && openFetches < MAX_OPEN_FETCHES) {
+      serveBytes(fetch);
     } else {
       throw new MalformedException("a follower may not send " + message.getClass().getSimpleName());
     }
   }
 
-  /** Call when the members have changed, or copies have left the catalog. */
-  void reconsider() {
-    copiesConsidered = 0;
-    announcer.closeLinkIfMostlyDeleted();
+  private void follow(Message.Follow follow) {
+    // What the follower heard before it wanted a partition, it has not acted on.
+    told.keySet()
+        .removeIf(
+            partition ->
+                follow.placement() != placement
+                    || (!mirrors(partition) && follow.mirroredRuns().contains(partition.run.name)));
+    member = follow.member();
+    mirroredRuns = new HashSet<>(follow.mirroredRuns());
+    surplusGroups = new HashSet<>(follow.surplusGroups());
+    placement = follow.placement();
+    tellHoldings();
   }
 
-  String member() {
-    return member;
+  /** Whether this is the store at an address, and goes by the same members as this one. */
+  boolean agreesOnMembers(Address address) {
+    Placement own = store.catalog.placement();
+    return own.isAt(member, address) && placement == own.fingerprint();
   }
 
-  long placement() {
-    return placement;
+  private boolean mirrors(Partition partition) {
+    return mirroredRuns.contains(partition.run.name);
   }
 
-  boolean mirrors(StoredRun run) {
-    return mirroredRuns.contains(run.name);
+  private boolean isConcerned(Partition partition) {
+    return mirrors(partition)
+        || surplusGroups.contains(partition.group)
+        || store.catalog.placement().belongsOn(member, partition.group);
   }
 
-  void setPaces() {
-    announcer.setPaces(copy -> store.pacer.paceOf(copy, this));
+  /** Only a follower that mirrors a run has a reader waiting to hear of each sync. */
+  void synced(List<Stream> streams) {
+    if (!mirroredRuns.isEmpty()) {
+      tellPositions(streams, this::mirrors);
+    }
   }
 
-  void markStale(boolean rareToo) {
-    announcer.markStale(rareToo);
+  /** Tells where all streams stand, whatever it told before, so that no lost word matters. */
+  void tellPositions() {
+    tellPositions(store.catalog.streams(), this::isConcerned);
   }
 
-  void announce() {
-    List<Copy> copies = store.catalog.copies();
-    while (copiesConsidered < copies.size() && link.isWritable()) {
-      String run = copies.get(copiesConsidered).run.name;
-      List<Long> histories = new ArrayList<>();
-      while (copiesConsidered < copies.size()
-          && copies.get(copiesConsidered).run.name.equals(run)
-          && histories.size() < MAX_HISTORIES_PER_DECLARE) {
-        Copy copy = copies.get(copiesConsidered++);
-        if (isConcerned(copy) && declared.add(copy)) {
-          if (announcer.isFull()) {
-            // A new link starts without the slots of deleted runs.
-            link.close();
-            return;
-          }
-          announcer.add(copy, store.pacer.paceOf(copy, this));
-          histories.add(copy.history);
+  private void tellPositions(Collection<Stream> streams, Predicate<Partition> wanted) {
+    if (link.isWritable()) {
+      List<Message.Position> positions = new ArrayList<>();
+      for (Stream stream : streams) {
+        if (stream.synced > 0 && wanted.test(stream.partition)) {
+          positions.add(stream.position());
         }
       }
-      if (!histories.isEmpty()) {
-        link.send(new Message.Declare(run, histories));
+      sendInParts(positions, Message.Positions::new);
+    }
+  }
+
+  /** Tells how much it has of the histories that have changed. */
+  void tellHoldings() {
+    told.keySet().removeIf(partition -> partition.run.deleted);
+    if (!link.isWritable()) {
+      return;
+    }
+    for (Partition partition : store.catalog.partitions()) {
+      if (isConcerned(partition) || told.containsKey(partition)) {
+        Long before = told.put(partition, partition.coverage.version());
+        sendInParts(
+            partition.coverage.changedSince(before == null ? 0 : before).stream()
+                .map(partition::holding)
+                .toList(),
+            holdings -> new Message.Holdings(partition.run.name, partition.group, holdings));
       }
     }
-    announcer.flush();
   }
 
-  boolean isConcerned(Copy copy) {
-    return mirrors(copy.run)
-        || surplusGroups.contains(Placement.groupOf(copy.history))
-        || store.catalog.placement().belongsOn(member, copy.history);
-  }
-
-  private void serve(List<Message.Range> ranges) {
-    if (ranges.stream().mapToLong(Message.Range::length).sum() > Message.MAX_FETCH_BYTES) {
-      throw new MalformedException("a fetch asks for over " + Message.MAX_FETCH_BYTES + " bytes");
+  private <T> void sendInParts(List<T> items, Function<List<T>, Message> message) {
+    for (int from = 0; from < items.size(); from += MAX_ITEMS_PER_MESSAGE) {
+      link.send(
+          message.apply(items.subList(from, Math.min(items.size(), from + MAX_ITEMS_PER_MESSAGE))));
     }
-    List<Read> reads = new ArrayList<>(ranges.size());
+  }
+
+  private void servePages(List<Message.Position> positions) {
+    List<Stretch> stretches = new ArrayList<>();
+    long bytes = 0;
+    for (Message.Position position : positions) {
+      Stream stream = store.catalog.findStream(position.stream());
+      if (stream != null && stream.next() > position.held() && bytes < MAX_PAGE_BYTES_PER_ANSWER) {
+        Stretch stretch = stream.stretch(position.held(), stream.next(), MAX_PAGE_BYTES_PER_ANSWER);
+        stretches.add(stretch);
+        bytes += stretch.pages().stream().mapToLong(Page::length).sum();
+      }
+    }
+    answer(new Message.Pages(stretches), bytes);
+  }
+
+  private void serveBytes(Message.FetchBytes fetch) {
+    long bytes = 0;
+    long lastHistory = -1;
+    for (Message.Range range : fetch.ranges()) {
+      bytes += range.length();
+      if (range.history() <= lastHistory || bytes > Message.MAX_FETCH_BYTES) {
+        throw new MalformedException(
+            "a fetch is out of order, or asks for over " + Message.MAX_FETCH_BYTES + " bytes");
+      }
+      lastHistory = range.history();
+    }
+    StoredRun run = store.catalog.run(fetch.run());
+    Consumer<Page> reply =
+        page -> {
+          openFetches--;
+          answer(new Message.Bytes(fetch.id(), page), page.length());
+        };
+    openFetches++;
+    store.reader.submit(
+        () -> run == null ? Peer.NO_BYTES : read(run, fetch.ranges()),
+        reply,
+        failure -> reply.accept(Peer.NO_BYTES));
+  }
+
+  private static Page read(StoredRun run, List<Message.Range> ranges) {
+    PageBuilder page = new PageBuilder();
+    page.room(ranges.stream().mapToInt(Message.Range::length).sum());
     for (Message.Range range : ranges) {
-      Copy copy = announcer.copyAt(range.slot());
-      long length = Math.min(range.length(), copy.held() - range.offset());
-      if (length > 0 && !copy.run.deleted) {
-        byte[] bytes = new byte[(int) length];
-        reads.add(new Read(copy, new Message.Piece(range.slot(), range.offset(), bytes, 0)));
-      }
-    }
-    fetching = true;
-    store.reader.submit(() -> read(reads), this::answer, failure -> answer(List.of()));
-  }
-
-  private List<Message.Piece> read(List<Read> reads) {
-    List<Message.Piece> pieces = new ArrayList<>(reads.size());
-    for (Read read : reads) {
-      Message.Piece piece = read.piece();
       try {
-        read.copy().contents.read(piece.offset(), piece.bytes(), piece.bytes().length);
-        pieces.add(piece);
-      } catch (IOException e) {
-        store.suspect(read.copy(), piece.offset());
+        run.read(
+            new Read(
+                range.history(),
+                range.offset(),
+                page.room(range.length()),
+                page.position(),
+                range.length()));
+        page.add(range.history(), range.offset(), range.length(), 0);
+      } catch (IOException notHere) {
+        // The follower asks another store.
       }
     }
-    return pieces;
+    return page.build();
   }
 
-  private void answer(List<Message.Piece> pieces) {
-    fetching = false;
-    unreadAnswers = link.isWritable() ? 0 : unreadAnswers + 1;
-    if (unreadAnswers < MAX_UNREAD_ANSWERS) {
-      link.send(new Message.Fetched(pieces));
+  private void answer(Message message, long bytes) {
+    unreadBytes = link.isWritable() ? 0 : unreadBytes + bytes + 1_000;
+    if (unreadBytes < MAX_UNREAD_BYTES) {
+      link.send(message);
     } else {
       link.close();
     }
@@ -155,8 +209,6 @@ final class FollowerSession implements Link.Handler {
 
   @Override
   public void closed() {
-    announcer.close();
     store.followers.remove(this);
-    store.pacer.reconsider();
   }
 }

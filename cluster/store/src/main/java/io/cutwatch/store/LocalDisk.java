@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * An owner-only directory that one store holds locked. Each call opens and closes its file, so the
- * number of histories is not bounded by file handles.
+ * number of files is not bounded by file handles.
  */
 final class LocalDisk implements Disk, Closeable {
   /** The JDK keeps a native buffer as large as a thread's largest transfer. */
@@ -58,10 +58,10 @@ final class LocalDisk implements Disk, Closeable {
   }
 
   @Override
-  public void read(String file, long position, byte[] into) throws IOException {
+  public void read(String file, long position, byte[] into, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(root.resolve(file), READ)) {
-      for (int done = 0; done < into.length; ) {
-        int count = channel.read(rest(into, done), position + done);
+      for (int done = 0; done < length; ) {
+        int count = channel.read(rest(into, done, length), position + done);
         if (count < 0) {
           throw new EOFException(file + " ends at " + (position + done));
         }
@@ -71,16 +71,17 @@ final class LocalDisk implements Disk, Closeable {
   }
 
   @Override
-  public void write(String file, long position, byte[] bytes) throws IOException {
+  public void write(String file, long position, byte[] bytes, int length) throws IOException {
     try (FileChannel channel = openForWriting(file)) {
-      writeAll(channel, position, bytes);
+      writeAll(channel, position, bytes, length);
     }
   }
 
   @Override
-  public void writeAndSync(String file, long position, byte[] bytes) throws IOException {
+  public void writeAndSync(String file, long position, byte[] bytes, int length)
+      throws IOException {
     try (FileChannel channel = openForWriting(file)) {
-      writeAll(channel, position, bytes);
+      writeAll(channel, position, bytes, length);
       channel.force(false);
     }
   }
@@ -131,14 +132,14 @@ final class LocalDisk implements Disk, Closeable {
     }
   }
 
-  private static void writeAll(FileChannel channel, long position, byte[] bytes)
+  private static void writeAll(FileChannel channel, long position, byte[] bytes, int length)
       throws IOException {
-    for (int done = 0; done < bytes.length; ) {
-      done += channel.write(rest(bytes, done), position + done);
+    for (int done = 0; done < length; ) {
+      done += channel.write(rest(bytes, done, length), position + done);
     }
   }
 
-  private static ByteBuffer rest(byte[] bytes, int done) {
-    return ByteBuffer.wrap(bytes, done, Math.min(bytes.length - done, MAX_TRANSFER_BYTES));
+  private static ByteBuffer rest(byte[] bytes, int done, int length) {
+    return ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER_BYTES));
   }
 }

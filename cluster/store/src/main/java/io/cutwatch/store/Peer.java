@@ -5,11 +5,20 @@ import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
-import io.cutwatch.wire.Slots;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
+import io.cutwatch.wire.PageCursor;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,40 +26,28 @@ import org.jspecify.annotations.Nullable;
  * since it may come back with another disk.
  */
 final class Peer extends DialledLink {
-  /** How much of a history a peer says that it holds. */
-  static final class Claim {
-    final Peer peer;
-    final Copy copy;
-    final int slot;
-    long held;
-    private boolean offered;
+  private record Question(List<Message.Range> ranges, long askedAtMillis, Consumer<Page> answer) {}
 
-    Claim(Peer peer, Copy copy, int slot) {
-      this.peer = peer;
-      this.copy = copy;
-      this.slot = slot;
-    }
+  static final Page NO_BYTES = new PageBuilder().build();
 
-    /** Has the peer's next fetch consider it, if it goes beyond the copy here. */
-    void offer() {
-      if (!offered && held > copy.firstMissing()) {
-        offered = true;
-        peer.offers.add(this);
-      }
-    }
-  }
+  /** After this long without an answer, another peer may be asked for the same pages. */
+  private static final long HEDGE_MILLIS = 40;
+
+  /** For this long after a shipper last added to a stream, the rest is taken to be on its way. */
+  private static final long SHIPPER_GRACE_MILLIS = 150;
 
   private static final long FETCH_TIMEOUT_MILLIS = 10_000;
-  private static final int MAX_RANGES = 10_000;
-  private static final int MAX_RANGE_BYTES = 256 << 10;
+  private static final int MAX_STREAMS_PER_FETCH = 10_000;
+
+  /** The confirmed bytes that it says it has. */
+  final Offers offers = new Offers();
 
   private final Store store;
-  private final Slots<Claim> claims = new Slots<>();
-  private final Queue<Claim> offers = new ArrayDeque<>();
-  private List<Message.Range> wanted = new ArrayList<>();
-  private List<Message.Range> asked = List.of();
-  private int wantedBytes;
+  private final Set<Stream> ahead = new LinkedHashSet<>();
+  private final Map<Long, Question> questions = new LinkedHashMap<>();
+  private List<Stream> asked = List.of();
   private long askedAtMillis;
+  private long nextQuestion;
   private @Nullable String member;
 
   Peer(Store store, Link.Dialer dialer, Address address) {
@@ -66,18 +63,20 @@ final class Peer extends DialledLink {
   public void received(Message message) {
     if (member == null) {
       welcome(message);
+    } else if (message instanceof Message.Positions positions) {
+      positions.positions().forEach(this::note);
+      fetchPages();
     } else if (message instanceof Message.Holdings holdings) {
-      note(holdings.holdings());
-      store.repairer.fetch();
-    } else if (message instanceof Message.Declare declare) {
-      declare.histories().forEach(id -> declare(store.catalog.copy(declare.run(), id)));
-    } else if (message instanceof Message.Fetched fetched && !asked.isEmpty()) {
-      asked = List.of();
-      for (Message.Piece piece : fetched.pieces()) {
-        store.repairer.accept(claims.get(piece.slot()).copy, piece);
+      if (!store.catalog.isDeleted(holdings.run())) {
+        offers.note(
+            store.catalog.partition(holdings.run(), holdings.group()),
+            holdings.holdings(),
+            store.clock.millis());
       }
-      store.afterAppend();
-      store.repairer.fetch();
+    } else if (message instanceof Message.Pages pages && !asked.isEmpty()) {
+      accept(pages.stretches());
+    } else if (message instanceof Message.Bytes bytes && questions.containsKey(bytes.id())) {
+      answer(bytes);
     } else {
       throw new MalformedException("a peer may not send " + message.getClass().getSimpleName());
     }
@@ -93,68 +92,114 @@ final class Peer extends DialledLink {
     }
     closeIfNoMember();
     markAnswered();
-    store.pacer.reconsider();
   }
 
-  private void declare(Copy copy) {
-    if (copy.claims.stream().anyMatch(claim -> claim.peer == this)) {
-      throw new MalformedException("a history was declared twice");
+  private void note(Message.Position position) {
+    StreamId id = position.stream();
+    Stream stream = store.catalog.findStream(id);
+    if (stream == null) {
+      // If all its pages are confirmed, repair brings whatever is missing here.
+      if (position.held() <= position.confirmed()
+          || store.catalog.isDeleted(id.run())
+          || !isWanted(store.catalog.partition(id.run(), id.group()))) {
+        return;
+      }
+      stream = store.catalog.stream(id);
     }
-    Claim claim = new Claim(this, copy, claims.next());
-    claims.add(claim);
-    copy.claims.add(claim);
-  }
-
-  private void note(List<Message.Holding> holdings) {
-    long touched = 0;
-    for (int i = 0; i < holdings.size(); i++) {
-      touched += claims.get(holdings.get(i).slot()).copy.touch();
+    stream.claim(this, position.held());
+    stream.confirm(position.confirmed());
+    stream.recount(store.catalog.placement().quorum());
+    if (position.held() > stream.next()) {
+      ahead.add(stream);
     }
-    store.catalog.touched = touched;
-    holdings.forEach(this::note);
   }
 
-  private void note(Message.Holding holding) {
-    Claim claim = claims.get(holding.slot());
-    Copy copy = claim.copy;
-    copy.setClaim(claim, holding.held());
-    copy.confirmed = Math.max(copy.confirmed, holding.confirmed());
-    copy.sightings.add(holding.confirmed(), holding.aliveMicros());
-    store.catalog.update(copy, claim.held);
-    store.repairer.claimChanged(claim);
+  private static boolean isWanted(Partition partition) {
+    return !partition.run.deleted && (partition.belongsHere || partition.run.mirror != null);
   }
 
-  /** Takes the oldest offer. Null if there is none, or no room for it in a fetch just now. */
-  @Nullable Claim nextOffer() {
-    boolean room =
-        asked.isEmpty()
-            && wanted.size() < MAX_RANGES
-            && wantedBytes + MAX_RANGE_BYTES <= Message.MAX_FETCH_BYTES;
-    Claim claim = room ? offers.poll() : null;
-    if (claim != null) {
-      claim.offered = false;
+  /**
+   * Asks for the pages that no shipper is bringing. It asks for unconfirmed ones too, which is how
+   * a page that reached one store gets confirmed. What it passes over, the peer will tell of again.
+   */
+  void fetchPages() {
+    if (ahead.isEmpty() || !asked.isEmpty() || !store.hasRoom()) {
+      return;
     }
-    return claim;
-  }
-
-  void want(Claim claim, long from) {
-    int length = (int) Math.min(MAX_RANGE_BYTES, claim.held - from);
-    wanted.add(new Message.Range(claim.slot, from, length));
-    wantedBytes += length;
-  }
-
-  void sendFetch() {
-    if (!wanted.isEmpty()) {
-      asked = wanted;
-      askedAtMillis = store.clock.millis();
-      wanted = new ArrayList<>();
-      wantedBytes = 0;
-      link.send(new Message.Fetch(asked));
+    long now = store.clock.millis();
+    asked =
+        ahead.stream()
+            .filter(
+                stream ->
+                    now >= stream.fetchAgainAtMillis
+                        && stream.shippedAtMillis < now - SHIPPER_GRACE_MILLIS)
+            .filter(stream -> isWanted(stream.partition) && stream.heldBy(this) > stream.next())
+            // One answer may not serve them all, so those that have waited longest come first.
+            .sorted(Comparator.comparingLong(stream -> stream.fetchedAtMillis))
+            .limit(MAX_STREAMS_PER_FETCH)
+            .toList();
+    ahead.clear();
+    if (!asked.isEmpty()) {
+      askedAtMillis = now;
+      asked.forEach(stream -> stream.fetchAgainAtMillis = now + HEDGE_MILLIS);
+      link.send(
+          new Message.FetchPages(
+              asked.stream()
+                  .map(stream -> new Message.Position(stream.id, stream.next(), 0))
+                  .toList()));
     }
+  }
+
+  private void accept(List<Stretch> stretches) {
+    for (Stretch stretch : stretches) {
+      Stream stream = store.catalog.findStream(stretch.stream());
+      if (stream != null) {
+        store.accept(stream, stretch, stream.partition.belongsHere);
+        stream.fetchedAtMillis = store.clock.millis();
+      }
+    }
+    // An empty answer is no reason to ask again at once.
+    for (Stream stream : stretches.isEmpty() ? List.<Stream>of() : asked) {
+      stream.fetchAgainAtMillis = 0;
+      for (Stream.Claim claim : stream.claims) {
+        if (claim.held > stream.next()) {
+          claim.peer.ahead.add(stream);
+        }
+      }
+    }
+    asked = List.of();
+    store.flush();
+    store.repairer.peers().forEach(Peer::fetchPages);
+  }
+
+  /**
+   * Asks for confirmed bytes. The answer has those ranges that it got, and none if the link ends.
+   */
+  void fetchBytes(String run, List<Message.Range> ranges, Consumer<Page> answer) {
+    questions.put(nextQuestion, new Question(ranges, store.clock.millis(), answer));
+    link.send(new Message.FetchBytes(nextQuestion++, run, ranges));
+  }
+
+  int openQuestions() {
+    return questions.size();
+  }
+
+  private void answer(Message.Bytes bytes) {
+    Question question = Objects.requireNonNull(questions.get(bytes.id()));
+    Set<Message.Range> ranges = new HashSet<>(question.ranges());
+    for (PageCursor piece = new PageCursor(bytes.page()); piece.next(); ) {
+      if (!ranges.remove(new Message.Range(piece.history(), piece.offset(), piece.length()))) {
+        throw new MalformedException("a peer sent bytes that were not asked for");
+      }
+    }
+    questions.remove(bytes.id());
+    question.answer().accept(bytes.page());
   }
 
   void closeIfStuck() {
-    if (!asked.isEmpty() && store.clock.millis() - askedAtMillis > FETCH_TIMEOUT_MILLIS) {
+    long since = store.clock.millis() - FETCH_TIMEOUT_MILLIS;
+    if ((!asked.isEmpty() && askedAtMillis < since)
+        || questions.values().stream().anyMatch(question -> question.askedAtMillis() < since)) {
       close();
     }
   }
@@ -167,9 +212,11 @@ final class Peer extends DialledLink {
 
   @Override
   protected void ended() {
-    claims.all().forEach(claim -> claim.copy.removeClaim(claim));
-    if (member != null) {
-      store.pacer.reconsider();
-    }
+    store.catalog.streams().forEach(stream -> stream.claims.removeIf(claim -> claim.peer == this));
+    ahead.clear();
+    offers.clear();
+    List<Question> open = List.copyOf(questions.values());
+    questions.clear();
+    open.forEach(question -> question.answer().accept(NO_BYTES));
   }
 }

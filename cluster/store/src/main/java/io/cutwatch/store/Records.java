@@ -7,73 +7,76 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The framing of logs and manifests: a length, a CRC-32C, and a body that starts with a version.
+ * The framing of the store's records: a length, a CRC-32C, and a body that starts with the version
+ * of the format. The checksum is XORed with a salt, by which a log tells its records from those of
+ * the file that it overwrites.
  */
 final class Records {
-  private static final int VERSION = 1;
+  static final int VERSION = 2;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_BODY_BYTES = 64 << 20;
 
   private Records() {}
 
-  /** Starts a body afresh. */
-  static Encoder begin(Encoder body) {
-    body.clear();
-    return body.number(VERSION);
+  /** Starts a record afresh. */
+  static Encoder begin(Encoder record) {
+    record.clear();
+    return record.raw(new byte[HEADER_BYTES], 0, HEADER_BYTES).number(VERSION);
   }
 
-  static byte[] frame(Encoder body) {
-    return ByteBuffer.allocate(HEADER_BYTES + body.size())
-        .putInt(body.size())
-        .putInt(checksum(body.array(), body.size()))
-        .put(body.array(), 0, body.size())
-        .array();
+  /** Fills in its header. */
+  static void end(Encoder record, int salt) {
+    int length = record.size() - HEADER_BYTES;
+    ByteBuffer.wrap(record.array())
+        .putInt(length)
+        .putInt(checksum(record.array(), HEADER_BYTES, length) ^ salt);
   }
 
-  /** Replaces a file of one record, atomically and durably. The name starts with a slash. */
-  static void replace(Disk disk, String directory, String name, Encoder body) throws IOException {
-    String next = directory + name + ".next";
-    disk.delete(next);
-    disk.write(next, 0, frame(body));
-    disk.sync(next);
-    // A manifest must not reach the disk before the names of the files that it lists.
-    disk.syncDirectory(directory);
-    disk.rename(next, directory + name);
-    disk.syncDirectory(directory);
+  /** The body of the record at a position, or null if it is torn or fails its checksum. */
+  static @Nullable Decoder read(Disk disk, String file, long position, long end, int salt)
+      throws IOException {
+    if (end - position <= HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    DamageException.readOrThrow(disk, file, position, header.array(), HEADER_BYTES);
+    int length = header.getInt();
+    if (length < 1 || length > Math.min(MAX_BODY_BYTES, end - position - HEADER_BYTES)) {
+      return null;
+    }
+    byte[] body = new byte[length];
+    DamageException.readOrThrow(disk, file, position + HEADER_BYTES, body, length);
+    return (checksum(body, 0, length) ^ salt) == header.getInt() ? new Decoder(body) : null;
   }
 
   /** Reads a file's records up to the first that is torn or damaged. */
-  static void readAll(Disk disk, String file, Consumer<Decoder> bodies) throws IOException {
+  static void readAll(Disk disk, String file, int version, int salt, Consumer<Decoder> bodies)
+      throws IOException {
     long size = disk.size(file);
-    for (long position = 0; size - position > HEADER_BYTES; ) {
-      byte[] header = new byte[HEADER_BYTES];
-      disk.read(file, position, header);
-      position += HEADER_BYTES;
-      int length = ByteBuffer.wrap(header).getInt(0);
-      if (length < 1 || length > Math.min(MAX_BODY_BYTES, size - position)) {
-        return;
-      }
-      byte[] body = new byte[length];
-      disk.read(file, position, body);
-      position += length;
-      if (checksum(body, length) != ByteBuffer.wrap(header).getInt(Integer.BYTES)) {
-        return;
-      }
-      Decoder decoder = new Decoder(body);
-      long version = decoder.number();
-      if (version != VERSION) {
-        throw new BadInputException(
-            "the store's file " + file + " has format " + version + ", not " + VERSION);
-      }
-      bodies.accept(decoder);
+    long position = 0;
+    for (Decoder body; (body = read(disk, file, position, size, salt)) != null; ) {
+      position += HEADER_BYTES + body.size();
+      bodies.accept(versioned(body, file, version));
     }
   }
 
-  private static int checksum(byte[] bytes, int length) {
+  /** Passes over a body's version, and refuses any other than this. */
+  static Decoder versioned(Decoder body, String file, int expected) {
+    long version = body.number();
+    if (version != expected) {
+      throw new BadInputException(
+          "the store's file " + file + " has format " + version + ", not " + expected);
+    }
+    return body;
+  }
+
+  private static int checksum(byte[] bytes, int start, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
+    crc.update(bytes, start, length);
     return (int) crc.getValue();
   }
 }

@@ -1,37 +1,62 @@
 package io.cutwatch.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Reads what a disk holds as its store starts: the manifests, then the log. */
+/** Reads what a disk holds as its store starts: the starts and segments, and then the log. */
 final class Recovery {
   private Recovery() {}
 
   static void load(Disk disk, Catalog catalog, WriteAheadLog log) throws IOException {
     disk.syncDirectory("");
-    List<String> names = disk.list("");
-    for (String name : names) {
+    for (String name : disk.list("")) {
       if (name.startsWith(StoredRun.DIRECTORY_PREFIX)) {
-        Manifest.load(disk, name, catalog);
-        Trimmer.load(disk, name, catalog);
-        catalog.listFiles(name);
+        loadRun(disk, name, catalog);
       }
     }
-    for (String name : names) {
-      if (name.matches(WriteAheadLog.FILE_PREFIX + "[0-9]{12}")) {
-        log.recover(name);
+    new Version1(disk, catalog).migrate();
+    log.recover();
+  }
+
+  private static void loadRun(Disk disk, String directory, Catalog catalog) throws IOException {
+    // After a crash of the process alone, what is visible may not be on the disk yet.
+    disk.syncDirectory(directory);
+    Records.readAll(
+        disk,
+        directory + StoredRun.STARTS_FILE,
+        Records.VERSION,
+        0,
+        record ->
+            catalog.setStarts(catalog.findOrMakeRun(record.text()), StoredRun.readStarts(record)));
+    String run = null;
+    Map<Integer, List<Segment>> byGroup = new TreeMap<>();
+    for (String name : disk.list(directory)) {
+      Segment segment = Segment.parse(disk, directory, name);
+      if (segment != null) {
+        run = run == null ? runOf(disk, segment) : run;
+        byGroup.computeIfAbsent(segment.group(), group -> new ArrayList<>()).add(segment);
+      }
+      if (name.endsWith(Segment.DRAFT_SUFFIX) || (segment != null && run == null)) {
+        disk.delete(directory + "/" + name);
       }
     }
-    for (Copy copy : catalog.copies()) {
-      HistoryFile file = copy.contents.file;
-      HistoryFile.Extent filed = copy.contents.filed();
-      copy.synced = copy.contents.length();
-      copy.damagedAt = file.findTruncation(filed);
-      // Only bytes that could still confirm something are checked now. The scrubber does the rest.
-      if (copy.confirmed < filed.length()) {
-        copy.damagedAt =
-            Math.min(copy.damagedAt, file.findDamage(filed, copy.confirmed, filed.length()));
+    if (run != null) {
+      for (Map.Entry<Integer, List<Segment>> group : byGroup.entrySet()) {
+        catalog.partition(run, group.getKey()).files.load(group.getValue());
       }
+    }
+  }
+
+  /** Null if the segment is damaged beyond use. */
+  private static @Nullable String runOf(Disk disk, Segment segment) throws IOException {
+    try {
+      return SegmentDirectory.load(disk, segment).run;
+    } catch (DamageException e) {
+      return null;
     }
   }
 }

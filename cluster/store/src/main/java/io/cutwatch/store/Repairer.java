@@ -3,35 +3,45 @@ package io.cutwatch.store;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageCursor;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Follows the other stores, and fetches what they hold and this one should: copies that are behind
- * or damaged, and the histories of mirrored runs. It fetches unconfirmed bytes too, which is how a
- * byte that reached one store gets confirmed with no shipper.
+ * Follows the other stores, and fetches the confirmed bytes that belong here and that no page has
+ * brought: those of an outage, of a damaged file, or of a group that has moved here.
  */
 final class Repairer {
-  /** For this long after a shipper last added to a copy, the rest is taken to be on its way. */
-  private static final long SHIPPER_GRACE_MILLIS = 200;
+  /** How much is missing of the histories that belong here. */
+  record Missing(int histories, long bytes) {}
 
   /** After this long without an answer, another peer may be asked for the same bytes. */
-  private static final long HEDGE_MILLIS = 300;
+  private static final long HEDGE_MILLIS = 500;
 
-  private static final long MISSING_AFTER_MILLIS = 1_000;
+  private static final int MAX_RANGES = 10_000;
+  private static final int MAX_FETCHES = 4;
 
   private final Store store;
+  private final StoreLimits limits;
   private final Redialer<Peer> peers;
   private final Set<String> mirroredRuns = new TreeSet<>();
-
+  private final Set<Peer> busy = new HashSet<>();
   private List<Integer> surplusGroups = List.of();
+  private int unfiledAnswers;
 
-  Repairer(Store store, Link.Dialer dialer) {
+  Repairer(Store store, Link.Dialer dialer, StoreLimits limits) {
     this.store = store;
+    this.limits = limits;
     peers =
         new Redialer<>(
             store.member,
@@ -43,6 +53,11 @@ final class Repairer {
             });
   }
 
+  /** The latest link to each other member, whether or not it is up. */
+  List<Peer> peers() {
+    return peers.links();
+  }
+
   /** Returns whether that is a change. */
   boolean mirror(String run, boolean wanted) {
     boolean changed = wanted ? mirroredRuns.add(run) : mirroredRuns.remove(run);
@@ -50,10 +65,6 @@ final class Repairer {
       followAgain();
     }
     return changed;
-  }
-
-  boolean mirrors(StoredRun run) {
-    return mirroredRuns.contains(run.name);
   }
 
   List<String> mirroredRuns() {
@@ -71,17 +82,12 @@ final class Repairer {
   /** Call when the members have changed. */
   void followAgain() {
     Message.Follow follow = follow();
-    peers.links().forEach(peer -> peer.follow(follow));
-    store.pacer.reconsider();
+    peers().forEach(peer -> peer.follow(follow));
   }
 
   private Message.Follow follow() {
     long placement = store.catalog.placement().fingerprint();
     return new Message.Follow(store.member, placement, mirroredRuns(), surplusGroups);
-  }
-
-  boolean isFollowing(Address address) {
-    return peers.upTo(address) != null;
   }
 
   /** Keeps a link to each other member, and to nobody else. */
@@ -90,87 +96,114 @@ final class Repairer {
     Set<Address> others = new LinkedHashSet<>(placement.stores());
     others.remove(placement.storeOf(store.member));
     peers.keep(others);
-    for (Peer peer : peers.links()) {
+    for (Peer peer : peers()) {
       peer.closeIfNoMember();
       peer.closeIfStuck();
     }
   }
 
-  /** No shipper feeds a mirror, so it fetches at once. */
-  void claimChanged(Peer.Claim claim) {
-    if (!claim.copy.belongsHere && isWanted(claim.copy)) {
-      claim.offer();
-    }
+  /** Call when the partitions' coverage is up to date. */
+  void review() {
+    peers().forEach(peer -> peer.offers.review(store.clock.millis()));
+    fetch();
   }
 
-  /** Finds the copies that still lack what a peer had at the last sweep. */
-  void sweep() {
+  private void fetch() {
     long now = store.clock.millis();
-    long touched = 0;
-    for (Copy copy : store.catalog.copies()) {
-      touched += copy.touch();
-    }
-    store.catalog.touched = touched;
-    for (Copy copy : store.catalog.copies()) {
-      if (isWanted(copy)
-          && copy.firstMissing() < copy.expectedLength
-          && (copy.damagedAt != Copy.UNDAMAGED
-              || copy.shippedAtMillis < now - SHIPPER_GRACE_MILLIS)) {
-        copy.claims.forEach(Peer.Claim::offer);
-      }
-      boolean lacking = copy.held() < Math.min(copy.expectedLength, copy.confirmed);
-      lacking |= copy.damagedAt != Copy.UNDAMAGED;
-      lacking |= copy.held() < copy.confirmed && copy.longestClaim() < copy.confirmed;
-      copy.behindSinceMillis = lacking ? Math.min(copy.behindSinceMillis, now) : Long.MAX_VALUE;
-      copy.expectedLength = copy.longestClaim();
-    }
-  }
-
-  boolean isMissing(Copy copy) {
-    return copy.belongsHere && store.clock.millis() - copy.behindSinceMillis > MISSING_AFTER_MILLIS;
-  }
-
-  boolean isWanted(Copy copy) {
-    return !copy.run.deleted && (copy.belongsHere || mirrors(copy.run));
-  }
-
-  /** Asks idle peers for what they have offered, taking the copies in turn. */
-  void fetch() {
-    if (store.hasRoom()) {
-      peers.links().forEach(this::fetchFrom);
-    }
-  }
-
-  /** An offer that is passed over is made again, at the latest by the next sweep. */
-  private void fetchFrom(Peer peer) {
-    long now = store.clock.millis();
-    for (Peer.Claim claim = peer.nextOffer(); claim != null; claim = peer.nextOffer()) {
-      Copy copy = claim.copy;
-      long from = copy.firstMissing();
-      if (from < claim.held
-          && now >= copy.fetchAgainAtMillis
-          && isWanted(copy)
-          && (copy.damagedAt == Copy.UNDAMAGED || !store.files.hasPatches())) {
-        copy.fetchAgainAtMillis = now + HEDGE_MILLIS;
-        peer.want(claim, from);
+    for (Peer peer : peers()) {
+      if (peer.isUp() && unfiledAnswers < MAX_FETCHES && !busy.contains(peer)) {
+        peer.offers.byPartition().entrySet().stream()
+            .filter(each -> !each.getValue().lacking.isEmpty() && !each.getKey().run.deleted)
+            .filter(
+                each ->
+                    now
+                        >= Math.max(
+                            each.getKey().repairAgainAtMillis, each.getValue().askAgainAtMillis))
+            .min(Comparator.comparingLong(each -> each.getValue().askAgainAtMillis))
+            .ifPresent(each -> fetch(peer, each.getKey(), each.getValue()));
       }
     }
-    peer.sendFetch();
   }
 
-  void accept(Copy copy, Message.Piece piece) {
-    if (piece.offset() == copy.damagedAt) {
-      store.files.patch(copy, piece.offset(), piece.bytes());
+  private void fetch(Peer peer, Partition partition, Offers.OfPartition offers) {
+    List<Message.Range> ranges = takeRanges(partition, offers.lacking);
+    if (ranges.isEmpty()) {
       return;
     }
-    copy.fetchAgainAtMillis = 0;
-    store.log.append(copy, piece.offset(), piece.bytes());
-    store.catalog.publish(copy);
-    // Once its shipper feeds it again, fetching as well would send every byte twice.
-    boolean fed =
-        copy.belongsHere && copy.shippedAtMillis >= store.clock.millis() - SHIPPER_GRACE_MILLIS;
-    if (!fed && copy.firstMissing() < copy.longestClaim()) {
-      copy.claims.forEach(Peer.Claim::offer);
+    busy.add(peer);
+    partition.repairAgainAtMillis = store.clock.millis() + HEDGE_MILLIS;
+    peer.fetchBytes(
+        partition.run.name,
+        ranges,
+        page -> {
+          busy.remove(peer);
+          boolean empty = new PageCursor(page).count() == 0;
+          offers.askAgainAtMillis = store.clock.millis() + (empty ? HEDGE_MILLIS : 0);
+          if (empty) {
+            partition.repairAgainAtMillis = 0;
+          } else {
+            file(partition, page);
+          }
+        });
+  }
+
+  private void file(Partition partition, Page page) {
+    unfiledAnswers++;
+    partition.repairAgainAtMillis = Long.MAX_VALUE;
+    store.files.file(
+        partition,
+        page,
+        () -> {
+          unfiledAnswers--;
+          partition.repairAgainAtMillis = 0;
+          fetch();
+        });
+  }
+
+  /** The first hole of each history in turn, up to the size of one fetch. */
+  private List<Message.Range> takeRanges(Partition partition, Map<Long, Message.Holding> lacking) {
+    int most = Math.max(limits.fetchBytes() / 32, limits.fetchBytes() / lacking.size());
+    List<Message.Range> ranges = new ArrayList<>();
+    long bytes = 0;
+    for (int left = lacking.size();
+        left > 0 && bytes < limits.fetchBytes() && ranges.size() < MAX_RANGES;
+        left--) {
+      Message.Holding offer = lacking.values().iterator().next();
+      long history = offer.history();
+      lacking.remove(history);
+      long from = partition.coverage.firstMissing(history, offer.start());
+      long to = Math.min(offer.length(), partition.coverage.nextStart(history, from));
+      if (from < to) {
+        lacking.put(history, offer);
+        int length = (int) Math.min(to - from, Math.max(most, limits.blockBytes()));
+        ranges.add(new Message.Range(history, from, length));
+        bytes += length;
+      }
     }
+    ranges.sort(Comparator.comparingLong(Message.Range::history));
+    return ranges;
+  }
+
+  Missing missing() {
+    int histories = 0;
+    long bytes = 0;
+    for (Partition partition : store.catalog.partitions()) {
+      if (partition.belongsHere) {
+        Map<Long, Long> missing = new HashMap<>();
+        for (Peer peer : peers()) {
+          Offers.OfPartition offers = peer.offers.byPartition().get(partition);
+          for (Message.Holding offer :
+              offers == null ? List.<Message.Holding>of() : offers.lacking.values()) {
+            long lacked =
+                offer.length() - partition.coverage.firstMissing(offer.history(), offer.start());
+            missing.merge(offer.history(), Math.max(0, lacked), Math::max);
+          }
+        }
+        partition.coverage.withHoles().forEach(history -> missing.putIfAbsent(history, 0L));
+        histories += missing.size() + partition.segments.suspects.size();
+        bytes += missing.values().stream().mapToLong(Long::longValue).sum();
+      }
+    }
+    return new Missing(histories, bytes);
   }
 }

@@ -4,7 +4,12 @@ import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A store's end of a shipper's link. */
@@ -12,31 +17,32 @@ final class ShipperSession implements Link.Handler {
   private static final int MAX_OPEN_REQUESTS = 16;
   private static final int MAX_PROBLEM_CHARS = 500;
 
+  /** A busy shipper hears before the next tick, so that it need not keep much in memory. */
+  private static final int BYTES_PER_ACKNOWLEDGEMENT = 512 << 10;
+
   private final Store store;
   private final Link link;
   private final String host;
-  private final Announcer announcer;
+
+  /** The streams of which this link has brought pages that the shipper does not know to be safe. */
+  private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
+
   private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0);
   private @Nullable ClusterView shown;
-  private List<String> shownMirrored = List.of();
+  private Message.@Nullable Hints shownHints;
+  private long unacknowledgedBytes;
   private int openRequests;
 
   ShipperSession(Store store, Link link, String host) {
     this.store = store;
     this.link = link;
     this.host = host;
-    this.announcer = new Announcer(link);
   }
 
   @Override
   public void received(Message message) {
-    if (message instanceof Message.Append append) {
-      append(append.pieces());
-    } else if (message instanceof Message.Declare declare) {
-      declare
-          .histories()
-          .forEach(id -> announcer.add(store.catalog.copy(declare.run(), id), Announcer.Pace.SLOW));
-      announcer.flush();
+    if (message instanceof Message.Pages pages) {
+      accept(pages.stretches());
     } else if (message instanceof Message.Request request) {
       forward(request);
     } else if (message instanceof Message.SpoolUse latest) {
@@ -46,33 +52,26 @@ final class ShipperSession implements Link.Handler {
     }
   }
 
-  private void append(List<Message.Piece> pieces) {
-    long now = store.clock.millis();
-    long touched = 0;
-    for (int i = 0; i < pieces.size(); i++) {
-      Copy copy = announcer.copyAt(pieces.get(i).slot());
-      touched += copy.touch() + copy.contents.touchTail();
-    }
-    store.catalog.touched = touched;
-    for (Message.Piece piece : pieces) {
-      Copy copy = announcer.copyAt(piece.slot());
-      if (piece.offset() > copy.contents.length() && !copy.run.deleted) {
-        // The copy was cut back after damage. On a new link the shipper learns its length again.
-        link.close();
-        break;
-      }
-      if (store.log.append(copy, piece.offset(), piece.bytes())) {
-        copy.shippedAtMillis = now;
-      }
-      copy.sightings.add(piece.end(), piece.aliveMicros());
-      if (copy.confirmed > piece.offset() || piece.bytes().length == 0) {
-        store.catalog.publish(copy);
+  private void accept(List<Stretch> stretches) {
+    for (Stretch stretch : stretches) {
+      if (!store.catalog.isDeleted(stretch.stream().run())) {
+        Stream stream = store.catalog.stream(stretch.stream());
+        store.accept(stream, stretch, true);
+        if (stream.next() < stretch.end()) {
+          throw new MalformedException("a shipper left out pages that are not confirmed");
+        }
+        stream.shippedAtMillis = store.clock.millis();
+        streams.put(stream.id, stream);
+        unacknowledgedBytes += stretch.pages().stream().mapToLong(Page::length).sum();
       }
     }
-    if (store.shippers.size() == 1) {
-      store.log.stopGathering();
+    store.shippers.pagesCame();
+  }
+
+  void synced() {
+    if (unacknowledgedBytes >= BYTES_PER_ACKNOWLEDGEMENT) {
+      acknowledge();
     }
-    store.afterAppend();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
@@ -97,7 +96,7 @@ final class ShipperSession implements Link.Handler {
   }
 
   /** Sends what has changed for this host, and returns false if that must wait. */
-  boolean show(HostViews views, List<String> mirroredRuns) {
+  boolean show(HostViews views, Message.Hints hints) {
     if (!link.isWritable()) {
       return false;
     }
@@ -108,20 +107,24 @@ final class ShipperSession implements Link.Handler {
       shown = view;
       link.send(new Message.View(view));
     }
-    if (!shownMirrored.equals(mirroredRuns)) {
-      shownMirrored = mirroredRuns;
-      link.send(new Message.Mirroring(mirroredRuns));
+    if (!hints.equals(shownHints)) {
+      shownHints = hints;
+      link.send(hints);
     }
     return true;
   }
 
-  void runsDeleted() {
-    announcer.closeLinkIfMostlyDeleted();
-  }
-
   void acknowledge() {
-    announcer.markStale(true);
-    announcer.flush();
+    if (!streams.isEmpty() && link.isWritable()) {
+      unacknowledgedBytes = 0;
+      link.send(new Message.Positions(streams.values().stream().map(Stream::position).toList()));
+      streams
+          .values()
+          .removeIf(
+              stream ->
+                  stream.partition.run.deleted
+                      || Math.min(stream.synced, stream.confirmed) >= stream.next());
+    }
   }
 
   void setReading(boolean reading) {
@@ -134,7 +137,6 @@ final class ShipperSession implements Link.Handler {
 
   @Override
   public void closed() {
-    announcer.close();
-    store.shippers.remove(this);
+    store.shippers.closed(this);
   }
 }

@@ -1,6 +1,5 @@
 package io.cutwatch.store;
 
-import io.cutwatch.model.HistoryIds;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostControl;
@@ -8,21 +7,24 @@ import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Loop;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Undecided;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps copies of histories, and learns from its peers which bytes are confirmed. It does no I/O of
- * its own and starts no thread. All calls come from one thread, except where noted.
+ * Keeps the pages that shippers send, and learns from its peers which are confirmed. It does no I/O
+ * of its own and starts no thread. All calls come from one thread, except where noted.
  */
 public final class Store {
-  /** How often to call {@link #tick}. New bytes never wait for a tick. */
+  /** How often to call {@link #tick}. New pages never wait for a tick. */
   public static final long TICK_MILLIS = 100;
 
   /**
@@ -34,28 +36,27 @@ public final class Store {
   public record Environment(
       Clock clock, Disk disk, Link.Dialer dialer, Function<String, Worker> workers, Loop thread) {}
 
-  private static final int MANY_SHIPPERS = 50;
-  private static final int TICKS_PER_RARE_NEWS = 20;
+  private static final int TICKS_PER_HOLDINGS = 5;
 
   final String member;
   final Clock clock;
   final Loop thread;
   final HostControl control;
   final Catalog catalog;
-  final WriteAheadLog log;
   final FileKeeper files;
   final Worker reader;
   final Repairer repairer;
-  final Pacer pacer = new Pacer(this);
-  final List<ShipperSession> shippers = new ArrayList<>();
+  final Shippers shippers;
   final List<FollowerSession> followers = new ArrayList<>();
-
+  private final StoreLimits limits;
+  private final GrowthListener growth;
+  private final WriteAheadLog log;
+  private final Worker transposer;
   private final Surplus surplus;
-  private @Nullable HostViews views;
-  private boolean viewShown;
-  private boolean flushScheduled;
-  private boolean reading = true;
-  private long ticks;
+  private @Nullable ClusterView view;
+  private boolean gathering;
+  private boolean transposing;
+  private long rounds;
 
   /** Recovers what the disk holds. */
   public Store(
@@ -66,17 +67,21 @@ public final class Store {
       HostControl control)
       throws IOException {
     this.member = member;
+    this.limits = limits;
+    this.growth = growth;
     this.control = control;
     clock = world.clock();
     thread = world.thread();
     Disk disk = world.disk();
-    catalog = new Catalog(member, disk, limits.blockBytes(), growth);
-    log =
-        new WriteAheadLog(
-            disk, world.workers().apply("log"), clock, catalog, limits, this::afterSync);
-    files = new FileKeeper(disk, world.workers().apply("files"), clock, catalog, log, limits);
+    catalog = new Catalog(member, disk, limits);
+    log = new WriteAheadLog(disk, world.workers().apply("log"), clock, catalog, this::synced);
+    files =
+        new FileKeeper(
+            disk, world.workers().apply("files"), clock, catalog, log, limits, this::flush);
     reader = world.workers().apply("reads");
-    repairer = new Repairer(this, world.dialer());
+    transposer = world.workers().apply("transposer");
+    repairer = new Repairer(this, world.dialer(), limits);
+    shippers = new Shippers(this);
     surplus = new Surplus(this, limits.surplusMillis());
     Recovery.load(disk, catalog, log);
   }
@@ -88,18 +93,13 @@ public final class Store {
 
   /** Deals with the first message. Null if it has closed the link. */
   private Link.@Nullable Handler open(Link link, Message first) {
-    HostViews current = views;
-    if (current == null) {
+    if (view == null) {
       link.close();
       return null;
     }
-    link.send(new Message.Welcome(current.whole.cluster(), member));
+    link.send(new Message.Welcome(view.cluster(), member));
     if (first instanceof Message.Ship ship) {
-      ShipperSession session = new ShipperSession(this, link, ship.host());
-      shippers.add(session);
-      viewShown &= session.show(current, repairer.mirroredRuns());
-      session.setReading(reading);
-      return session;
+      return shippers.open(link, ship.host());
     }
     if (first instanceof Message.Follow) {
       FollowerSession session = new FollowerSession(this, link);
@@ -112,166 +112,232 @@ public final class Store {
 
   /** Takes the ledger's view, unless it is older than the last. */
   public void viewChanged(ClusterView next) {
-    ClusterView last = views == null ? null : views.whole;
+    ClusterView last = view;
     if (last != null && last.cluster().equals(next.cluster()) && last.version() > next.version()) {
       return;
     }
-    views = new HostViews(next);
-    viewShown = false;
-    // Soon, but once for a burst of changes.
-    thread.after(1, this::showView);
-    boolean deleted = false;
+    view = next;
+    shippers.viewChanged(next);
     for (ClusterView.Run run : next.runs()) {
-      catalog.claimFiles(run.name());
       if (run.state() == ClusterView.RunState.DELETED && catalog.delete(run.name())) {
         files.deleteRun(run.name());
         repairer.mirror(run.name(), false);
-        deleted = true;
       }
-    }
-    if (deleted) {
-      log.recountUnfiled();
-      followers.forEach(FollowerSession::reconsider);
-      shippers.forEach(ShipperSession::runsDeleted);
     }
     if (last == null || !last.members().equals(next.members())) {
       catalog.setMembers(next.members());
       repairer.followAgain();
       surplus.startOver();
       repairer.connect();
-      followers.forEach(FollowerSession::reconsider);
+      for (Stream stream : catalog.streams()) {
+        // Pages that it held only for its mirror may now need its word.
+        stream.kept = stream.partition.belongsHere ? stream.next() : stream.kept;
+        log.offer(stream, 0);
+        stream.recount(catalog.placement().quorum());
+      }
     }
   }
 
-  /** Whether to keep every history of a run here, and not only those that belong here. */
-  public void mirror(String run, boolean wanted) {
-    if (repairer.mirror(run, wanted)) {
-      viewShown = false;
-      surplus.startOver();
+  /**
+   * Whether this node reads a run as it comes. If so, the listener hears of all its confirmed
+   * bytes, wherever they belong.
+   */
+  public void mirror(String name, boolean wanted) {
+    if (catalog.isDeleted(name) || !repairer.mirror(name, wanted)) {
+      return;
+    }
+    shippers.hintsChanged();
+    StoredRun run = catalog.findOrMakeRun(name);
+    Mirror mirror = wanted ? new Mirror(name, catalog.pool, growth) : null;
+    if (mirror != null) {
+      kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
+    }
+    run.mirror = mirror;
+    if (mirror != null) {
+      mirror.coverage.report(name, growth);
     }
   }
 
   /** Gives up, for good, each history's bytes before an offset. They must have been confirmed. */
   public void trim(String run, Map<Long, Long> offsets) {
-    files.trim(run, offsets);
+    if (!catalog.isDeleted(run)) {
+      files.trim(run, offsets);
+    }
   }
 
   public void tick() {
-    showView();
+    shippers.tick();
     repairer.connect();
-    repairer.sweep();
-    pacer.update();
     surplus.surveyIfDue();
-    ticks++;
-    followers.forEach(follower -> follower.markStale(ticks % TICKS_PER_RARE_NEWS == 0));
-    // Shippers need to hear only in order to free their spools, so many of them hear less often.
-    if (shippers.size() < MANY_SHIPPERS || ticks % 2 == 0) {
-      shippers.forEach(ShipperSession::acknowledge);
-    }
-    afterSync();
+    followers.forEach(FollowerSession::tellPositions);
+    catalog.streams().removeIf(stream -> !stream.tick());
+    catalog.recountUnfiled();
+    transpose();
+    files.step();
+    flush();
   }
 
-  private void showView() {
-    if (!viewShown && views != null) {
-      viewShown = true;
-      List<String> mirrored = repairer.mirroredRuns();
-      for (ShipperSession shipper : shippers) {
-        viewShown &= shipper.show(views, mirrored);
+  /** Has the pages of the last tick transposed, and then compares what it has with its peers. */
+  private void transpose() {
+    if (transposing) {
+      return;
+    }
+    List<Partition> grown =
+        catalog.partitions().stream().filter(each -> each.recent.hasQueue()).toList();
+    List<Mirror> mirrors = new ArrayList<>();
+    for (String name : repairer.mirroredRuns()) {
+      Mirror mirror = catalog.findOrMakeRun(name).mirror;
+      if (mirror != null && mirror.cache.bytes() > 0) {
+        mirrors.add(mirror);
       }
     }
+    if (grown.isEmpty() && mirrors.isEmpty()) {
+      compare();
+      return;
+    }
+    long now = clock.millis();
+    transposing = true;
+    transposer.submit(
+        () -> {
+          grown.forEach(partition -> partition.recent.transpose());
+          mirrors.forEach(mirror -> mirror.tend(now));
+          return true;
+        },
+        done -> compare(),
+        failure -> compare());
   }
 
-  private void afterSync() {
-    followers.forEach(FollowerSession::announce);
-    files.step();
-    repairer.fetch();
-    afterAppend();
+  private void compare() {
+    transposing = false;
+    if (++rounds % TICKS_PER_HOLDINGS == 0) {
+      followers.forEach(FollowerSession::tellHoldings);
+    }
+    repairer.review();
   }
 
-  void afterAppend() {
-    long waitMillis = log.flush();
-    if (waitMillis > 0 && !flushScheduled) {
-      flushScheduled = true;
-      thread.after(
-          waitMillis,
-          () -> {
-            flushScheduled = false;
-            afterAppend();
-          });
+  /** Takes pages. If {@code keep}, they go to the disk, and not only to the mirror. */
+  void accept(Stream stream, Stretch stretch, boolean keep) {
+    stretch.pages().forEach(page -> page.check(stream.id.group()));
+    log.offer(stream, stream.accept(stretch, keep));
+  }
+
+  private void synced(List<Stream> streams) {
+    followers.forEach(follower -> follower.synced(streams));
+    streams.forEach(stream -> stream.recount(catalog.placement().quorum()));
+    shippers.synced();
+    flush();
+  }
+
+  /** Shippers tick together, so waiting a moment after the first lets one sync serve them all. */
+  void flushAfter(long millis) {
+    if (millis == 0) {
+      gathering = false;
+    } else if (!gathering && log.canFlush()) {
+      gathering = true;
+      thread.after(millis, () -> flushAfter(0));
     }
-    if (reading != hasRoom()) {
-      reading = !reading;
-      // A link that starts to read may deliver at once, so go by the latest state.
-      List.copyOf(shippers).forEach(shipper -> shipper.setReading(reading));
+    flush();
+  }
+
+  /** Starts a sync if one is needed, and stops or resumes reading from shippers. */
+  void flush() {
+    if (!gathering) {
+      log.flush();
     }
+    // Pages from peers are still taken when many are unconfirmed, since that is what confirms them.
+    shippers.setReading(hasRoom() && catalog.unconfirmedBytes < limits.maxLogBytes());
+  }
+
+  long syncsStarted() {
+    return log.syncsStarted();
   }
 
   boolean hasRoom() {
-    return log.hasRoom();
+    return log.unsyncedBytes() < limits.maxUnsyncedBytes()
+        && catalog.unfiledBytes < limits.maxUnfiledBytes();
   }
 
   boolean isInCluster(String cluster) {
-    return views != null && views.whole.cluster().equals(cluster);
-  }
-
-  /** Any thread may call this. */
-  void suspect(Copy copy, long offset) {
-    thread.execute(() -> files.suspect(copy, offset));
+    return view != null && view.cluster().equals(cluster);
   }
 
   /**
    * Tells a listener how much of each of a run's histories can be read. Any thread may call this.
    */
-  public void histories(String run, GrowthListener into) {
-    StoredRun stored = catalog.run(run);
-    if (stored != null) {
-      stored.copies.values().forEach(copy -> copy.report(into));
+  public void histories(String name, GrowthListener into) {
+    StoredRun run = catalog.run(name);
+    Mirror mirror = run == null ? null : run.mirror;
+    if (mirror == null) {
+      kept(name, into);
+    } else {
+      mirror.coverage.report(name, into);
+    }
+  }
+
+  /** As {@link #histories}, but only for the bytes that this store keeps itself. */
+  public void kept(String name, GrowthListener into) {
+    StoredRun run = catalog.run(name);
+    for (Partition partition : run == null ? List.<Partition>of() : run.partitions.values()) {
+      partition.recent.transpose();
+      partition.coverage.report(name, into);
     }
   }
 
   /**
-   * Reads confirmed bytes. Any thread may call this.
+   * Reads confirmed bytes that are on this node. Any thread may call this.
    *
    * @throws UncheckedIOException if they are not here or are damaged
    */
-  public void read(String run, long history, long offset, byte[] into, int length) {
-    StoredRun stored = catalog.run(run);
-    Copy copy = stored == null ? null : stored.copies.get(history);
-    if (copy == null || offset < 0 || offset + length > copy.readable()) {
-      throw new UncheckedIOException(
-          new IOException(
-              "history "
-                  + HistoryIds.format(history)
-                  + " is not here to byte "
-                  + (offset + length)));
-    }
-    if (offset < copy.contents.file.start()) {
-      throw new UncheckedIOException(
-          new IOException("history " + HistoryIds.format(history) + " has been trimmed"));
-    }
+  public void read(String name, long history, long offset, byte[] into, int length) {
+    StoredRun run = catalog.run(name);
     try {
-      copy.contents.read(offset, into, length);
+      if (run == null) {
+        throw new IOException("nothing of run " + name + " is here");
+      }
+      run.read(new Read(history, offset, into, 0, length));
     } catch (IOException e) {
-      suspect(copy, offset);
       throw new UncheckedIOException(e);
     }
   }
 
-  public StoreStatus status() {
-    long diskBytes = log.diskBytes();
-    int histories = 0;
-    int missingCopies = 0;
-    long missingBytes = 0;
-    for (Copy copy : catalog.copies()) {
-      diskBytes += copy.contents.file.diskBytes(copy.contents.filed());
-      histories += copy.synced > 0 ? 1 : 0;
-      if (repairer.isMissing(copy)) {
-        missingCopies++;
-        missingBytes += Math.max(0, copy.confirmed - copy.held());
-      }
+  /**
+   * Gets up to {@link Message#MAX_FETCH_BYTES} of a mirrored run from another store. They can also
+   * be read here for a few seconds. Any thread may call this.
+   *
+   * @return null if no store has said that it has them, or the run is not mirrored
+   */
+  public @Nullable CompletableFuture<byte[]> fetch(
+      String name, long history, long offset, int length) {
+    StoredRun run = catalog.run(name);
+    Mirror mirror = run == null ? null : run.mirror;
+    if (run == null
+        || mirror == null
+        || offset < run.start(history)
+        || offset + length > mirror.coverage.firstMissing(history, 0)) {
+      return null;
     }
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    thread.execute(
+        () -> {
+          if (run.deleted) {
+            result.completeExceptionally(new IOException("run " + name + " has been deleted"));
+          } else {
+            Partition partition = catalog.partition(name, Placement.groupOf(history));
+            new RemoteRead(
+                    this, partition, mirror, new Message.Range(history, offset, length), result)
+                .askNext();
+          }
+        });
+    return result;
+  }
+
+  public StoreStatus status() {
+    long diskBytes =
+        log.diskBytes() + catalog.partitions().stream().mapToLong(Partition::diskBytes).sum();
+    int histories = catalog.partitions().stream().mapToInt(each -> each.coverage.size()).sum();
+    Repairer.Missing missing = repairer.missing();
     String problem = log.problem() != null ? log.problem() : files.problem();
-    List<StoreStatus.Host> hosts = shippers.stream().map(ShipperSession::status).toList();
-    return new StoreStatus(diskBytes, histories, missingCopies, missingBytes, problem, hosts);
+    return new StoreStatus(
+        diskBytes, histories, missing.histories(), missing.bytes(), problem, shippers.status());
   }
 }

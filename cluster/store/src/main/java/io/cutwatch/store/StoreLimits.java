@@ -1,32 +1,43 @@
 package io.cutwatch.store;
 
 /**
- * The sizes that bound a store's memory and log. A simulation shrinks them, so that short histories
- * reach every path.
+ * The sizes that bound a store's memory and files. A simulation shrinks them, so that short
+ * histories reach every path.
  *
- * @param blockBytes history bytes under one checksum; part of the stored format
- * @param minLogBytes the log is emptied into the history files no sooner than at this size
+ * @param blockBytes history bytes under one checksum
+ * @param minLogBytes the log is emptied into segments no sooner than at this size
  * @param maxLogBytes and no later than at this
  * @param maxUnsyncedBytes over this, it takes no more until the disk has caught up
- * @param surplusMillis a copy that belongs elsewhere stays this long after its stores all have it
+ * @param mergeWidth so many small segments are merged into one
+ * @param surplusMillis bytes that belong elsewhere stay this long after their stores all have them
  */
 public record StoreLimits(
-    int blockBytes, int minLogBytes, int maxLogBytes, int maxUnsyncedBytes, int surplusMillis) {
+    int blockBytes,
+    int minLogBytes,
+    int maxLogBytes,
+    int maxUnsyncedBytes,
+    int mergeWidth,
+    int surplusMillis) {
   public static final StoreLimits DEFAULT =
-      new StoreLimits(4092, 16 << 20, logBytesForHeap(), 8 << 20, 120_000);
+      new StoreLimits(4092, 16 << 20, 64 << 20, 8 << 20, 16, 120_000);
 
-  /** Thousands of histories need a longer log than a small heap could hold twice over. */
-  private static int logBytesForHeap() {
-    return (int) Math.max(64 << 20, Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 32));
-  }
-
-  /** Emptying the log costs a sync for each history in it, so more histories earn a longer log. */
-  long logBytesFor(int histories) {
-    return Math.max(minLogBytes, Math.min(maxLogBytes, 32L * blockBytes * histories));
+  /** Emptying the log costs two syncs for each partition, so more of them earn a longer log. */
+  long logBytesFor(long partitions) {
+    return Math.max(minLogBytes, Math.min(maxLogBytes, partitions * minLogBytes / 8));
   }
 
   /** Room for one log that is being emptied, and one that is filling. */
   long maxUnfiledBytes() {
     return 2L * maxLogBytes;
+  }
+
+  /** A segment of this size is merged no more. */
+  long fullSegmentBytes() {
+    return (long) minLogBytes * 4 / mergeWidth;
+  }
+
+  /** How much to ask a peer for at once. */
+  int fetchBytes() {
+    return minLogBytes / 8;
   }
 }

@@ -5,6 +5,7 @@ import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.HostControl;
+import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,12 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A store on a real disk and network. Thread-safe. */
 public final class StoreServer implements AutoCloseable {
   private static final long STATUS_TIMEOUT_SECONDS = 10;
+  private static final long FETCH_TIMEOUT_SECONDS = 5;
 
   private final LocalDisk disk;
   private final Transport transport;
@@ -80,7 +84,7 @@ public final class StoreServer implements AutoCloseable {
     thread.execute(() -> store.viewChanged(view));
   }
 
-  /** Whether to keep every history of a run here, and not only those that belong here. */
+  /** As {@link Store#mirror}. Does not block. */
   public void mirror(String run, boolean wanted) {
     thread.execute(() -> store.mirror(run, wanted));
   }
@@ -95,14 +99,44 @@ public final class StoreServer implements AutoCloseable {
     store.histories(run, into);
   }
 
+  /** As {@link #histories}, but only for the bytes that this store keeps itself. */
+  public void kept(String run, GrowthListener into) {
+    store.kept(run, into);
+  }
+
   /**
-   * Reads confirmed bytes.
+   * Reads confirmed bytes. Of a mirrored run, it waits for another store to send what is not here,
+   * so a {@link GrowthListener} must not call it.
    *
-   * @throws UncheckedIOException if they are not here or are damaged. The store then fetches them
-   *     from its peers, and reports the history's growth again
+   * @throws UncheckedIOException if they cannot be had just now. The history's growth is reported
+   *     again once they can
    */
   public void read(String run, long history, long offset, byte[] into, int length) {
-    store.read(run, history, offset, into, length);
+    try {
+      store.read(run, history, offset, into, length);
+    } catch (UncheckedIOException notHere) {
+      for (int done = 0; done < length; done += Message.MAX_FETCH_BYTES) {
+        int count = Math.min(length - done, Message.MAX_FETCH_BYTES);
+        CompletableFuture<byte[]> fetched = store.fetch(run, history, offset + done, count);
+        if (fetched == null) {
+          throw notHere;
+        }
+        System.arraycopy(await(fetched), 0, into, done, count);
+      }
+    }
+  }
+
+  private static byte[] await(CompletableFuture<byte[]> fetched) {
+    try {
+      return fetched.get(FETCH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UncheckedIOException(new IOException("interrupted while fetching history", e));
+    } catch (TimeoutException e) {
+      throw new UncheckedIOException(new IOException("no store has sent the history in time", e));
+    } catch (ExecutionException e) {
+      throw new UncheckedIOException(new IOException(String.valueOf(e.getCause()), e));
+    }
   }
 
   /** Waits for the store's thread, so a {@link GrowthListener} must not call it. */

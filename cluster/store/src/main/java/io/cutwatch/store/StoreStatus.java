@@ -6,8 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one store.
  *
- * @param missingCopies histories that belong here, of which confirmed bytes have been missing for
- *     over a second
+ * @param missingCopies histories that belong here, of which confirmed bytes are missing
  * @param missingBytes how many confirmed bytes they lack
  * @param problem why it takes no writes just now, such as a full disk
  * @param hosts the shippers that are connected

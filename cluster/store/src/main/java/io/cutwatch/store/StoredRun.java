@@ -2,25 +2,37 @@ package io.cutwatch.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Encoder;
+import io.cutwatch.wire.Placement;
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** The copies that a store has of one run's histories. */
+/** What a store has of one run. Any thread may read it. */
 final class StoredRun {
   static final String DIRECTORY_PREFIX = "run-";
+  static final String STARTS_FILE = "/starts";
 
   final String name;
   final String directory;
-  final Map<Long, Copy> copies = new ConcurrentHashMap<>();
+  final Map<Integer, Partition> partitions = new ConcurrentHashMap<>();
 
-  /** For each history that has been trimmed, the first byte that is kept, as the disk has it. */
-  final Map<Long, Long> starts = new HashMap<>();
+  /** For each history that has been trimmed, the first byte that is kept. Replaced whole. */
+  volatile Map<Long, Long> starts = Map.of();
 
-  boolean deleted;
+  /** Present while this node reads the run as it comes. */
+  volatile @Nullable Mirror mirror;
+
+  volatile boolean deleted;
+
+  private boolean directoryIsDurable;
 
   StoredRun(String name) {
     this.name = name;
@@ -29,11 +41,83 @@ final class StoredRun {
 
   /** A hash, because a name must never become a path. */
   static String directoryOf(String name) {
+    byte[] hash = sha256().digest(name.getBytes(UTF_8));
+    return DIRECTORY_PREFIX + HexFormat.of().formatHex(hash, 0, 16);
+  }
+
+  static MessageDigest sha256() {
     try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(name.getBytes(UTF_8));
-      return DIRECTORY_PREFIX + HexFormat.of().formatHex(hash, 0, 16);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  long start(long history) {
+    return starts.getOrDefault(history, 0L);
+  }
+
+  /** Its starts, with those that these offsets raise. */
+  Map<Long, Long> startsAfter(Map<Long, Long> offsets) {
+    Map<Long, Long> next = new HashMap<>(starts);
+    offsets.forEach(
+        (history, offset) -> {
+          if (offset > start(history)) {
+            next.put(history, offset);
+          }
+        });
+    return next;
+  }
+
+  /** Replaces the file of starts, atomically and durably. For the thread that writes its files. */
+  void writeStarts(Disk disk, Map<Long, Long> next) throws IOException {
+    Encoder record = Records.begin(new Encoder()).text(name);
+    next.forEach((history, start) -> record.number(history).number(start));
+    Records.end(record, 0);
+    String draft = directory + STARTS_FILE + Segment.DRAFT_SUFFIX;
+    disk.delete(draft);
+    disk.writeAndSync(draft, 0, record.array(), record.size());
+    disk.rename(draft, directory + STARTS_FILE);
+    syncDirectory(disk);
+  }
+
+  /** Reads what follows the run's name in a record of starts. */
+  static Map<Long, Long> readStarts(Decoder record) {
+    Map<Long, Long> starts = new HashMap<>();
+    while (record.hasMore()) {
+      starts.put(record.number(), record.length());
+    }
+    return starts;
+  }
+
+  /** Makes the names of its files durable. For the thread that writes them. */
+  void syncDirectory(Disk disk) throws IOException {
+    disk.syncDirectory(directory);
+    if (!directoryIsDurable) {
+      disk.syncDirectory("");
+      directoryIsDurable = true;
+    }
+  }
+
+  /** Reads from what is on this node, and throws unless all of it is. */
+  void read(Read read) throws IOException {
+    if (read.from < start(read.history)) {
+      throw new IOException("history " + HistoryIds.format(read.history) + " has been trimmed");
+    }
+    Mirror reading = mirror;
+    Partition partition = partitions.get(Placement.groupOf(read.history));
+    if (reading != null) {
+      reading.read(read, false);
+    }
+    if (partition != null && !read.isDone()) {
+      partition.read(read);
+    }
+    if (reading != null && !read.isDone()) {
+      reading.read(read, true);
+    }
+    if (!read.isDone()) {
+      throw new IOException(
+          "history " + HistoryIds.format(read.history) + " is not here to byte " + read.to);
     }
   }
 }

@@ -1,30 +1,25 @@
 package io.cutwatch.store;
 
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Finds the copies that neither belong here nor are mirrored, and gives each up once its three
- * stores have held all of it for a while. Those stores must go by the same members as this one, so
- * none of them can be giving up its own copy on the strength of ours.
+ * Finds the partitions that do not belong here, and gives each up once its three stores have had
+ * all of it in segments for a while. Those stores must go by the same members as this one, so none
+ * of them can be giving up its own copy on the strength of ours.
  */
 final class Surplus {
   private static final long SURVEY_MILLIS = 1_000;
 
   private final Store store;
   private final long graceMillis;
-  private Map<Copy, Long> needlessSinceMillis = Map.of();
-
-  /**
-   * The third copy of a growing history always trails, so it is held to the last survey's length.
-   */
-  private Map<Copy, Long> lastConfirmed = Map.of();
-
+  private Map<Partition, Long> needlessSinceMillis = Map.of();
   private long surveyAtMillis;
 
   Surplus(Store store, long graceMillis) {
@@ -32,7 +27,7 @@ final class Surplus {
     this.graceMillis = graceMillis;
   }
 
-  /** Call when the members or the mirrored runs have changed. */
+  /** Call when the members have changed. */
   void startOver() {
     needlessSinceMillis = Map.of();
     survey();
@@ -47,39 +42,44 @@ final class Surplus {
   private void survey() {
     long now = store.clock.millis();
     surveyAtMillis = now + SURVEY_MILLIS;
-    long fingerprint = store.catalog.placement().fingerprint();
     Set<Integer> groups = new TreeSet<>();
-    Map<Copy, Long> needless = new HashMap<>();
-    Map<Copy, Long> confirmed = new HashMap<>();
-    for (Copy copy : store.catalog.copies()) {
-      HistoryFile file = copy.contents.file;
-      if (!store.repairer.isWanted(copy)
-          && (file.present || copy.contents.length() > file.start())) {
-        groups.add(Placement.groupOf(copy.history));
-        confirmed.put(copy, copy.confirmed);
-        if (isHeldByAll(copy, fingerprint)) {
-          needless.put(copy, needlessSinceMillis.getOrDefault(copy, now));
+    for (Stream stream : store.catalog.streams()) {
+      if (!stream.partition.belongsHere && stream.kept > stream.handed()) {
+        groups.add(stream.partition.group);
+      }
+    }
+    Map<Partition, Long> needless = new LinkedHashMap<>();
+    for (Partition partition : store.catalog.partitions()) {
+      if (!partition.belongsHere && !partition.segments.all().isEmpty()) {
+        groups.add(partition.group);
+        if (isFiledByAll(partition)) {
+          needless.put(partition, needlessSinceMillis.getOrDefault(partition, now));
         }
       }
     }
     needlessSinceMillis = needless;
-    lastConfirmed = confirmed;
     store.repairer.followGroups(List.copyOf(groups));
     store.files.dropIfIdle(
-        store.catalog.copies().stream()
-            .filter(copy -> now - needless.getOrDefault(copy, Long.MAX_VALUE) >= graceMillis)
+        needless.entrySet().stream()
+            .filter(each -> now - each.getValue() >= graceMillis)
+            .map(Map.Entry::getKey)
             .toList());
   }
 
-  private boolean isHeldByAll(Copy copy, long fingerprint) {
-    List<Address> stores = store.catalog.placement().storesOf(copy.history);
-    long needed = Math.max(copy.firstMissing(), lastConfirmed.getOrDefault(copy, copy.confirmed));
-    long holders =
-        copy.claims.stream()
-            .filter(claim -> claim.held >= needed)
-            .map(claim -> claim.peer.address)
-            .filter(at -> stores.contains(at) && store.pacer.agreesOnMembers(at, fingerprint))
-            .count();
-    return holders == Placement.COPIES;
+  private boolean isFiledByAll(Partition partition) {
+    List<Address> owners = store.catalog.placement().storesOfGroup(partition.group);
+    return store.repairer.peers().stream()
+            .filter(peer -> owners.contains(peer.address))
+            .filter(
+                peer ->
+                    store.followers.stream().anyMatch(each -> each.agreesOnMembers(peer.address)))
+            .filter(peer -> partition.segments.endsBy(history -> filedBy(peer, partition, history)))
+            .count()
+        == Placement.COPIES;
+  }
+
+  private static long filedBy(Peer peer, Partition partition, long history) {
+    Message.Holding holding = peer.offers.of(partition, history);
+    return holding == null ? 0 : holding.filed();
   }
 }

@@ -1,257 +1,202 @@
 package io.cutwatch.store;
 
 import io.cutwatch.wire.Clock;
-import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
+import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes new bytes of all histories safe with one sync. The log is a series of segment files, and a
- * record holds pieces: a flag that a run's name follows, a history, an offset and bytes.
+ * Makes the new pages of all streams safe with one sync.
  *
- * <p>A new segment overwrites the {@link #SPARE} if there is one, since a sync that need not grow a
- * file costs far less. What is left of the old records is true still, so replaying it is harmless.
+ * <p>A new file starts with every page that is not yet confirmed. The older files are then spent:
+ * they can go once all that is confirmed is in segments. A new file overwrites the {@link #SPARE}
+ * if there is one, since a sync that need not grow a file costs far less.
  */
 final class WriteAheadLog {
-  /**
-   * A file of the log.
-   *
-   * @param reusable it ended by being full, so more is likely to come
-   */
-  record Segment(String file, long bytes, boolean reusable) {}
+  /** A full file that is no longer needed. */
+  static final String SPARE = "spare-pages";
 
-  private record Pending(Copy copy, long length) {}
-
-  static final String FILE_PREFIX = "log-";
-
-  /** A full segment that is no longer needed. */
-  static final String SPARE = "spare-log";
-
-  /** Shippers tick together, so waiting this long after the first lets one sync serve them all. */
-  private static final long GATHER_MILLIS = 2;
+  private record Pending(Stream stream, long end) {}
 
   private final Disk disk;
   private final Worker worker;
-  private final Clock clock;
   private final Catalog catalog;
-  private final StoreLimits limits;
-  private final Runnable onSynced;
+  private final Consumer<List<Stream>> onSynced;
   private final DiskHealth health;
-  private final List<Segment> sealed = new ArrayList<>();
   private final Encoder encoder = new Encoder();
-  private final List<Copy> waiting = new ArrayList<>();
-  private long segment;
-  private long segmentBytes;
+  private final List<LogFile> sealed = new ArrayList<>();
+  private final List<LogFile> spent = new ArrayList<>();
+  private final List<Stream> waiting = new ArrayList<>();
+  private LogFile open = new LogFile(0, 0);
+  private long carriedBytes;
   private long unsyncedBytes;
-  private long unfiledBytes;
-  private long gatherUntilMillis;
+  private long syncsStarted;
   private boolean writing;
   private boolean sealWanted;
 
+  /** {@code onSynced} hears of the streams that each sync has moved on. */
   WriteAheadLog(
-      Disk disk,
-      Worker worker,
-      Clock clock,
-      Catalog catalog,
-      StoreLimits limits,
-      Runnable onSynced) {
-    this.limits = limits;
+      Disk disk, Worker worker, Clock clock, Catalog catalog, Consumer<List<Stream>> onSynced) {
     this.disk = disk;
     this.worker = worker;
-    this.clock = clock;
     this.catalog = catalog;
     this.onSynced = onSynced;
     this.health = new DiskHealth("write its log", clock);
   }
 
-  /** Replays a segment from before a restart. Call it in the order of their names. */
-  void recover(String file) throws IOException {
-    // After a crash of the process alone, what is visible may not be on the disk yet.
-    disk.sync(file);
-    Records.readAll(disk, file, this::replay);
-    sealed.add(new Segment(file, disk.size(file), false));
-    segment = Long.parseLong(file.substring(FILE_PREFIX.length())) + 1;
+  /** Replays the files from before a restart. */
+  void recover() throws IOException {
+    for (LogFile file : LogFile.on(disk)) {
+      file.replay(disk, stretch -> catalog.stream(stretch.stream()).accept(stretch, true));
+      sealed.add(file);
+      open = new LogFile(file.number() + 1, 0);
+    }
+    catalog.streams().forEach(stream -> stream.synced = stream.next());
+    seal();
   }
 
-  private void replay(Decoder record) {
-    String run = "";
-    while (record.hasMore()) {
-      if (record.flag()) {
-        run = record.text();
+  /** Call when a stream may have pages to keep that the log has not had. */
+  void offer(Stream stream, long newBytes) {
+    if (stream.logged < stream.kept) {
+      unsyncedBytes += newBytes;
+      if (!stream.awaitingLog) {
+        stream.awaitingLog = true;
+        waiting.add(stream);
       }
-      // A piece that follows a lost one does not fit, and is left for repair to bring again.
-      unfiledBytes +=
-          catalog.copy(run, record.number()).contents.append(record.length(), record.bytes());
     }
   }
 
-  /** Takes what is new in some bytes, and returns whether anything was. */
-  boolean append(Copy copy, long offset, byte[] bytes) {
-    int added = copy.run.deleted ? 0 : copy.contents.append(offset, bytes);
-    if (added > 0) {
-      unsyncedBytes += added;
-      unfiledBytes += added;
-      enqueue(copy);
-    }
-    return added > 0;
+  /** Whether {@link #flush} would start a write. After a failure it tries even with no page. */
+  boolean canFlush() {
+    return !writing && (!waiting.isEmpty() || health.problem() != null) && !health.isResting();
   }
 
-  private void enqueue(Copy copy) {
-    if (!copy.awaitingLog) {
-      if (waiting.isEmpty()) {
-        gatherUntilMillis = clock.millis() + GATHER_MILLIS;
-      }
-      copy.awaitingLog = true;
-      waiting.add(copy);
-    }
-  }
-
-  /** Call when no more bytes are to be expected just now. */
-  void stopGathering() {
-    gatherUntilMillis = 0;
-  }
-
-  /** Starts a write and a sync if one is needed. If it is too soon, returns the wait in millis. */
-  long flush() {
-    if (writing || unsyncedBytes == 0 || health.isResting()) {
-      return 0;
-    }
-    long waitMillis = gatherUntilMillis - clock.millis();
-    if (waitMillis > 0) {
-      return waitMillis;
+  void flush() {
+    if (!canFlush()) {
+      return;
     }
     List<Pending> batch = new ArrayList<>(waiting.size());
-    byte[] record = encodeWaiting(batch);
-    long batchBytes = unsyncedBytes;
-    String file = fileName();
-    long position = segmentBytes;
-    writing = true;
-    worker.submit(
-        () -> write(file, position, record),
-        end -> written(batch, batchBytes, end),
-        failure -> failed(batch, failure));
-    return 0;
-  }
-
-  private byte[] encodeWaiting(List<Pending> batch) {
-    Encoder body = Records.begin(encoder);
-    String run = null;
-    for (Copy copy : waiting) {
-      copy.awaitingLog = false;
-      if (copy.run.deleted) {
-        continue;
+    List<Stretch> stretches = new ArrayList<>(waiting.size());
+    for (Stream stream : waiting) {
+      stream.awaitingLog = false;
+      while (!stream.partition.run.deleted && stream.logged < stream.kept) {
+        Stretch stretch = stream.stretch(stream.logged, stream.kept, LogFile.RECORD_BYTES);
+        stretches.add(stretch);
+        stream.logged = stretch.end();
       }
-      boolean newRun = !copy.run.name.equals(run);
-      body.flag(newRun);
-      if (newRun) {
-        run = copy.run.name;
-        body.text(run);
-      }
-      Contents.Snapshot now = copy.contents.snapshot();
-      int inTail = (int) (copy.synced - now.filed().length());
-      body.number(copy.history).number(copy.synced);
-      body.bytes(now.tail(), inTail, (int) (now.length() - copy.synced));
-      batch.add(new Pending(copy, now.length()));
+      batch.add(new Pending(stream, stream.logged));
     }
     waiting.clear();
-    return Records.frame(body);
+    long batchBytes = unsyncedBytes;
+    LogFile file = open;
+    writing = true;
+    syncsStarted++;
+    worker.submit(
+        () -> write(file, stretches), longer -> written(batch, batchBytes, longer), this::failed);
   }
 
-  private long write(String file, long position, byte[] record) throws IOException {
-    if (position == 0) {
-      disk.delete(file);
-      reuseSpare(file);
-    }
-    disk.writeAndSync(file, position, record);
-    if (position == 0) {
-      disk.syncDirectory("");
-    }
-    return position + record.length;
-  }
-
-  private void reuseSpare(String file) throws IOException {
-    try {
-      disk.rename(SPARE, file);
-    } catch (NoSuchFileException none) {
-      // The write makes a new file.
-    }
-  }
-
-  private void written(List<Pending> batch, long batchBytes, long end) {
-    health.succeeded();
-    writing = false;
-    segmentBytes = end;
-    unsyncedBytes -= batchBytes;
-    long touched = 0;
-    for (Pending pending : batch) {
-      touched += pending.copy().touch();
-      for (Announcer.Subscription listener : pending.copy().listeners) {
-        touched += listener.touch();
+  private LogFile write(LogFile file, List<Stretch> stretches) throws IOException {
+    if (file.bytes() == 0) {
+      disk.delete(file.name());
+      try {
+        disk.rename(SPARE, file.name());
+      } catch (NoSuchFileException none) {
+        // The write makes a new file.
       }
     }
-    catalog.touched = touched;
+    return file.append(disk, stretches, encoder);
+  }
+
+  private void written(List<Pending> batch, long batchBytes, LogFile longer) {
+    health.succeeded();
+    writing = false;
+    carriedBytes = open.bytes() == 0 ? longer.bytes() : carriedBytes;
+    open = longer;
+    unsyncedBytes -= batchBytes;
+    spend();
+    List<Stream> synced = new ArrayList<>(batch.size());
     for (Pending pending : batch) {
-      // A trim may have moved it further meanwhile.
-      pending.copy().synced = Math.max(pending.copy().synced, pending.length());
-      catalog.updateHeld(pending.copy());
+      Stream stream = pending.stream();
+      stream.synced = Math.max(stream.synced, pending.end());
+      if (!stream.partition.run.deleted) {
+        synced.add(stream);
+      }
     }
     if (sealWanted) {
       seal();
     }
-    onSynced.run();
+    onSynced.accept(synced);
   }
 
   /** After a failed sync a file's contents are anyone's guess, so the retry goes to a new one. */
-  private void failed(List<Pending> batch, IOException failure) {
+  private void failed(IOException failure) {
     health.failed(failure);
     writing = false;
-    batch.forEach(pending -> enqueue(pending.copy()));
     seal();
   }
 
-  /** Ends the current segment, at once or as soon as the write in hand is done. */
+  /** Ends the open file, at once or as soon as the write in hand is done. */
   void seal() {
     sealWanted = writing;
-    if (!writing && segmentBytes > 0) {
-      sealed.add(new Segment(fileName(), segmentBytes, segmentBytes >= limits.minLogBytes()));
-      segment++;
-      segmentBytes = 0;
+    if (writing) {
+      return;
+    }
+    if (open.bytes() > 0) {
+      sealed.add(open);
+      open = new LogFile(open.number() + 1, 0);
+      carriedBytes = 0;
+    }
+    for (Stream stream : catalog.streams()) {
+      // What is confirmed is with its partition, and needs this store's word no more.
+      stream.logged = Math.min(stream.kept, stream.handed());
+      stream.synced = Math.max(stream.synced, stream.logged);
+      offer(stream, 0);
+    }
+    if (waiting.isEmpty()) {
+      spend();
     }
   }
 
-  /** The segments that hold nothing beyond each copy's {@link Copy#synced}, oldest first. */
-  List<Segment> sealed() {
-    return sealed;
+  private void spend() {
+    spent.addAll(sealed);
+    sealed.clear();
   }
 
-  /** Call when bytes have left memory, for their files or with their run. */
-  void recountUnfiled() {
-    unfiledBytes = catalog.unfiledBytes();
+  /** The files that hold nothing but what is in a later file, or with a partition. */
+  List<LogFile> spent() {
+    return spent;
   }
 
-  boolean hasRoom() {
-    return unsyncedBytes < limits.maxUnsyncedBytes() && unfiledBytes < limits.maxUnfiledBytes();
+  /** Whether a file has been ended, or soon will be, and is not yet deleted. */
+  boolean hasOldFiles() {
+    return sealWanted || !sealed.isEmpty() || !spent.isEmpty();
   }
 
-  long openSegmentBytes() {
-    return segmentBytes;
+  /** What the open file has gained since the pages that it started with. */
+  long newBytes() {
+    return open.bytes() - carriedBytes;
+  }
+
+  long syncsStarted() {
+    return syncsStarted;
+  }
+
+  long unsyncedBytes() {
+    return unsyncedBytes;
   }
 
   long diskBytes() {
-    return segmentBytes + sealed.stream().mapToLong(Segment::bytes).sum();
+    return open.bytes()
+        + sealed.stream().mapToLong(LogFile::bytes).sum()
+        + spent.stream().mapToLong(LogFile::bytes).sum();
   }
 
   @Nullable String problem() {
     return health.problem();
-  }
-
-  private String fileName() {
-    // Not String.format, which took a tenth of the store's thread at one call for each sync.
-    String number = Long.toString(segment);
-    return FILE_PREFIX + "0".repeat(12 - number.length()) + number;
   }
 }

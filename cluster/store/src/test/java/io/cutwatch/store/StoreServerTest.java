@@ -9,6 +9,9 @@ import io.cutwatch.wire.HostControl;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,10 +52,8 @@ class StoreServerTest {
           throw BUG;
         };
     try (StoreServer store = start(broken, WILLING)) {
-      shipUntilClosed(
-          store,
-          new Message.Declare("r", List.of(1L)),
-          new Message.Append(List.of(new Message.Piece(0, 0, new byte[10], 0))));
+      store.mirror("r", true);
+      shipUntilClosed(store, page(0));
       assertStopped(store);
     }
   }
@@ -60,7 +61,7 @@ class StoreServerTest {
   @Test
   void aWrongMessageCostsOnlyItsLink() {
     try (StoreServer store = start(DEAF, WILLING)) {
-      shipUntilClosed(store, new Message.Append(List.of(new Message.Piece(7, 0, new byte[1], 0))));
+      shipUntilClosed(store, page(7));
       assertThat(store.status().problem()).isNull();
     }
   }
@@ -83,6 +84,12 @@ class StoreServerTest {
       assertThatThrownBy(storeThread.take()::run).isSameAs(BUG);
       assertThat(retried).containsExactly(full);
     }
+  }
+
+  private static Message page(long number) {
+    Page page = SteppedStore.page(1, 0, 10, 0);
+    return new Message.Pages(
+        List.of(new Stretch(new StreamId("r", 1, 1), 0, number, List.of(page))));
   }
 
   private static void assertStopped(StoreServer store) {

@@ -1,204 +1,215 @@
 package io.cutwatch.store;
 
+import static io.cutwatch.store.SteppedStore.RUN;
+import static io.cutwatch.store.SteppedStore.member;
+import static io.cutwatch.store.SteppedStore.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.wire.Address;
-import io.cutwatch.wire.Clock;
+import io.cutwatch.store.SteppedStore.TestLink;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
-import io.cutwatch.wire.Loop;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
+import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One store of a two-node cluster, stepped by hand. The test plays its shipper and its peer. */
+/** One store of a two-node cluster, which mirrors the run. */
 class StoreTest {
-  private static final String RUN = "../run";
   private static final long HISTORY = 42;
+  private static final StreamId STREAM = new StreamId(RUN, Placement.groupOf(HISTORY), 7);
+  private static final StoreLimits LIMITS = new StoreLimits(16, 1_000, 1_000, 100, 4, 1_000);
 
-  private static final class TestLink implements Link {
-    boolean reading = true;
-    boolean closed;
+  @TempDir Path directory;
 
-    @Override
-    public void send(Message message) {}
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean read) {
-      reading = read;
-    }
-
-    @Override
-    public void close() {
-      closed = true;
-    }
-  }
-
-  private final Queue<Runnable> diskJobs = new ArrayDeque<>();
-  private final List<Link.Handler> peers = new ArrayList<>();
-  private final List<String> growth = new ArrayList<>();
   private final TestLink shipperLink = new TestLink();
-  private final TestLink peerLink = new TestLink();
-  private long nowMillis;
-  private Path directory;
-  private LocalDisk disk;
-  private Store store;
+  private SteppedStore node;
   private Link.Handler shipper;
 
   @BeforeEach
-  void start(@TempDir Path temporary) throws IOException {
-    directory = temporary;
-    disk = new LocalDisk(directory);
-    Link.Dialer dialer =
-        (address, handler) -> {
-          peers.add(handler);
-          return peerLink;
-        };
-    store =
-        new Store(
-            "a",
-            new Store.Environment(clock(), disk, dialer, name -> worker(), loop()),
-            new StoreLimits(16, 1_000, 1_000, 100, 1_000),
-            (run, history, length, alive) -> growth.add(length + " alive " + alive),
-            request -> new CompletableFuture<>());
-    store.viewChanged(new ClusterView("cluster", 1, List.of(member("a"), member("b")), List.of()));
-    shipper = store.accept(shipperLink);
-    shipper.received(new Message.Ship("host"));
-    shipper.received(new Message.Declare(RUN, List.of(HISTORY)));
+  void start() throws IOException {
+    node = new SteppedStore(new CountingDisk(directory), LIMITS, "b");
+    node.store.mirror(RUN, true);
+    shipper = node.shipper(shipperLink);
   }
 
   @AfterEach
-  void stop() throws IOException {
-    disk.close();
+  void stop() {
+    node.close();
   }
 
   @Test
-  void bytesSyncedHereAloneAreNotServed() {
-    ship(0, 10, 0);
-    settle();
+  void aPageSyncedHereAloneIsNotServed() {
+    ship(0, page(HISTORY, 0, 10, 0));
+    node.ticks(2);
 
-    assertThat(growth).isEmpty();
-    assertThatThrownBy(() -> store.read(RUN, HISTORY, 0, new byte[1], 1))
+    assertThat(node.growth).isEmpty();
+    assertThatThrownBy(() -> node.assertServes(RUN, HISTORY, 0, 1))
         .isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
-  void bytesAreConfirmedOnlyOnceBothStoresHaveSynced() {
-    ship(0, 10, 0);
-    peerHolds(7);
-    assertThat(growth).isEmpty();
+  void aPageIsHandedOnUncopiedOnceBothStoresHaveSynced() {
+    Page first = page(HISTORY, 0, 7, 111);
+    ship(0, first, page(HISTORY, 7, 3, 222));
+    peerHolds(1);
+    assertThat(node.growth).isEmpty();
 
-    settle();
+    node.work();
 
-    assertThat(growth).containsExactly("7 alive 0");
+    assertThat(node.growth).containsExactly("7 alive 111");
+    assertThat(node.pages.get(0).bytes()).isSameAs(first.bytes());
+    node.assertServes(RUN, HISTORY, 0, 7);
   }
 
   @Test
   void aClaimEndsWithItsLink() {
-    peerHolds(10);
-    peers.get(0).closed();
-    ship(0, 10, 0);
-    settle();
+    peerHolds(1);
+    node.peers.values().forEach(Link.Handler::closed);
+    ship(0, page(HISTORY, 0, 10, 0));
+    node.ticks(1);
 
-    assertThat(growth).isEmpty();
+    assertThat(node.growth).isEmpty();
   }
 
   @Test
   void aPeerOfAnotherClusterIsNotHeard() {
-    peers.get(0).received(new Message.Welcome("other", "b"));
+    node.peers.values().forEach(Link.Handler::closed);
+    node.ticks(5);
 
-    assertThat(peerLink.closed).isTrue();
+    node.fromPeer("b", new Message.Welcome("other", "b"));
+
+    assertThat(node.linkTo("b").closed).isTrue();
   }
 
   @Test
-  void aSightingWaitsForItsBytes() {
-    ship(0, 5, 111);
-    ship(5, 5, 222);
-    peerHolds(7);
-    settle();
+  void anUnconfirmedPageOutlivesItsLogFileAndARestart() throws IOException {
+    ship(0, page(HISTORY, 0, 10, 0), page(HISTORY, 10, 10, 0));
+    peerHolds(1);
+    node.fileAll();
+    node.close();
 
-    assertThat(growth).endsWith("7 alive 111");
+    start();
+    assertThat(node.lengths(RUN)).containsExactly(Map.entry(HISTORY, 10L));
+    peerHolds(2);
+
+    node.assertServes(RUN, HISTORY, 0, 20);
+  }
+
+  @Test
+  void aStoreThatMissedPagesVouchesForTheNextAtOnceAndFetchesTheHole() {
+    shipper.received(
+        new Message.Pages(List.of(new Stretch(STREAM, 5, 5, List.of(page(HISTORY, 50, 10, 9))))));
+    peerHolds(6);
+    node.ticks(1);
+    assertThat(shipperLink.sent)
+        .contains(new Message.Positions(List.of(new Message.Position(STREAM, 6, 6))));
+    assertThat(node.growth).isEmpty();
+    assertThat(node.store.status().missingCopies()).isEqualTo(1);
+
+    var holding = new Message.Holding(HISTORY, 0, 60, 0, 9);
+    node.fromPeer("b", new Message.Holdings(RUN, STREAM.group(), List.of(holding)));
+    node.ticks(3);
+    Message.FetchBytes fetch = node.linkTo("b").sent(Message.FetchBytes.class).get(0);
+    assertThat(fetch.ranges()).containsExactly(new Message.Range(HISTORY, 0, 50));
+    node.fromPeer("b", new Message.Bytes(fetch.id(), page(HISTORY, 0, 50, 0)));
+    node.ticks(1);
+
+    assertThat(node.growth).containsExactly("60 alive 9");
+    assertThat(node.store.status().missingCopies()).isZero();
+    node.assertServes(RUN, HISTORY, 0, 60);
+  }
+
+  @Test
+  void aShipperMayNotLeaveOutUnconfirmedPagesOrMixGroups() {
+    assertThatThrownBy(() -> ship(1, page(HISTORY, 0, 1, 0)))
+        .hasMessageContaining("left out pages");
+    assertThatThrownBy(() -> ship(0, page(HISTORY + 1, 0, 1, 0)))
+        .hasMessageContaining("history of another");
+  }
+
+  @Test
+  void oneSyncAndOneWordToAPeerServeAllHostsAndHistories() {
+    TestLink follower = new TestLink();
+    node.store.accept(follower).received(new Message.Follow("b", 0, List.of(RUN), List.of()));
+    List<Link.Handler> hosts =
+        IntStream.range(0, 20).mapToObj(i -> node.shipper(new TestLink())).toList();
+
+    for (int host = 0; host < hosts.size(); host++) {
+      PageBuilder page = new PageBuilder();
+      for (long history = 0; history < 100; history++) {
+        page.add(4 * (100 * host + history), 0, new byte[1], 0);
+      }
+      hosts
+          .get(host)
+          .received(
+              new Message.Pages(
+                  List.of(new Stretch(new StreamId(RUN, 0, host), 0, 0, List.of(page.build())))));
+    }
+    node.work();
+
+    assertThat(node.disk.syncs).isEqualTo(1);
+    assertThat(follower.sent(Message.Positions.class))
+        .singleElement()
+        .matches(told -> told.positions().size() == 20);
   }
 
   @Test
   void itStopsReadingWhileItsDiskIsBehind() {
-    ship(0, 100, 0);
+    ship(0, page(HISTORY, 0, 100, 0));
     assertThat(shipperLink.reading).isFalse();
 
-    settle();
+    node.work();
 
     assertThat(shipperLink.reading).isTrue();
   }
 
   @Test
-  void deletingTheRunThatFilledTheDiskLetsItWriteAgain() throws IOException {
-    Path blocker = Files.createDirectories(directory.resolve("log-000000000000/a/b"));
-    ship(0, 100, 0);
-    settle();
-    assertThat(store.status().problem()).startsWith("cannot write its log");
+  void deletingTheRunThatFilledTheDiskLetsItWriteAgain() {
+    node.disk.changesLeft = 0;
+    ship(0, page(HISTORY, 0, 100, 0));
+    node.ticks(1);
+    assertThat(node.store.status().problem()).startsWith("cannot write its log");
+
     var deleted = new ClusterView.Run(RUN, ClusterView.RunState.DELETED, 1, List.of());
-    store.viewChanged(new ClusterView("cluster", 2, List.of(member("a")), List.of(deleted)));
-    nowMillis += 1_000;
-    settle();
+    node.store.viewChanged(new ClusterView("cluster", 2, List.of(member("a")), List.of(deleted)));
+    node.disk.changesLeft = Long.MAX_VALUE;
+    node.ticks(10);
 
-    Files.delete(blocker);
-    nowMillis += 1_000;
-    settle();
+    assertThat(node.store.status().problem()).isNull();
 
-    assertThat(store.status().problem()).isNull();
     assertThat(shipperLink.reading).isTrue();
   }
 
   @Test
-  void aTrimFreesWholeBlocksAndKeepsTheRest() {
-    ship(0, 100, 0);
-    peerHolds(100);
-    nowMillis += 60_000;
-    settle();
-    long before = store.status().diskBytes();
+  void aHistoryThatEndsBeforeATrimGoesOnFromThere() {
+    ship(0, page(HISTORY, 0, 10, 0));
+    node.store.trim(RUN, Map.of(HISTORY, 70L));
+    node.ticks(1);
+    ship(1, page(HISTORY, 64, 16, 0));
+    peerHolds(2);
+    node.ticks(1);
 
-    store.trim(RUN, Map.of(HISTORY, 70L));
-    settle();
-
-    store.read(RUN, HISTORY, 64, new byte[36], 36);
-    assertThatThrownBy(() -> store.read(RUN, HISTORY, 63, new byte[1], 1))
+    assertThat(node.growth).endsWith("80 alive 0");
+    node.assertServes(RUN, HISTORY, 70, 10);
+    assertThatThrownBy(() -> node.assertServes(RUN, HISTORY, 69, 1))
         .hasMessageContaining("trimmed");
-    assertThat(store.status().diskBytes()).isEqualTo(before - 4 * (16 + 4));
-  }
-
-  @Test
-  void aCopyThatEndsBeforeATrimGoesOnFromThere() {
-    ship(0, 10, 0);
-    store.trim(RUN, Map.of(HISTORY, 70L));
-    settle();
-    ship(64, 16, 0);
-    peerHolds(80);
-    settle();
-
-    assertThat(growth).endsWith("80 alive 0");
-    store.read(RUN, HISTORY, 70, new byte[10], 10);
   }
 
   @Test
@@ -211,7 +222,7 @@ class StoreTest {
     Random random = new Random(1);
     int refused = 0;
     for (int links = 0; links < 2_000; links++) {
-      Link.Handler link = store.accept(new TestLink());
+      Link.Handler link = node.store.accept(new TestLink());
       try {
         link.received(
             random.nextBoolean()
@@ -224,98 +235,42 @@ class StoreTest {
         refused++;
       }
       link.closed();
+      node.ticks(links % 20 == 0 ? 1 : 0);
     }
-    ship(0, 10, 0);
-    peerHolds(10);
-    settle();
+
+    ship(0, page(HISTORY, 0, 10, 0));
+    peerHolds(1);
+    node.ticks(1);
 
     assertThat(refused).isPositive();
-    assertThat(growth).endsWith("10 alive 0");
+    assertThat(node.growth).endsWith("10 alive 0");
   }
 
   private static Message anyMessage(Random random) {
-    int slot = random.nextInt(2);
-    long offset = random.nextBoolean() ? 0 : 1L << random.nextInt(56);
-    var piece = new Message.Piece(slot, offset, new byte[random.nextInt(3)], random.nextLong());
+    LongSupplier number = () -> random.nextBoolean() ? random.nextInt(3) : 1L << random.nextInt(56);
+    var stream = new StreamId("other", 1, random.nextInt(99));
+    Page page = page(1, number.getAsLong(), random.nextInt(3), random.nextLong());
+    if (random.nextInt(4) == 0) {
+      page.bytes()[random.nextInt(page.length())] = (byte) random.nextInt();
+    }
     return switch (random.nextInt(8)) {
-      case 0, 1, 2 -> new Message.Declare("other", List.of((long) random.nextInt(9)));
-      case 3, 4 -> new Message.Append(List.of(piece));
-      case 5, 6 -> new Message.Fetch(List.of(new Message.Range(slot, offset, random.nextInt(99))));
-      default -> new Message.Fetched(List.of(piece));
+      case 0, 1, 2, 3 ->
+          new Message.Pages(
+              List.of(new Stretch(stream, number.getAsLong(), number.getAsLong(), List.of(page))));
+      case 4 ->
+          new Message.FetchPages(List.of(new Message.Position(stream, number.getAsLong(), 0)));
+      case 5, 6 ->
+          new Message.FetchBytes(
+              0, "other", List.of(new Message.Range(1, number.getAsLong(), random.nextInt(99))));
+      default -> new Message.Bytes(0, page);
     };
   }
 
-  private void ship(long offset, int length, long aliveMicros) {
-    var piece = new Message.Piece(0, offset, new byte[length], aliveMicros);
-    shipper.received(new Message.Append(List.of(piece)));
+  private void ship(long first, Page... pages) {
+    shipper.received(new Message.Pages(List.of(new Stretch(STREAM, 0, first, List.of(pages)))));
   }
 
-  private void peerHolds(long length) {
-    Link.Handler peer = peers.get(0);
-    peer.received(new Message.Welcome("cluster", "b"));
-    peer.received(new Message.Declare(RUN, List.of(HISTORY)));
-    peer.received(new Message.Holdings(List.of(new Message.Holding(0, length, 0, 0))));
-  }
-
-  private void settle() {
-    do {
-      while (!diskJobs.isEmpty()) {
-        diskJobs.remove().run();
-      }
-      nowMillis += Store.TICK_MILLIS;
-      store.tick();
-    } while (!diskJobs.isEmpty());
-  }
-
-  private static ClusterView.Member member(String id) {
-    return new ClusterView.Member(id, new Address(id, 1));
-  }
-
-  private Clock clock() {
-    return new Clock() {
-      @Override
-      public long millis() {
-        return nowMillis;
-      }
-
-      @Override
-      public long wallMicros() {
-        return 0;
-      }
-    };
-  }
-
-  private Loop loop() {
-    return new Loop() {
-      @Override
-      public void execute(Runnable task) {
-        task.run();
-      }
-
-      @Override
-      public void after(long millis, Runnable task) {
-        diskJobs.add(
-            () -> {
-              nowMillis += millis;
-              task.run();
-            });
-      }
-    };
-  }
-
-  private Worker worker() {
-    return new Worker() {
-      @Override
-      public <T> void submit(Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
-        diskJobs.add(
-            () -> {
-              try {
-                done.accept(job.run());
-              } catch (IOException e) {
-                failed.accept(e);
-              }
-            });
-      }
-    };
+  private void peerHolds(long pages) {
+    node.fromPeer("b", new Message.Positions(List.of(new Message.Position(STREAM, pages, 0))));
   }
 }

@@ -11,6 +11,8 @@ import java.util.function.Supplier;
 public final class Decoder {
   public static final int MAX_TEXT_BYTES = 4096;
 
+  static final long MAX_HISTORY_ID = (1L << 48) - 1;
+
   /** Far above any real length, and low enough that sums of lengths cannot overflow. */
   private static final long MAX_LENGTH = 1L << 56;
 
@@ -81,6 +83,14 @@ public final class Decoder {
       items.add(item.get());
     }
     return items;
+  }
+
+  public int size() {
+    return buffer.length;
+  }
+
+  int position() {
+    return position;
   }
 
   public boolean hasMore() {

@@ -39,7 +39,11 @@ public final class Encoder {
   }
 
   public Encoder bytes(byte[] from, int offset, int length) {
-    number(length);
+    return number(length).raw(from, offset, length);
+  }
+
+  /** Bytes without their length. */
+  public Encoder raw(byte[] from, int offset, int length) {
     reserve(length);
     System.arraycopy(from, offset, buffer, size, length);
     size += length;

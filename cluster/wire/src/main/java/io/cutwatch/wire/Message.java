@@ -6,37 +6,36 @@ import java.util.List;
  * What travels on a link to a store. The end that dials is a shipper or a following store.
  *
  * <pre>
- * shipper:  Ship, then Declare, Append, Request, SpoolUse
- *   store:  Welcome, then View, Mirroring, Holdings, Reply
- * follower: Follow, then Follow, Fetch
- *   store:  Welcome, then Declare, Holdings, Fetched
+ * shipper:  Ship, then Pages, Request, SpoolUse
+ *   store:  Welcome, then View, Hints, Positions, Reply
+ * follower: Follow, then Follow, FetchPages, FetchBytes
+ *   store:  Welcome, then Positions, Holdings, Pages, Bytes
  * </pre>
- *
- * <p>A link names a history by its <em>slot</em>: the number of histories declared on it before.
  */
-@SuppressWarnings("ArrayRecordComponent") // History bytes are handed on, never compared.
 public sealed interface Message {
-  /** The most histories that one link may declare. */
-  int MAX_SLOTS = 250_000;
-
-  /** The most bytes that one {@link Fetch} may ask for. */
-  int MAX_FETCH_BYTES = 1 << 20;
+  /** The most that one {@link FetchBytes} may ask for. */
+  int MAX_FETCH_BYTES = 4 << 20;
 
   /** Opens a shipper's link. */
   record Ship(String host) implements Message {}
 
   /**
-   * Asks to hear of the histories that belong on a member, and all those of some runs.
+   * Asks to hear of the groups that belong on a member, and all those of some runs.
    *
    * @param placement the {@link Placement#fingerprint} of the members that it goes by
-   * @param surplusGroups also asks for these groups, of which it has copies that belong elsewhere
+   * @param surplusGroups also asks for these groups, of which it has bytes that belong elsewhere
    */
   record Follow(
       String member, long placement, List<String> mirroredRuns, List<Integer> surplusGroups)
       implements Message {}
 
-  /** Tells a shipper the runs that a store's node reads as they come. */
-  record Mirroring(List<String> runs) implements Message {}
+  /**
+   * What a shipper paces itself by. It changes no answer.
+   *
+   * @param mirroredRuns those that the store's node reads as they come
+   * @param tickMillis how often the store would have pages, given how many hosts it serves
+   */
+  record Hints(List<String> mirroredRuns, int tickMillis) implements Message {}
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}
@@ -44,20 +43,23 @@ public sealed interface Message {
   /** The cluster as it concerns one shipper: no other host is among those awaited. */
   record View(ClusterView view) implements Message {}
 
-  /** Gives the next slots to histories of a run. */
-  record Declare(String run, List<Long> histories) implements Message {}
+  /** New pages from a shipper, or the answer to {@link FetchPages}. */
+  record Pages(List<Stretch> stretches) implements Message {}
 
-  /** Bytes from spools. */
-  record Append(List<Piece> pieces) implements Message {}
+  /** How far a store is in some streams. */
+  record Positions(List<Position> positions) implements Message {}
 
-  /** What a store has of the histories that changed. */
-  record Holdings(List<Holding> holdings) implements Message {}
+  /** Asks for the pages from each {@link Position#held} on. A link has one such question open. */
+  record FetchPages(List<Position> positions) implements Message {}
 
-  /** Asks for bytes. A link has one such question open at a time. */
-  record Fetch(List<Range> ranges) implements Message {}
+  /** The confirmed bytes that a store has of those histories of one group that have changed. */
+  record Holdings(String run, int group, List<Holding> holdings) implements Message {}
 
-  /** Answers a {@link Fetch}, leaving out what could not be read. */
-  record Fetched(List<Piece> pieces) implements Message {}
+  /** Asks for confirmed bytes, in the order of the histories' ids. */
+  record FetchBytes(long id, String run, List<Range> ranges) implements Message {}
+
+  /** Answers {@link FetchBytes}, leaving out the ranges that could not be read. */
+  record Bytes(long id, Page page) implements Message {}
 
   /** A request for the ledger. */
   record Request(long id, HostRequest request) implements Message {}
@@ -69,26 +71,23 @@ public sealed interface Message {
   record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes) implements Message {}
 
   /**
-   * Bytes of a history, perhaps none.
+   * One stream on one store.
    *
-   * @param aliveMicros a wall time at which the process was alive and its history went no further
-   *     than this piece, or 0
+   * @param held each page before this number is either synced to the store's disk or confirmed
+   * @param confirmed the pages before this number are known to have been synced by enough stores
    */
-  record Piece(int slot, long offset, byte[] bytes, long aliveMicros) {
-    public long end() {
-      return offset + bytes.length;
-    }
-  }
+  record Position(StreamId stream, long held, long confirmed) {}
 
   /**
    * One history on one store.
    *
-   * @param held how much is synced to its disk and not known to be damaged; this can fall
-   * @param confirmed how much it knows to have been synced by enough stores
-   * @param aliveMicros as in a {@link Piece} that ends at {@code confirmed}
+   * @param start the bytes before this are trimmed
+   * @param length it can serve all from the start to here; this can fall
+   * @param filed and has all to here in its segments
+   * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
    */
-  record Holding(int slot, long held, long confirmed, long aliveMicros) {}
+  record Holding(long history, long start, long length, long filed, long aliveMicros) {}
 
-  /** A stretch of a history. */
-  record Range(int slot, long offset, int length) {}
+  /** Some bytes of a history. */
+  record Range(long history, long offset, int length) {}
 }

@@ -6,11 +6,12 @@ import io.cutwatch.wire.ClusterView.RunState;
 /** Decodes what {@link MessageWriter} encodes. */
 public final class MessageReader {
   private static final RunState[] RUN_STATES = RunState.values();
-  private static final long MAX_HISTORY_ID = (1L << 48) - 1;
+
   private static final int MAX_PORT = 65_535;
+  private static final int MAX_TICK_MILLIS = 1_000;
 
   private final Decoder in;
-  private long lastSlot;
+
   private long lastMicros;
 
   private MessageReader(Decoder in) {
@@ -45,16 +46,18 @@ public final class MessageReader {
               in.signed(),
               in.list(in::text),
               in.list(() -> in.upTo(Placement.GROUPS - 1)));
-      case MIRRORING -> new Message.Mirroring(in.list(in::text));
+      case HINTS -> new Message.Hints(in.list(in::text), in.upTo(MAX_TICK_MILLIS));
       case WELCOME -> new Message.Welcome(in.text(), in.text());
       case VIEW ->
           new Message.View(
               new ClusterView(in.text(), in.signed(), in.list(this::member), in.list(this::run)));
-      case DECLARE -> new Message.Declare(in.text(), in.list(this::history));
-      case APPEND -> new Message.Append(in.list(this::piece));
-      case HOLDINGS -> new Message.Holdings(in.list(this::holding));
-      case FETCH -> new Message.Fetch(in.list(this::range));
-      case FETCHED -> new Message.Fetched(in.list(this::piece));
+      case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)));
+      case POSITIONS -> new Message.Positions(in.list(this::position));
+      case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
+      case HOLDINGS ->
+          new Message.Holdings(in.text(), in.upTo(Placement.GROUPS - 1), in.list(this::holding));
+      case FETCH_BYTES -> new Message.FetchBytes(in.number(), in.text(), in.list(this::range));
+      case BYTES -> new Message.Bytes(in.number(), Stretch.page(in));
       case REGISTER -> new Message.Request(in.number(), new HostRequest.Register(in.text()));
       case RETIRE -> new Message.Request(in.number(), new HostRequest.Retire(in.text()));
       case LIST_HISTORIES ->
@@ -78,18 +81,16 @@ public final class MessageReader {
     return in;
   }
 
-  private Message.Piece piece() {
-    return new Message.Piece(slot(), in.length(), in.bytes(), micros());
+  private Message.Position position() {
+    return new Message.Position(StreamId.read(in), in.length(), in.length());
   }
 
   private Message.Holding holding() {
-    int slot = slot();
-    long held = in.length();
-    return new Message.Holding(slot, held, Decoder.checkLength(held + in.signed()), micros());
+    return new Message.Holding(history(), in.length(), in.length(), in.length(), micros());
   }
 
   private Message.Range range() {
-    return new Message.Range(slot(), in.length(), in.upTo(Message.MAX_FETCH_BYTES));
+    return new Message.Range(history(), in.length(), in.upTo(Message.MAX_FETCH_BYTES));
   }
 
   private ClusterView.Member member() {
@@ -113,12 +114,7 @@ public final class MessageReader {
   }
 
   private long history() {
-    return Decoder.checkRange(in.number(), MAX_HISTORY_ID);
-  }
-
-  private int slot() {
-    lastSlot = Decoder.checkRange(lastSlot + in.signed(), Message.MAX_SLOTS - 1);
-    return (int) lastSlot;
+    return Decoder.checkRange(in.number(), Decoder.MAX_HISTORY_ID);
   }
 
   private long micros() {

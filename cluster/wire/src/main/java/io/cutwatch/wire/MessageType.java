@@ -8,18 +8,20 @@ enum MessageType {
   FOLLOW(1),
   WELCOME(2),
   VIEW(3),
-  DECLARE(4),
-  APPEND(5),
-  HOLDINGS(6),
-  FETCH(7),
-  FETCHED(8),
+
   REGISTER(9),
   RETIRE(10),
   LIST_HISTORIES(11),
   REPORT_LOSS(12),
   REPLY(13),
   SPOOL_USE(14),
-  MIRRORING(17);
+  HINTS(18),
+  PAGES(19),
+  POSITIONS(20),
+  FETCH_PAGES(21),
+  HOLDINGS(22),
+  FETCH_BYTES(23),
+  BYTES(24);
 
   private static final MessageType[] ALL = values();
 

@@ -1,19 +1,16 @@
 package io.cutwatch.wire;
 
-import io.cutwatch.wire.Message.Piece;
-import java.util.List;
-
 /**
- * Encodes a message: its type, then its fields in order. Within a list, slots and wall times are
- * differences from the item before, which makes most of them one byte.
+ * Encodes a message: its type, then its fields in order. Within a list, a wall time is the
+ * difference from the one before.
  */
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private final Encoder out;
-  private int lastSlot;
+
   private long lastMicros;
 
   private MessageWriter(Encoder out) {
@@ -25,24 +22,26 @@ public final class MessageWriter {
   }
 
   private void message(Message message) {
-    if (message instanceof Message.Append m) {
-      pieces(MessageType.APPEND, m.pieces());
+    if (message instanceof Message.Pages m) {
+      type(MessageType.PAGES).list(m.stretches(), stretch -> stretch.write(out));
+    } else if (message instanceof Message.Positions m) {
+      type(MessageType.POSITIONS).list(m.positions(), this::position);
+    } else if (message instanceof Message.FetchPages m) {
+      type(MessageType.FETCH_PAGES).list(m.positions(), this::position);
     } else if (message instanceof Message.Holdings m) {
-      type(MessageType.HOLDINGS).list(m.holdings(), this::holding);
-    } else if (message instanceof Message.Fetch m) {
-      type(MessageType.FETCH)
-          .list(m.ranges(), r -> slot(r.slot()).number(r.offset()).number(r.length()));
-    } else if (message instanceof Message.Fetched m) {
-      pieces(MessageType.FETCHED, m.pieces());
-    } else if (message instanceof Message.Declare m) {
-      type(MessageType.DECLARE).text(m.run()).list(m.histories(), out::number);
+      type(MessageType.HOLDINGS).text(m.run()).number(m.group()).list(m.holdings(), this::holding);
+    } else if (message instanceof Message.FetchBytes m) {
+      type(MessageType.FETCH_BYTES).number(m.id()).text(m.run());
+      out.list(m.ranges(), r -> out.number(r.history()).number(r.offset()).number(r.length()));
+    } else if (message instanceof Message.Bytes m) {
+      type(MessageType.BYTES).number(m.id()).bytes(m.page().bytes(), 0, m.page().length());
     } else if (message instanceof Message.Ship m) {
       type(MessageType.SHIP).number(VERSION).text(m.host());
     } else if (message instanceof Message.Follow m) {
       type(MessageType.FOLLOW).number(VERSION).text(m.member()).signed(m.placement());
       out.list(m.mirroredRuns(), out::text).list(m.surplusGroups(), group -> out.number(group));
-    } else if (message instanceof Message.Mirroring m) {
-      type(MessageType.MIRRORING).list(m.runs(), out::text);
+    } else if (message instanceof Message.Hints m) {
+      type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.tickMillis());
     } else if (message instanceof Message.Welcome m) {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {
@@ -58,16 +57,14 @@ public final class MessageWriter {
     }
   }
 
-  private void pieces(MessageType type, List<Piece> pieces) {
-    type(type).number(pieces.size());
-    for (Piece piece : pieces) {
-      slot(piece.slot()).number(piece.offset()).bytes(piece.bytes());
-      micros(piece.aliveMicros());
-    }
+  private void position(Message.Position position) {
+    position.stream().write(out);
+    out.number(position.held()).number(position.confirmed());
   }
 
   private void holding(Message.Holding holding) {
-    slot(holding.slot()).number(holding.held()).signed(holding.confirmed() - holding.held());
+    out.number(holding.history()).number(holding.start());
+    out.number(holding.length()).number(holding.filed());
     micros(holding.aliveMicros());
   }
 
@@ -108,12 +105,6 @@ public final class MessageWriter {
 
   private Encoder type(MessageType type) {
     return out.number(type.number);
-  }
-
-  private Encoder slot(int slot) {
-    out.signed((long) slot - lastSlot);
-    lastSlot = slot;
-    return out;
   }
 
   private void micros(long micros) {

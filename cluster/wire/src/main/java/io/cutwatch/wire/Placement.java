@@ -19,9 +19,10 @@ public final class Placement {
   /** So many of a history's stores, those ranked first, get its bytes at every tick. */
   public static final int PROMPT_COPIES = 2;
 
-  public static final int GROUPS = 1 << 12;
+  public static final int GROUPS = 1 << 6;
 
-  private static final int GROUP_SHIFT = 36;
+  private static final int GROUP_SHIFT = 42;
+  private static final int GROUPS_OF_SMALL_IDS = 4;
 
   private final List<ClusterView.Member> members;
   private final List<Address> stores;
@@ -40,13 +41,13 @@ public final class Placement {
   }
 
   /**
-   * Histories of one group are kept together. A probe puts its group into the top twelve bits of
-   * its id, so that a host ships to few stores. Ids that count up from 1, as in a trace, have no
-   * such bits, and are dealt out in turn.
+   * Histories of one group are shipped and kept together. The probes of a host give 768 histories
+   * in a row the same top six bits, so that a host writes few streams. Ids that count up from 1, as
+   * in a trace, have no such bits, and are dealt out in turn. It is part of the stored format.
    */
   public static int groupOf(long history) {
-    long top = history >>> GROUP_SHIFT;
-    return (int) (top == 0 ? history : top) & (GROUPS - 1);
+    return (int)
+        (history >>> Integer.SIZE == 0 ? history % GROUPS_OF_SMALL_IDS : history >>> GROUP_SHIFT);
   }
 
   public List<Address> stores() {
@@ -69,14 +70,17 @@ public final class Placement {
     return store.equals(storeOf(member));
   }
 
-  public boolean belongsOn(String member, long history) {
+  public boolean belongsOn(String member, int group) {
     Address store = storeOf(member);
-    return store != null && storesOf(history).contains(store);
+    return store != null && storesOfGroup(group).contains(store);
   }
 
   /** Up to three stores, in the order of their rank. */
   public List<Address> storesOf(long history) {
-    int group = groupOf(history);
+    return storesOfGroup(groupOf(history));
+  }
+
+  public List<Address> storesOfGroup(int group) {
     List<Address> found = byGroup.get(group);
     if (found == null) {
       Comparator<Address> byScore = Comparator.comparingLong(store -> score(store, group));

@@ -3,25 +3,27 @@ package io.cutwatch.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
   private static final long NOW = 1_800_000_000_000_000L;
-  private static final List<Message.Piece> PIECES =
-      List.of(
-          new Message.Piece(7, 1L << 40, new byte[] {1, 2, 3}, NOW),
-          new Message.Piece(0, 0, new byte[0], 0));
+  private static final Page PAGE =
+      new PageBuilder()
+          .add(0, 0, new byte[0], 0)
+          .add(7, 1L << 40, new byte[] {1, 2, 3}, NOW)
+          .build();
+  private static final StreamId STREAM = new StreamId("a", 63, -5);
   private static final List<Message> ONE_OF_EACH =
       List.of(
           new Message.Ship("hôte"),
-          new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 4095)),
-          new Message.Mirroring(List.of("a")),
+          new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 63)),
+          new Message.Hints(List.of("a"), 20),
           new Message.Welcome("cluster", "n1"),
           new Message.View(
               new ClusterView(
@@ -29,12 +31,17 @@ class MessageCodecTest {
                   9,
                   List.of(new ClusterView.Member("n1", new Address("[::1]", 7001))),
                   List.of(new ClusterView.Run("a", RunState.FINISHED, 12, List.of("host"))))),
-          new Message.Declare("a", List.of(0L, (1L << 48) - 1)),
-          new Message.Append(PIECES),
+          new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE)))),
+          new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
+          new Message.FetchPages(List.of(new Message.Position(STREAM, 10, 0))),
           new Message.Holdings(
-              List.of(new Message.Holding(3, 10, 200, NOW), new Message.Holding(2, 90, 5, 0))),
-          new Message.Fetch(List.of(new Message.Range(1, 5, 100))),
-          new Message.Fetched(PIECES),
+              "a",
+              1,
+              List.of(
+                  new Message.Holding((1L << 48) - 1, 10, 200, 90, NOW),
+                  new Message.Holding(2, 0, 5, 0, 0))),
+          new Message.FetchBytes(1, "a", List.of(new Message.Range(1, 5, 100))),
+          new Message.Bytes(1, PAGE),
           new Message.Request(1, new HostRequest.Register("host")),
           new Message.Request(2, new HostRequest.Retire("host")),
           new Message.Request(
@@ -92,17 +99,48 @@ class MessageCodecTest {
     byte[] frame = encode(new Message.Ship("host"));
     frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 2");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 3");
   }
 
   @Test
   void aPieceCostsAFewBytesOfHeader() {
-    List<Message.Piece> pieces =
-        IntStream.range(0, 600)
-            .mapToObj(slot -> new Message.Piece(slot, 50_000_000, new byte[85], NOW))
-            .toList();
+    PageBuilder page = new PageBuilder();
+    new Random(1)
+        .longs(600, 0, 1L << 42)
+        .sorted()
+        .forEach(id -> page.add(id, 50_000_000, new byte[85], NOW));
 
-    assertThat(encode(new Message.Append(pieces))).hasSizeLessThan(600 * (85 + 8));
+    assertThat(page.build().length()).isLessThan(600 * (85 + 12));
+  }
+
+  @Test
+  void aPageReadsBackInPlace() {
+    Pieces pieces = PAGE.pieces();
+
+    assertThat(pieces.histories()).containsExactly(0, 7);
+    assertThat(pieces.offsets()).containsExactly(0, 1L << 40);
+    assertThat(pieces.aliveMicros()).containsExactly(0, NOW);
+    assertThat(pieces.lengths()).containsExactly(0, 3);
+    assertThat(Arrays.copyOfRange(pieces.bytes(), pieces.starts()[1], PAGE.length()))
+        .containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aFuzzedPageIsRefusedOrStaysWithinItsBytes() {
+    Random random = new Random(1);
+    int accepted = 0;
+    for (int i = 0; i < 50_000; i++) {
+      byte[] bytes = mutate(PAGE.bytes().clone(), random);
+      try {
+        for (PageCursor piece = new PageCursor(new Page(bytes, bytes.length)); piece.next(); ) {
+          assertThat(piece.start() + piece.length()).isBetween(0, bytes.length);
+        }
+        accepted++;
+      } catch (MalformedException refused) {
+        continue;
+      }
+    }
+    assertThat(accepted).isBetween(1_000, 49_000);
   }
 
   private static byte[] mutate(byte[] frame, Random random) {

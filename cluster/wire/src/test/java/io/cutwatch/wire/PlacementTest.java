@@ -14,21 +14,21 @@ class PlacementTest {
     Placement ten = placement(10);
     Placement eleven = placement(11);
     Map<Address, Integer> copies = new HashMap<>();
-    for (long history = 0; history < 10_000; history++) {
-      List<Address> before = ten.storesOf(history);
+    for (int group = 0; group < Placement.GROUPS; group++) {
+      List<Address> before = ten.storesOfGroup(group);
       assertThat(before).hasSize(3).doesNotHaveDuplicates();
-      assertThat(eleven.storesOf(history)).filteredOn(before::contains).hasSizeGreaterThan(1);
+      assertThat(eleven.storesOfGroup(group)).filteredOn(before::contains).hasSizeGreaterThan(1);
       before.forEach(store -> copies.merge(store, 1, Integer::sum));
     }
-    assertThat(copies.values()).hasSize(10).allMatch(count -> Math.abs(count - 3_000) < 200);
+    assertThat(copies.values()).hasSize(10).allMatch(count -> count > 9 && count < 29);
   }
 
   @Test
   void historiesWhoseIdsStartAlikeShareTheirStores() {
     Placement ten = placement(10);
 
-    assertThat(ten.storesOf(0xabc_000000001L)).isEqualTo(ten.storesOf(0xabc_fedcba987L));
-    assertThat(ten.storesOf(0xabc_000000001L)).isNotEqualTo(ten.storesOf(0xabd_000000001L));
+    assertThat(ten.storesOf(0xabc_000000001L)).isEqualTo(ten.storesOf(0xa80_fedcba987L));
+    assertThat(ten.storesOf(0xabc_000000001L)).isNotEqualTo(ten.storesOf(0xac0_000000001L));
   }
 
   @Test

@@ -12,7 +12,11 @@ import java.util.stream.Stream;
 
 /** What can go wrong with a server's directory. */
 final class Disks {
-  static final String HISTORIES = "store/run-[^/]*/[0-9a-f]+";
+  static final String HISTORIES = "store/run-[^/]*/segment-[-0-9]+";
+
+  /** The same, in a store of format 1. */
+  static final String OLD_HISTORIES = "store/run-[^/]*/[0-9a-f]+";
+
   private static final int FLIPS_PER_FILE = 5;
 
   private Disks() {}
@@ -89,6 +93,15 @@ final class Disks {
       for (int i = 0; i < flips; i++) {
         bytes[used[random.nextInt(used.length)]] ^= (byte) (1 << random.nextInt(Byte.SIZE));
       }
+      Files.write(file, bytes);
+    }
+  }
+
+  /** Flips a bit near the end of each file, where a segment has its directory. */
+  static void corruptEnds(List<Path> files) throws IOException {
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length - 2 * Integer.BYTES] ^= 1;
       Files.write(file, bytes);
     }
   }

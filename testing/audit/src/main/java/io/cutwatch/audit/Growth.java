@@ -43,30 +43,30 @@ final class Growth {
     }
   }
 
-  /** Each node has the histories that belong on it, and a node that checks has them all. */
+  /** Each node has the groups that belong on it and no others, even if it checks. */
   private boolean hasNoSurplus() throws Exception {
     List<Server> members = cluster.members();
-    List<Server> checkers = cluster.checkers();
+
     var placement =
         new Placement(
             members.stream()
                 .map(
                     node -> new ClusterView.Member(node.name(), Address.parse(node.name()).store()))
                 .toList());
-    Set<Long> all = members.stream().flatMap(node -> historiesOn(node).stream()).collect(toSet());
+    Set<Integer> all = members.stream().flatMap(node -> groupsOn(node).stream()).collect(toSet());
     for (Server node : members) {
-      Set<Long> due = new HashSet<>(all);
-      due.removeIf(id -> !checkers.contains(node) && !placement.belongsOn(node.name(), id));
-      if (!historiesOn(node).equals(due)) {
+      Set<Integer> due = new HashSet<>(all);
+      due.removeIf(group -> !placement.belongsOn(node.name(), group));
+      if (!groupsOn(node).equals(due)) {
         return false;
       }
     }
-    return all.size() == stage.roster.size();
+    return !all.isEmpty();
   }
 
-  private static Set<Long> historiesOn(Server node) {
+  private static Set<Integer> groupsOn(Server node) {
     return Disks.files(node, Disks.HISTORIES).stream()
-        .map(file -> Long.parseLong(file.getFileName().toString(), 16))
+        .map(file -> Integer.parseInt(file.getFileName().toString().split("-", -1)[1]))
         .collect(toSet());
   }
 }

@@ -174,7 +174,10 @@ final class NodeFaults {
       Time.await("histories have files", () -> !Disks.files(node, Disks.HISTORIES).isEmpty());
     }
     eachInTurn(node -> corrupt(node, Disks.HISTORIES));
-    eachInTurn(node -> corrupt(node, "store/.*/manifest"));
+    eachInTurn(
+        node ->
+            whileDown(
+                node, () -> Disks.corruptEnds(Disks.files(node, Disks.HISTORIES)), "--restart"));
   }
 
   void corruptFiles(String regex) throws Exception {

@@ -29,7 +29,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
       List.of(
           plain("flood", Scenario::flood),
           plain("corrupt-histories", s -> new NodeFaults(s).corruptHistories()),
-          plain("corrupt-log", s -> new NodeFaults(s).corruptFiles("store/log-.*")),
+          plain("corrupt-log", s -> new NodeFaults(s).corruptFiles("store/pages-.*")),
           plain("corrupt-ledger", s -> new NodeFaults(s).corruptFiles("ledger/.*")),
           plain("corrupt-ledger-log", s -> new NodeFaults(s).corruptFiles("ledger/.*/log_.*")),
           plain("corrupt-snapshot", s -> new NodeFaults(s).corruptCheckers("snapshot")),

@@ -49,7 +49,7 @@ final class Upgrade {
   private boolean hasHistoryFiles() {
     int holders = 0;
     for (Server node : cluster.members()) {
-      holders += Disks.files(node, Disks.HISTORIES).isEmpty() ? 0 : 1;
+      holders += Disks.files(node, Disks.OLD_HISTORIES).isEmpty() ? 0 : 1;
     }
     return holders >= 3;
   }

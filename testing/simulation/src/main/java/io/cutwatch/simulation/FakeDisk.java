@@ -84,17 +84,18 @@ final class FakeDisk implements Disk {
   }
 
   @Override
-  public void read(String file, long position, byte[] into) throws IOException {
+  public void read(String file, long position, byte[] into, int length) throws IOException {
     byte[] bytes = existing(file).visible;
-    if (position + into.length > bytes.length) {
+    if (position + length > bytes.length) {
       throw new EOFException(file);
     }
-    System.arraycopy(bytes, (int) position, into, 0, into.length);
+    System.arraycopy(bytes, (int) position, into, 0, length);
   }
 
   @Override
-  public void write(String file, long position, byte[] bytes) throws IOException {
+  public void write(String file, long position, byte[] source, int length) throws IOException {
     operate();
+    byte[] bytes = Arrays.copyOf(source, length);
     if (!parentOf(file).isEmpty()) {
       names.put(parentOf(file), DIRECTORY);
     }

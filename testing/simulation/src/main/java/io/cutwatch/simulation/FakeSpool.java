@@ -97,11 +97,11 @@ final class FakeSpool implements Spools.History {
   }
 
   @Override
-  public void read(long offset, byte[] into) {
+  public void read(long offset, byte[] into, int at, int count) {
     Promises.require(
-        offset >= released && offset + into.length <= length && state != State.EARLIER_BOOT,
+        offset >= released && offset + count <= length && state != State.EARLIER_BOOT,
         "the shipper read bytes that the spool does not have");
-    System.arraycopy(history.bytes(), (int) offset, into, 0, into.length);
+    System.arraycopy(history.bytes(), (int) offset, into, at, count);
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.cutwatch.simulation;
 import io.cutwatch.ledger.Verdict;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Detection;
-import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.properties.Judge;
 import io.cutwatch.store.Store;
@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** Holds the system to its promises. Each check throws an {@link AssertionError}. */
 final class Promises {
@@ -61,19 +62,51 @@ final class Promises {
     confirmed.merge(history, length, Math::max);
   }
 
+  void checkPage(Pieces page) {
+    for (int i = 0; i < page.count(); i++) {
+      int start = page.starts()[i];
+      checkGrowth(
+          page.histories()[i], page.offsets()[i] + page.lengths()[i], page.aliveMicros()[i]);
+      checkBytes(
+          page.histories()[i],
+          page.offsets()[i],
+          Arrays.copyOfRange(page.bytes(), start, start + page.lengths()[i]));
+    }
+  }
+
+  void checkBytes(long history, long offset, byte[] bytes) {
+    FakeSpool spool = world.spool(history);
+    require(
+        Arrays.equals(
+            bytes,
+            0,
+            bytes.length,
+            spool.history.bytes(),
+            (int) offset,
+            (int) offset + bytes.length),
+        "a store served wrong bytes of " + spool.process());
+  }
+
   /** If the power failed everywhere now, enough disks would still have all that is confirmed. */
   void checkDurability() {
+    for (SimulatedNode node : world.nodes) {
+      Store store = node.store();
+      if (store != null) {
+        store.histories(
+            World.RUN, (run, history, length, alive) -> checkGrowth(history, length, alive));
+      }
+    }
     List<Store> survivors = new ArrayList<>();
     for (SimulatedNode node : world.nodes) {
       Store recovered = Autopsy.recover(node.disk.afterPowerLoss(), world);
       // Whatever a damaged disk can still serve must be right too.
-      world.spools.values().forEach(spool -> serves(recovered, spool, confirmed(spool)));
+      world.spools.values().forEach(spool -> copies(List.of(recovered), spool));
       if (!isDamaged(node)) {
         survivors.add(recovered);
       }
     }
     for (FakeSpool spool : world.spools.values()) {
-      long copies = survivors.stream().filter(s -> serves(s, spool, confirmed(spool))).count();
+      long copies = copies(survivors, spool);
       require(copies >= copiesOwed(), "confirmed bytes are safe on only " + copies + " disks");
     }
   }
@@ -149,13 +182,12 @@ final class Promises {
     for (SimulatedNode node : world.ledger.memberNodes()) {
       Store store = node.store();
       for (FakeSpool spool : world.spools.values()) {
-        if (placement.belongsOn(node.id, spool.history.id())
-            && (store == null || !serves(store, spool, confirmed(spool)))) {
+        int group = Placement.groupOf(spool.history.id());
+        if (placement.belongsOn(node.id, group)
+            && (store == null || !serves(store, spool, start(spool), confirmed(spool)))) {
           return node.name + " lacks its copy of " + spool.process();
         }
-        if (!placement.belongsOn(node.id, spool.history.id())
-            && !node.checks
-            && hasFile(node, spool)) {
+        if (!placement.belongsOn(node.id, group) && hasSegment(node, group)) {
           return node.name + " keeps a surplus copy of " + spool.process();
         }
       }
@@ -169,9 +201,10 @@ final class Promises {
     return "";
   }
 
-  private static boolean hasFile(SimulatedNode node, FakeSpool spool) {
-    String name = HistoryIds.format(spool.history.id());
-    return node.disk.list("").stream().anyMatch(run -> node.disk.list(run).contains(name));
+  private static boolean hasSegment(SimulatedNode node, int group) {
+    return node.disk.list("").stream()
+        .flatMap(run -> node.disk.list(run).stream())
+        .anyMatch(name -> name.startsWith("segment-" + group + "-"));
   }
 
   private List<Match> missed(Watch watch) {
@@ -189,20 +222,41 @@ final class Promises {
     return Math.max(spool.everReleased(), confirmed.getOrDefault(spool.history.id(), 0L));
   }
 
+  private long start(FakeSpool spool) {
+    return world.trimming.base.cutoff(spool.history.id()).offset();
+  }
+
+  /**
+   * The fewest of these stores that any confirmed byte is on. Different bytes may be on different
+   * ones.
+   */
+  private long copies(List<Store> stores, FakeSpool spool) {
+    long end = confirmed(spool);
+    List<Store> partial =
+        stores.stream().filter(store -> !serves(store, spool, start(spool), end)).toList();
+    int whole = stores.size() - partial.size();
+    return whole
+        + (whole >= Placement.PROMPT_COPIES
+            ? 0
+            : LongStream.range(start(spool), end)
+                .map(
+                    at ->
+                        partial.stream().filter(store -> serves(store, spool, at, at + 1)).count())
+                .min()
+                .orElse(Placement.COPIES));
+  }
+
   /** A store may lack bytes, but must never serve wrong ones. */
-  private boolean serves(Store store, FakeSpool spool, long length) {
-    int from = (int) Math.min(length, world.trimming.base.cutoff(spool.history.id()).offset());
-    byte[] bytes = new byte[(int) length - from];
-    try {
-      if (length > from) {
+  private boolean serves(Store store, FakeSpool spool, long from, long to) {
+    if (from < to) {
+      byte[] bytes = new byte[(int) (to - from)];
+      try {
         store.read(World.RUN, spool.history.id(), from, bytes, bytes.length);
+      } catch (UncheckedIOException lacking) {
+        return false;
       }
-    } catch (UncheckedIOException lacking) {
-      return false;
+      checkBytes(spool.history.id(), from, bytes);
     }
-    require(
-        Arrays.equals(bytes, 0, bytes.length, spool.history.bytes(), from, (int) length),
-        "a store served wrong bytes of " + spool.process());
     return true;
   }
 }

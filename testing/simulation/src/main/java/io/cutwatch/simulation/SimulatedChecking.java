@@ -11,7 +11,9 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.StoreStatus;
+import java.io.UncheckedIOException;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Gives a node's real checking and committing its simulated surroundings. */
 final class SimulatedChecking {
@@ -20,7 +22,7 @@ final class SimulatedChecking {
   /** The world says which nodes check, and draws which of them take themselves for the first. */
   static CheckerHost start(
       World world, SimulatedNode node, Store store, SimulatedReplica ledger, Checkers checkers) {
-    Histories histories = new StoreHistories(store);
+    Histories histories = new StoreHistories(world, node, store);
     var setting =
         new Setting(
             new SimulatedScheduler(world, node.life),
@@ -68,7 +70,7 @@ final class SimulatedChecking {
     public void erase(String run) {}
   }
 
-  private record StoreHistories(Store store) implements Histories {
+  private record StoreHistories(World world, SimulatedNode node, Store store) implements Histories {
     @Override
     public void mirror(String run, boolean wanted) {
       store.mirror(run, wanted);
@@ -80,8 +82,39 @@ final class SimulatedChecking {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // A fetch may fail.
     public void read(String run, long history, long offset, byte[] into, int length) {
-      store.read(run, history, offset, into, length);
+      try {
+        store.read(run, history, offset, into, length);
+      } catch (UncheckedIOException notHere) {
+        CompletableFuture<byte[]> fetched = store.fetch(run, history, offset, length);
+        if (fetched == null) {
+          throw notHere;
+        }
+        fetched.thenAccept(
+            bytes -> world.time.after(0, () -> world.promises.checkBytes(history, offset, bytes)));
+        if (world.nodes.stream()
+            .noneMatch(peer -> readsFrom(peer, history, offset, into, length))) {
+          throw notHere;
+        }
+      }
+    }
+
+    /** A node waits for its fetch. The one thread here cannot, so it looks at the peer directly. */
+    private boolean readsFrom(
+        SimulatedNode peer, long history, long offset, byte[] into, int length) {
+      Store other = peer.store();
+      if (other == null
+          || !peer.life.isRunning()
+          || !world.network.connects(node.name, peer.name)) {
+        return false;
+      }
+      try {
+        other.read(World.RUN, history, offset, into, length);
+        return true;
+      } catch (UncheckedIOException notThere) {
+        return false;
+      }
     }
 
     @Override

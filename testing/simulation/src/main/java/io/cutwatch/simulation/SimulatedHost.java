@@ -31,7 +31,13 @@ final class SimulatedHost extends OneRunSpools {
     }
     life = new Life(name, world.time, () -> {});
     List<Address> seeds = world.ledger.members().stream().map(member -> member.store()).toList();
-    var environment = new Dispatcher.Environment(world.time, this, world.network.dialerOf(life));
+    var environment =
+        new Dispatcher.Environment(
+            world.time,
+            this,
+            world.network.dialerOf(life),
+            world.random::nextLong,
+            1_024 << world.random.nextInt(8));
     String onlyRun = run.equals(World.RUN) ? null : run;
     tick(new Dispatcher(name, seeds, onlyRun, environment));
   }

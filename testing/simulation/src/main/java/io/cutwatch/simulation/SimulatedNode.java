@@ -1,8 +1,10 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.DataPath;
+import io.cutwatch.model.Pieces;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -82,7 +84,7 @@ final class SimulatedNode {
               id,
               environment,
               world.limits,
-              this::historyGrew,
+              new Witness(),
               request ->
                   world.ledger.commit(
                       this, () -> world.ledger.apply(DataPath.commandFor(request))));
@@ -100,12 +102,23 @@ final class SimulatedNode {
     return world.random.nextInt(slowDisk ? 800 : 4);
   }
 
-  private void historyGrew(String runName, long history, long length, long aliveMicros) {
-    if (!runName.equals(World.RUN)) {
-      return;
+  /** Holds what the store tells its checkers to the promises. */
+  private final class Witness implements GrowthListener {
+    @Override
+    public void historyGrew(String run, long history, long length, long aliveMicros) {
+      if (run.equals(World.RUN)) {
+        world.promises.checkGrowth(history, length, aliveMicros);
+        checkers.historyGrew(run, history, length, aliveMicros);
+      }
     }
-    world.promises.checkGrowth(history, length, aliveMicros);
-    checkers.historyGrew(runName, history, length, aliveMicros);
+
+    @Override
+    public void pageConfirmed(String run, Pieces page) {
+      if (run.equals(World.RUN)) {
+        world.promises.checkPage(page);
+        checkers.pageConfirmed(run, page);
+      }
+    }
   }
 
   private void followLedger(Store opened, SimulatedReplica replica) {

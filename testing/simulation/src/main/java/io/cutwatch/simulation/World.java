@@ -51,10 +51,15 @@ final class World {
     scenario = Scenarios.generate(seed, random.nextInt(50) == 0 ? Shape.MEDIUM : Shape.SMALL);
     stamps = pick(List.of(StampKind.values()));
     recording = Recording.of(scenario, stamps);
-    int logBytes = 32 << random.nextInt(7);
+    int logBytes = 64 << random.nextInt(7);
     limits =
         new StoreLimits(
-            8 << random.nextInt(4), logBytes, 2 * logBytes, 16 << random.nextInt(8), logBytes / 2);
+            8 << random.nextInt(4),
+            logBytes,
+            2 * logBytes,
+            16 << random.nextInt(8),
+            2 << random.nextInt(3),
+            logBytes / 2);
     ticksPerCheckpoint = 2 << random.nextInt(6);
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);

@@ -33,7 +33,7 @@ class OneBadNodeTest {
       if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
         clusters++;
         long healthyMillis = millisUntilAllIsReleased(seed, (world, node) -> {});
-        // The spool keeps bytes for a lagging third copy for up to half a second.
+        // The shipper takes a moment to turn to the third store.
         assertThat(millisUntilAllIsReleased(seed, fault))
             .as("seed %d, in simulated time", seed)
             .isLessThanOrEqualTo(healthyMillis + 800);

@@ -5,11 +5,16 @@ import io.cutwatch.store.StoreStatus;
 
 /** The confirmed history that this node can read. Thread-safe. */
 public interface Histories extends AutoCloseable {
-  /** Whether to keep every history of a run here, and not only those that belong here. */
+  /** Whether this node reads a run as it comes, and so must hear of all its histories. */
   void mirror(String run, boolean wanted);
 
   /** Tells the listener, on this thread, how much of each history of the run can be read. */
   void list(String run, GrowthListener into);
+
+  /** As {@link #list}, but without the bytes that would be fetched from other nodes. */
+  default void listKept(String run, GrowthListener into) {
+    list(run, into);
+  }
 
   /** Throws an {@link java.io.UncheckedIOException} if the bytes are not here just now. */
   void read(String run, long history, long offset, byte[] into, int length);

@@ -112,6 +112,11 @@ public final class StoredHistories implements Histories, LedgerListener {
   }
 
   @Override
+  public void listKept(String run, GrowthListener into) {
+    store.kept(run, into);
+  }
+
+  @Override
   public void read(String run, long history, long offset, byte[] into, int length) {
     store.read(run, history, offset, into, length);
   }

@@ -1,0 +1,218 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.wire.MalformedException;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
+import io.cutwatch.wire.PageCursor;
+import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns what is new in one group of a run's histories into the pages of a stream, and keeps each
+ * until it is confirmed.
+ */
+final class StreamWriter {
+  /**
+   * The stream on its way to one store. Each keeps its own place, so a slow one holds up no other.
+   */
+  static final class Delivery {
+    final StoreLink link;
+
+    /** Whether it is sent at every tick. */
+    boolean prompt;
+
+    long sent;
+    long held;
+
+    Delivery(StoreLink link) {
+      this.link = link;
+    }
+  }
+
+  private static final int PAGES_PER_WINDOW = 128;
+  private static final int PIECES_PER_PAGE = 8;
+
+  /** So that one stream's backlog cannot keep the thread from the others. */
+  private static final int MAX_PAGES_PER_TICK = 8;
+
+  final StreamId id;
+  final List<Delivery> deliveries = new ArrayList<>(Placement.COPIES);
+
+  private final PagePool pool;
+  private final Warnings warnings;
+
+  /** In the order of their ids, as in a page. */
+  private final List<Shipment> shipments = new ArrayList<>();
+
+  private final List<Page> pages = new ArrayList<>();
+  private long first;
+  private long confirmed;
+  private long keptBytes;
+  private long shareBytes;
+  private int turn;
+
+  StreamWriter(StreamId id, PagePool pool, Warnings warnings) {
+    this.id = id;
+    this.pool = pool;
+    this.warnings = warnings;
+  }
+
+  void add(Shipment shipment) {
+    shipments.add(indexFrom(0, shipment.id), shipment);
+  }
+
+  void remove(Shipment shipment) {
+    shipments.remove(shipment);
+  }
+
+  /** Whether it has no history, and nothing left to send. */
+  boolean isDone() {
+    return shipments.isEmpty() && pages.isEmpty();
+  }
+
+  /**
+   * Notes the length of every history, and does nothing else, so that the lengths are of one
+   * moment.
+   */
+  void measure() {
+    for (int i = 0; i < shipments.size(); i++) {
+      shipments.get(i).measure();
+    }
+  }
+
+  /** Writes pages with the bytes up to the measured lengths, within its share of the window. */
+  void write(PageBuilder page, long wallMicros, long share) {
+    shareBytes = share;
+    for (int i = 0; i < shipments.size(); i++) {
+      shipments.get(i).look(wallMicros);
+    }
+    int pageBytes = pool.windowBytes / PAGES_PER_WINDOW;
+    int unvisited = deliveries.isEmpty() ? 0 : shipments.size();
+    for (int count = 0; unvisited > 0 && count < MAX_PAGES_PER_TICK && keptBytes < share; count++) {
+      // A backlog takes the histories in turn, so that none waits for all of another.
+      for (turn = turn < shipments.size() ? turn : 0;
+          turn < shipments.size() && page.size() < pageBytes;
+          turn++) {
+        unvisited =
+            addPiece(page, shipments.get(turn), pageBytes / PIECES_PER_PAGE)
+                ? shipments.size()
+                : unvisited - 1;
+      }
+      if (page.size() > 0) {
+        Page written = page.build(pool::take);
+        pages.add(written);
+        keptBytes += written.bytes().length;
+      }
+    }
+  }
+
+  /** Returns whether the history has more. */
+  private boolean addPiece(PageBuilder page, Shipment shipment, int maxBytes) {
+    try {
+      return shipment.addPiece(page, maxBytes);
+    } catch (IOException e) {
+      warnings.warn("Cannot read the spool of " + shipment.spool.process() + ": " + e);
+      return false;
+    }
+  }
+
+  /** Has the links that are due send what they have not, for as long as they take it. */
+  void send(boolean lazyToo) {
+    for (int i = 0; i < deliveries.size(); i++) {
+      Delivery delivery = deliveries.get(i);
+      delivery.sent = Math.max(delivery.sent, first);
+      boolean due = delivery.prompt || lazyToo || keptBytes > shareBytes / 4;
+      while (due && delivery.sent < first + pages.size() && delivery.link.isWritable()) {
+        int from = (int) (delivery.sent - first);
+        int to = from;
+        int bytes = 0;
+        while (to < pages.size() && bytes < pool.windowBytes / PAGES_PER_WINDOW) {
+          bytes += pages.get(to++).length();
+        }
+        delivery.link.queue(
+            new Stretch(id, confirmed, delivery.sent, List.copyOf(pages.subList(from, to))), bytes);
+        delivery.sent = first + to;
+      }
+    }
+  }
+
+  /** Frees the spools as far as two stores have the stream, or one says that it is confirmed. */
+  void note(StoreLink from, Message.Position position) {
+    if (Math.max(position.held(), position.confirmed()) > first + pages.size()) {
+      throw new MalformedException("a store has pages that were never written");
+    }
+    long upTo = position.confirmed();
+    for (Delivery delivery : deliveries) {
+      if (delivery.link == from && position.held() > delivery.held) {
+        delivery.held = position.held();
+        from.progressed();
+      } else if (delivery.link.isUp() && !delivery.link.isSameStore(from)) {
+        upTo = Math.max(upTo, Math.min(position.held(), delivery.held));
+      }
+    }
+    if (upTo > confirmed) {
+      for (; confirmed < upTo; confirmed++) {
+        confirm(pages.get((int) (confirmed - first)));
+      }
+      shipments.forEach(this::release);
+    }
+  }
+
+  private void confirm(Page page) {
+    int at = 0;
+    for (PageCursor piece = new PageCursor(page); piece.next(); ) {
+      at = indexFrom(at, piece.history());
+      if (at < shipments.size() && shipments.get(at).id == piece.history()) {
+        shipments.get(at++).confirm(piece.offset() + piece.length());
+      }
+    }
+  }
+
+  private void release(Shipment shipment) {
+    try {
+      shipment.release();
+    } catch (IOException e) {
+      warnings.warn("Cannot free the spool of " + shipment.spool.process() + ": " + e);
+    }
+  }
+
+  /**
+   * Drops the confirmed pages that every store has been sent, or all of them if room is short. A
+   * store that then lacks some gets their bytes from its peers. No link may have pages queued.
+   */
+  void dropConfirmed() {
+    long upTo = confirmed;
+    for (int i = 0; i < deliveries.size() && keptBytes <= shareBytes / 2; i++) {
+      upTo = Math.min(upTo, deliveries.get(i).sent);
+    }
+    if (upTo > first) {
+      List<Page> dropped = pages.subList(0, (int) (upTo - first));
+      for (Page page : dropped) {
+        keptBytes -= page.bytes().length;
+        pool.give(page.bytes());
+      }
+      dropped.clear();
+      first = upTo;
+    }
+  }
+
+  /** The first shipment from an index on whose id is not less than this. It is mostly the first. */
+  private int indexFrom(int from, long history) {
+    int low = from;
+    int high = low < shipments.size() && shipments.get(low).id >= history ? low : shipments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (shipments.get(middle).id < history) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,98 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.MalformedException;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The confirmed bytes that one peer says it has, and those of them that this store lacks. */
+final class Offers {
+  /** The offers for one partition. */
+  static final class OfPartition {
+    final Map<Long, Message.Holding> latest = new HashMap<>();
+
+    /** Offers that no page has met, in the order in which to fetch them. */
+    final Map<Long, Message.Holding> lacking = new LinkedHashMap<>();
+
+    long askAgainAtMillis;
+    private int losses;
+  }
+
+  private record News(Partition partition, List<Message.Holding> holdings, long atMillis) {}
+
+  /** For this long, bytes that a peer has are taken to be on their way here in pages. */
+  private static final long GRACE_MILLIS = 250;
+
+  private final Map<Partition, OfPartition> byPartition = new LinkedHashMap<>();
+  private final Queue<News> waiting = new ArrayDeque<>();
+
+  void note(Partition partition, List<Message.Holding> holdings, long nowMillis) {
+    if (holdings.stream()
+        .anyMatch(holding -> Placement.groupOf(holding.history()) != partition.group)) {
+      throw new MalformedException("a history is not of group " + partition.group);
+    }
+    OfPartition offers = byPartition.computeIfAbsent(partition, key -> new OfPartition());
+    holdings.forEach(holding -> offers.latest.put(holding.history(), holding));
+    waiting.add(new News(partition, holdings, nowMillis));
+  }
+
+  /** Looks at the offers whose grace is over, and again at all of a partition that lost bytes. */
+  void review(long nowMillis) {
+    byPartition.keySet().removeIf(partition -> partition.run.deleted);
+    byPartition.forEach(
+        (partition, offers) -> {
+          int losses = partition.losses.get();
+          if (losses != offers.losses) {
+            offers.losses = losses;
+            waiting.add(new News(partition, List.copyOf(offers.latest.values()), nowMillis));
+          }
+          offers.lacking.values().removeIf(holding -> !isLacking(partition, holding));
+        });
+    while (!waiting.isEmpty() && nowMillis - waiting.element().atMillis() >= GRACE_MILLIS) {
+      News news = waiting.remove();
+      OfPartition offers = byPartition.get(news.partition());
+      if (offers != null) {
+        news.holdings().forEach(holding -> review(news.partition(), offers, holding));
+      }
+    }
+  }
+
+  private static void review(Partition partition, OfPartition offers, Message.Holding holding) {
+    if (isLacking(partition, holding)) {
+      offers.lacking.put(holding.history(), holding);
+    } else {
+      offers.lacking.remove(holding.history());
+    }
+    Mirror mirror = partition.run.mirror;
+    // A peer that has trimmed more than this node knows of cannot serve the bytes between.
+    if (mirror != null && mirror.coverage.firstMissing(holding.history(), 0) >= holding.start()) {
+      mirror.raise(holding.history(), holding.length(), holding.aliveMicros());
+    }
+  }
+
+  private static boolean isLacking(Partition partition, Message.Holding holding) {
+    return partition.belongsHere
+        && partition.coverage.firstMissing(holding.history(), holding.start()) < holding.length();
+  }
+
+  Map<Partition, OfPartition> byPartition() {
+    return byPartition;
+  }
+
+  /** Null if the peer has said nothing of the history. */
+  Message.@Nullable Holding of(Partition partition, long history) {
+    OfPartition offers = byPartition.get(partition);
+    return offers == null ? null : offers.latest.get(history);
+  }
+
+  void clear() {
+    byPartition.clear();
+    waiting.clear();
+  }
+}

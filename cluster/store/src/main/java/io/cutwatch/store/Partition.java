@@ -1,0 +1,85 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The confirmed bytes that a store keeps of one group of a run, whichever streams brought them. Its
+ * methods are thread-safe, and its plain fields are for the store's thread.
+ */
+final class Partition {
+  final StoredRun run;
+  final int group;
+  final Coverage coverage = new Coverage();
+  final RecentBytes recent;
+  final Segments segments;
+  final SegmentFiles files;
+
+  /** How often it has lost bytes, after which it may lack what its peers offered before. */
+  final AtomicInteger losses = new AtomicInteger();
+
+  boolean belongsHere;
+
+  /** Whether a trim has come since its segments were last looked at. */
+  boolean trimmed;
+
+  long repairAgainAtMillis;
+
+  Partition(
+      StoredRun run,
+      int group,
+      Disk disk,
+      StoreLimits limits,
+      BlockPool pool,
+      DirectoryCache directories) {
+    this.run = run;
+    this.group = group;
+    recent = new RecentBytes(pool, coverage);
+    segments = new Segments(disk, directories);
+    files = new SegmentFiles(this, disk, limits, directories);
+  }
+
+  /** Fills in what it has. */
+  void read(Read read) throws IOException {
+    // Bytes move from memory to the segments, so in this order none is missed.
+    recent.read(read);
+    segments.read(read);
+    if (!read.isDone()) {
+      recent.transpose();
+      recent.read(read);
+      segments.read(read);
+    }
+  }
+
+  /** Works out its coverage afresh. Call after loading its segments, or losing some. */
+  void recount() {
+    synchronized (recent) {
+      synchronized (segments) {
+        synchronized (coverage) {
+          coverage.clear();
+          segments.cover(coverage);
+          recent.cover(coverage);
+          run.starts.forEach(
+              (history, start) -> {
+                if (Placement.groupOf(history) == group) {
+                  coverage.add(history, 0, start, 0);
+                }
+              });
+        }
+      }
+    }
+    losses.incrementAndGet();
+  }
+
+  Message.Holding holding(Coverage.Length of) {
+    long start = run.start(of.history());
+    long filed = segments.firstMissing(of.history(), start);
+    return new Message.Holding(of.history(), start, of.length(), filed, of.aliveMicros());
+  }
+
+  long diskBytes() {
+    return segments.all().stream().mapToLong(Segment::bytes).sum();
+  }
+}

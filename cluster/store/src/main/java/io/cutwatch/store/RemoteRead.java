@@ -1,0 +1,102 @@
+package io.cutwatch.store;
+
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageCursor;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * One read of a mirrored run whose bytes are not on this node. It asks the stores that should have
+ * them in turn, and does not wait long for one before it asks the next. For the store's thread.
+ */
+final class RemoteRead {
+  private static final long HEDGE_MILLIS = 50;
+  private static final int READ_AHEAD_BYTES = 256 << 10;
+
+  private final Store store;
+  private final Partition partition;
+  private final Mirror mirror;
+  private final Message.Range range;
+  private final CompletableFuture<byte[]> result;
+  private final Queue<Peer> unasked;
+  private int open;
+
+  RemoteRead(
+      Store store,
+      Partition partition,
+      Mirror mirror,
+      Message.Range range,
+      CompletableFuture<byte[]> result) {
+    this.store = store;
+    this.partition = partition;
+    this.mirror = mirror;
+    this.range = range;
+    this.result = result;
+    List<Address> owners = store.catalog.placement().storesOfGroup(partition.group);
+    // A store that is paused has questions open, and so is asked last.
+    unasked =
+        store.repairer.peers().stream()
+            .filter(peer -> owners.contains(peer.address) || offered(peer) >= range.length())
+            .sorted(
+                Comparator.comparing((Peer peer) -> offered(peer) < range.length())
+                    .thenComparingInt(Peer::openQuestions))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+  }
+
+  /** How much a peer has said that it has from the offset on. */
+  private long offered(Peer peer) {
+    Message.Holding holding = peer.offers.of(partition, range.history());
+    return holding == null ? 0 : holding.length() - range.offset();
+  }
+
+  void askNext() {
+    if (result.isDone()) {
+      return;
+    }
+    unasked.removeIf(
+        peer -> !peer.isUp() || peer.openQuestions() >= FollowerSession.MAX_OPEN_FETCHES - 1);
+    Peer peer = unasked.poll();
+    if (peer != null) {
+      // The cache must hold what is read ahead for every history at once.
+      long ahead =
+          Math.min(READ_AHEAD_BYTES, Mirror.CACHE_BYTES / 4 / Math.max(1, mirror.coverage.size()));
+      int length = (int) Math.max(range.length(), Math.min(ahead, offered(peer)));
+      open++;
+      peer.fetchBytes(
+          partition.run.name,
+          List.of(new Message.Range(range.history(), range.offset(), length)),
+          this::answered);
+      store.thread.after(HEDGE_MILLIS, this::askNext);
+    } else if (open == 0) {
+      mirror.lower(range.history(), partition.coverage.firstMissing(range.history(), 0));
+      partition.losses.incrementAndGet();
+      result.completeExceptionally(
+          new IOException(
+              "no store has history "
+                  + HistoryIds.format(range.history())
+                  + " at byte "
+                  + range.offset()));
+    }
+  }
+
+  private void answered(Page page) {
+    open--;
+    PageCursor piece = new PageCursor(page);
+    if (!piece.next()) {
+      askNext();
+    } else if (!result.isDone()) {
+      mirror.cache.add(page);
+      result.complete(
+          Arrays.copyOfRange(page.bytes(), piece.start(), piece.start() + range.length()));
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package io.cutwatch.store;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes, merges, mends and deletes the segments of one partition. Every call blocks on the disk,
+ * and they come one at a time. One that throws has changed nothing that readers see.
+ */
+final class SegmentFiles {
+  /** Fills a new segment. */
+  interface Source {
+    void writeTo(SegmentWriter segment) throws IOException;
+  }
+
+  private record Extent(SegmentReader reader, int index) {
+    long history() {
+      return reader.directory.histories[index];
+    }
+
+    long offset() {
+      return reader.directory.offsets[index];
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
+  /** A segment is written again once one part in so many is trimmed. */
+  private static final int TRIMMED_SHARE = 4;
+
+  private final Partition partition;
+  private final Segments segments;
+  private final Disk disk;
+  private final StoreLimits limits;
+  private final DirectoryCache directories;
+  private long nextNumber;
+
+  SegmentFiles(Partition partition, Disk disk, StoreLimits limits, DirectoryCache directories) {
+    this.partition = partition;
+    this.segments = partition.segments;
+    this.disk = disk;
+    this.limits = limits;
+    this.directories = directories;
+  }
+
+  /** Takes the files found at the start, and removes those whose place a merge had taken. */
+  void load(List<Segment> found) throws IOException {
+    List<Segment> sorted = new ArrayList<>(found);
+    sorted.sort(
+        Comparator.comparingLong(Segment::last).thenComparingLong(Segment::number).reversed());
+    Deque<Segment> kept = new ArrayDeque<>();
+    for (Segment segment : sorted) {
+      nextNumber = Math.max(nextNumber, segment.number() + 1);
+      Segment later = kept.peekFirst();
+      if (later != null && later.first() <= segment.first() && later.number() > segment.number()) {
+        disk.delete(segment.file());
+      } else {
+        kept.addFirst(segment);
+      }
+    }
+    install(List.copyOf(kept), List.of());
+  }
+
+  /** Moves all that is in memory into a segment. */
+  void fileRecent() throws IOException {
+    Memtable left = partition.recent.frozen();
+    if (left != null) {
+      file(left);
+    }
+    file(partition.recent.freeze());
+  }
+
+  private void file(Memtable frozen) throws IOException {
+    add(segment -> frozen.forEach(segment::addUnlessFiled));
+    partition.recent.dropFrozen();
+  }
+
+  /** Adds a segment of confirmed bytes, unless others have them all. */
+  void add(Source source) throws IOException {
+    Segment made = write(nextNumber, nextNumber, source);
+    if (made != null) {
+      SegmentDirectory directory = SegmentDirectory.load(disk, made);
+      segments.add(made, directory);
+      for (int i = 0; i < directory.size(); i++) {
+        partition.coverage.add(directory.histories[i], directory.offsets[i], directory.end(i), 0);
+      }
+    }
+  }
+
+  private @Nullable Segment write(long first, long last, Source source) throws IOException {
+    var segment =
+        new Segment(partition.run.directory, partition.group, first, last, nextNumber++, 0);
+    try (var writer =
+        new SegmentWriter(disk, limits.blockBytes(), partition.run, segments, segment)) {
+      source.writeTo(writer);
+      return writer.finish();
+    }
+  }
+
+  /**
+   * The last segments, if they are many and small and a merge would make each several times larger.
+   * So a byte is copied only a few times. Any thread may ask, and it does not block.
+   */
+  List<Segment> mergeable() {
+    List<Segment> all = segments.all();
+    int from = all.size();
+    long sum = 0;
+    long largest = 0;
+    for (int i = all.size() - 1; i >= 0 && sum < limits.maxLogBytes(); i--) {
+      sum += all.get(i).bytes();
+      largest = Math.max(largest, all.get(i).bytes());
+      if (largest >= limits.fullSegmentBytes()) {
+        break;
+      }
+      boolean worthwhile =
+          all.size() - i >= limits.mergeWidth() && sum / largest > limits.mergeWidth() / 4;
+      from = worthwhile ? i : from;
+    }
+    return all.subList(from, all.size());
+  }
+
+  /** Replaces neighbouring segments by one with all their bytes that are sound and not trimmed. */
+  void rewrite(List<Segment> old) throws IOException {
+    List<Segment> next = new ArrayList<>(segments.all());
+    int at = Collections.indexOfSubList(next, old);
+    if (at < 0) {
+      return;
+    }
+    List<DamageException> damage = new ArrayList<>();
+    Segment made =
+        write(
+            old.get(0).first(),
+            old.get(old.size() - 1).last(),
+            writer -> copy(old, writer, damage));
+    next.subList(at, at + old.size()).clear();
+    if (made != null) {
+      next.add(at, made);
+    }
+    if (damage.isEmpty()) {
+      segments.replace(next, null);
+      delete(old);
+    } else {
+      LOG.warn("{}. The store will fetch what it lost from its peers", damage.get(0).getMessage());
+      install(next, old);
+    }
+  }
+
+  private void copy(List<Segment> old, SegmentWriter writer, List<DamageException> damage)
+      throws IOException {
+    List<Extent> extents = new ArrayList<>();
+    for (Segment segment : old) {
+      try {
+        var reader = new SegmentReader(disk, segment, directories.of(segment), true);
+        IntStream.range(0, reader.directory.size())
+            .forEach(i -> extents.add(new Extent(reader, i)));
+      } catch (DamageException e) {
+        damage.add(e);
+      }
+    }
+    extents.sort(Comparator.comparingLong(Extent::history).thenComparingLong(Extent::offset));
+    for (Extent extent : extents) {
+      SegmentDirectory directory = extent.reader().directory;
+      long history = extent.history();
+      long skipped = Math.max(0, partition.run.start(history) - extent.offset());
+      long at = extent.offset() + skipped - skipped % directory.blockBytes;
+      for (; at < directory.end(extent.index()); at += directory.blockBytes) {
+        try {
+          extent
+              .reader()
+              .read(
+                  extent.index(),
+                  at,
+                  at + 1,
+                  (offset, bytes, start, length) ->
+                      writer.add(history, offset, bytes, start, length));
+        } catch (DamageException e) {
+          damage.add(e);
+        }
+      }
+    }
+  }
+
+  /** Reads all of a segment, and saves what it can if it is damaged. */
+  void check(Segment segment) throws IOException {
+    try {
+      var reader = new SegmentReader(disk, segment, SegmentDirectory.load(disk, segment), true);
+      for (int i = 0; i < reader.directory.size(); i++) {
+        reader.read(i, 0, Long.MAX_VALUE, (offset, bytes, start, length) -> {});
+      }
+    } catch (DamageException e) {
+      rewrite(List.of(segment));
+    }
+    segments.suspects.remove(segment);
+  }
+
+  /** The segments that have enough trimmed bytes to be worth writing again. */
+  List<Segment> bloated() throws IOException {
+    List<Segment> bloated = new ArrayList<>();
+    for (Segment segment : segments.all()) {
+      try {
+        SegmentDirectory directory = directories.of(segment);
+        long all = 0;
+        long trimmed = 0;
+        for (int i = 0; i < directory.size(); i++) {
+          long before = partition.run.start(directory.histories[i]) - directory.offsets[i];
+          all += directory.lengths[i];
+          trimmed += Math.max(0, Math.min(directory.lengths[i], before));
+        }
+        if (trimmed * TRIMMED_SHARE >= all) {
+          bloated.add(segment);
+        }
+      } catch (DamageException e) {
+        segments.suspects.add(segment);
+      }
+    }
+    return bloated;
+  }
+
+  /** Gives up every segment. */
+  void drop() throws IOException {
+    install(List.of(), segments.all());
+  }
+
+  /** Makes these the segments, less those that cannot be read, and indexes them afresh. */
+  private void install(List<Segment> next, List<Segment> old) throws IOException {
+    SegmentIndex index = new SegmentIndex();
+    List<Segment> sound = new ArrayList<>();
+    List<Segment> doomed = new ArrayList<>(old);
+    for (Segment segment : next) {
+      try {
+        index.add(segment, SegmentDirectory.load(disk, segment));
+        sound.add(segment);
+      } catch (DamageException e) {
+        LOG.warn("{}. The store will fetch what it lost from its peers", e.getMessage());
+        doomed.add(segment);
+      }
+    }
+    segments.replace(sound, index);
+    partition.recount();
+    delete(doomed);
+  }
+
+  private void delete(List<Segment> old) throws IOException {
+    for (Segment segment : old) {
+      directories.remove(segment);
+      disk.delete(segment.file());
+    }
+  }
+}

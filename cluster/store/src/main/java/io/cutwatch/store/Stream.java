@@ -1,0 +1,177 @@
+package io.cutwatch.store;
+
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a store has and knows of one stream. It holds a page until it is confirmed, hands it to its
+ * partition, and keeps it a moment longer for peers that ask. For the store's thread.
+ */
+final class Stream {
+  /** How much of the stream a connected peer says that it holds. */
+  static final class Claim {
+    final Peer peer;
+    long held;
+
+    Claim(Peer peer) {
+      this.peer = peer;
+    }
+  }
+
+  private static final int TICKS_KEPT = 3;
+  private static final int IDLE_TICKS_KEPT = 100;
+
+  final StreamId id;
+  final Partition partition;
+  final List<Claim> claims = new ArrayList<>(2);
+
+  /** The pages before this are for this store's disk, and not only for its mirror. */
+  long kept;
+
+  /** The pages before this need not be given to the log. */
+  long logged;
+
+  /** As {@link Message.Position#held}. */
+  long synced;
+
+  long confirmed;
+  long shippedAtMillis = Long.MIN_VALUE;
+  long fetchedAtMillis;
+  long fetchAgainAtMillis;
+  boolean awaitingLog;
+
+  private final Catalog catalog;
+  private final List<Page> pages = new ArrayList<>();
+  private final long[] handedAtTick = new long[TICKS_KEPT];
+  private long first;
+  private long handed;
+  private long unconfirmedBytes;
+  private long countedBytes;
+  private int idleTicks;
+
+  Stream(StreamId id, Partition partition, Catalog catalog) {
+    this.id = id;
+    this.partition = partition;
+    this.catalog = catalog;
+  }
+
+  /** The number of the first page that has not come. */
+  long next() {
+    return first + pages.size();
+  }
+
+  /** The number of the first page that is not with its partition. */
+  long handed() {
+    return handed;
+  }
+
+  Message.Position position() {
+    return new Message.Position(id, synced, confirmed);
+  }
+
+  /**
+   * Takes the new pages of a stretch, and returns their bytes. It skips missing pages that are
+   * confirmed: they need no word from this store, and repair brings their bytes.
+   */
+  long accept(Stretch stretch, boolean keep) {
+    idleTicks = 0;
+    confirm(stretch.confirmed());
+    if (stretch.first() > next()) {
+      if (stretch.first() > confirmed) {
+        return 0;
+      }
+      pages.clear();
+      first = stretch.first();
+      handed = first;
+    }
+    long bytes = 0;
+    while (next() < stretch.end()) {
+      Page page = stretch.pages().get((int) (next() - stretch.first()));
+      pages.add(page);
+      bytes += page.length();
+    }
+    unconfirmedBytes += bytes;
+    kept = keep ? next() : kept;
+    confirm(confirmed);
+    return bytes;
+  }
+
+  void claim(Peer peer, long held) {
+    for (Claim claim : claims) {
+      if (claim.peer == peer) {
+        claim.held = held;
+        return;
+      }
+    }
+    claims.add(new Claim(peer));
+    claim(peer, held);
+  }
+
+  long heldBy(Peer peer) {
+    return claims.stream().filter(claim -> claim.peer == peer).mapToLong(claim -> claim.held).sum();
+  }
+
+  /** Confirms what enough stores hold, this one included. */
+  void recount(int quorum) {
+    long longest = synced;
+    long second = quorum == 1 && partition.belongsHere ? synced : 0;
+    for (int i = 0; i < claims.size(); i++) {
+      second = Math.max(second, Math.min(longest, claims.get(i).held));
+      longest = Math.max(longest, claims.get(i).held);
+    }
+    confirm(second);
+  }
+
+  void confirm(long upTo) {
+    confirmed = Math.max(confirmed, upTo);
+    for (; handed < Math.min(confirmed, next()); handed++) {
+      Page page = pages.get((int) (handed - first));
+      unconfirmedBytes -= page.length();
+      catalog.pageConfirmed(partition, page, handed < kept);
+      idleTicks = 0;
+    }
+    // Pages that are only for the mirror must not stop the shippers, who may be about to confirm
+    // them.
+    long count = kept > handed ? unconfirmedBytes : 0;
+    catalog.unconfirmedBytes += count - countedBytes;
+    countedBytes = count;
+  }
+
+  /**
+   * The pages that it has from one number to another: at least one if it can, and few past a size.
+   */
+  Stretch stretch(long from, long to, long maxBytes) {
+    long start = Math.max(from, first);
+    List<Page> taken = new ArrayList<>();
+    for (long at = start, bytes = 0; at < Math.min(to, next()) && bytes < maxBytes; at++) {
+      Page page = pages.get((int) (at - first));
+      taken.add(page);
+      bytes += page.length();
+    }
+    return new Stretch(id, confirmed, start, taken);
+  }
+
+  /** Its part of {@link Catalog#unconfirmedBytes}. */
+  long countedBytes() {
+    return countedBytes;
+  }
+
+  /**
+   * Lets go of old pages. Returns false once the stream may be forgotten, since every message about
+   * it says where it stands.
+   */
+  boolean tick() {
+    long old = handedAtTick[0];
+    System.arraycopy(handedAtTick, 1, handedAtTick, 0, TICKS_KEPT - 1);
+    handedAtTick[TICKS_KEPT - 1] = handed;
+    if (old > first) {
+      pages.subList(0, (int) (old - first)).clear();
+      first = old;
+    }
+    return !pages.isEmpty() || awaitingLog || ++idleTicks < IDLE_TICKS_KEPT;
+  }
+}

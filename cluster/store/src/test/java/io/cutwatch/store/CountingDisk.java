@@ -1,0 +1,76 @@
+package io.cutwatch.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A real disk that counts its work, and can be made to fail for good after so many changes. */
+final class CountingDisk implements Disk, AutoCloseable {
+  long reads;
+  long readBytes;
+  long writtenBytes;
+  long syncs;
+  long changesLeft = Long.MAX_VALUE;
+
+  private final LocalDisk disk;
+
+  CountingDisk(Path directory) throws IOException {
+    disk = new LocalDisk(directory);
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    return disk.list(directory);
+  }
+
+  @Override
+  public long size(String file) throws IOException {
+    return disk.size(file);
+  }
+
+  @Override
+  public void read(String file, long position, byte[] into, int length) throws IOException {
+    reads++;
+    readBytes += length;
+    disk.read(file, position, into, length);
+  }
+
+  @Override
+  public void write(String file, long position, byte[] bytes, int length) throws IOException {
+    change();
+    writtenBytes += length;
+    disk.write(file, position, bytes, length);
+  }
+
+  /** No test cuts the power, so none need wait for the disk. */
+  @Override
+  public void sync(String file) {
+    syncs++;
+  }
+
+  @Override
+  public void syncDirectory(String directory) {}
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    change();
+    disk.rename(from, to);
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    change();
+    disk.delete(path);
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+
+  private void change() throws IOException {
+    if (changesLeft-- <= 0) {
+      throw new IOException("No space left on device");
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.cutwatch.store;
+
+import static io.cutwatch.store.SteppedStore.RUN;
+import static io.cutwatch.store.SteppedStore.page;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node of five that checks a run, one of whose groups does not belong on it. */
+class MirrorTest {
+  @TempDir Path directory;
+
+  private SteppedStore node;
+  private long history;
+  private StreamId stream;
+  private List<String> owners;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = new SteppedStore(new CountingDisk(directory), StoreLimits.DEFAULT, "b", "c", "d", "e");
+    Placement placement = node.store.catalog.placement();
+    int group =
+        IntStream.range(1, Placement.GROUPS)
+            .filter(each -> !placement.belongsOn("a", each))
+            .findFirst()
+            .orElseThrow();
+    history = (long) group << 42;
+    stream = new StreamId(RUN, group, 1);
+    owners = placement.storesOfGroup(group).stream().map(Address::host).toList();
+    node.store.mirror(RUN, true);
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void itHandsOnThePagesOfOtherStoresAndWritesNothing() {
+    var position = new Message.Positions(List.of(new Message.Position(stream, 1, 0)));
+    node.fromPeer(owners.get(0), position);
+    assertThat(node.linkTo(owners.get(0)).sent(Message.FetchPages.class)).hasSize(1);
+    node.fromPeer(
+        owners.get(0),
+        new Message.Pages(List.of(new Stretch(stream, 0, 0, List.of(page(history, 0, 10, 5))))));
+    assertThat(node.pages).isEmpty();
+
+    node.fromPeer(owners.get(1), position);
+
+    assertThat(node.growth).containsExactly("10 alive 5");
+    node.assertServes(RUN, history, 0, 10);
+    node.fileAll();
+    assertThat(node.disk.writtenBytes).isZero();
+  }
+
+  @Test
+  void itFetchesOldBytesInBulkFromWhicheverStoreAnswers() {
+    offer(1_000_000);
+
+    CompletableFuture<byte[]> fetched = node.store.fetch(RUN, history, 500, 4_000);
+    node.work();
+    Message.FetchBytes fetch = node.linkTo(owners.get(1)).sent(Message.FetchBytes.class).get(0);
+    node.fromPeer(
+        owners.get(1),
+        new Message.Bytes(fetch.id(), page(history, 500, fetch.ranges().get(0).length(), 0)));
+
+    assertThat(fetched)
+        .isCompletedWithValueMatching(
+            bytes -> Arrays.equals(bytes, SteppedStore.bytes(history, 500, 4_000)));
+    node.assertServes(RUN, history, 200_000, 4_000);
+  }
+
+  @Test
+  void itStopsListingBytesThatNoStoreHas() {
+    offer(1_000);
+    assertThat(node.lengths(RUN)).containsEntry(history, 1_000L);
+    node.peers.values().forEach(Link.Handler::closed);
+
+    CompletableFuture<byte[]> fetched = node.store.fetch(RUN, history, 0, 10);
+    node.work();
+
+    assertThat(fetched).isCompletedExceptionally();
+    assertThat(node.lengths(RUN)).isEmpty();
+  }
+
+  private void offer(long length) {
+    var holding = new Message.Holding(history, 0, length, length, 0);
+    owners.forEach(
+        owner -> node.fromPeer(owner, new Message.Holdings(RUN, stream.group(), List.of(holding))));
+    node.ticks(3);
+  }
+}

@@ -1,0 +1,200 @@
+package io.cutwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Pieces;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Loop;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A store named "a", stepped by hand. The test plays its shippers and its peers. */
+final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoCloseable {
+  static final String RUN = "../run";
+
+  /** The store's end of a link. */
+  static final class TestLink implements Link {
+    final List<Message> sent = new ArrayList<>();
+    boolean reading = true;
+    boolean closed;
+
+    @Override
+    public void send(Message message) {
+      sent.add(message);
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean read) {
+      reading = read;
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    <T> List<T> sent(Class<T> type) {
+      return sent.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+  }
+
+  final CountingDisk disk;
+  final Store store;
+  final List<String> growth = new ArrayList<>();
+  final List<Pieces> pages = new ArrayList<>();
+  final Map<String, Link.Handler> peers = new HashMap<>();
+  final Map<String, TestLink> peerLinks = new HashMap<>();
+  long nowMillis;
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
+    this.disk = disk;
+    Link.Dialer dialer =
+        (address, handler) -> {
+          peers.put(address.host(), handler);
+          return peerLinks.computeIfAbsent(address.host(), host -> new TestLink());
+        };
+    var world = new Store.Environment(this, disk, dialer, name -> this, this);
+    store = new Store("a", world, limits, this, request -> new CompletableFuture<>());
+    List<ClusterView.Member> members = new ArrayList<>(List.of(member("a")));
+    Arrays.stream(others).map(SteppedStore::member).forEach(members::add);
+    store.viewChanged(new ClusterView("cluster", 1, members, List.of()));
+    peers.forEach((name, peer) -> peer.received(new Message.Welcome("cluster", name)));
+  }
+
+  static ClusterView.Member member(String id) {
+    return new ClusterView.Member(id, new Address(id, 1));
+  }
+
+  /** What every test's histories hold. */
+  static byte[] bytes(long history, long offset, int length) {
+    byte[] bytes = new byte[length];
+    for (int i = 0; i < length; i++) {
+      bytes[i] = (byte) (history * 31 + (offset + i) * 7 + (offset + i) / 251);
+    }
+    return bytes;
+  }
+
+  static Page page(long history, long offset, int length, long aliveMicros) {
+    return new PageBuilder()
+        .add(history, offset, bytes(history, offset, length), aliveMicros)
+        .build();
+  }
+
+  Link.Handler shipper(TestLink link) {
+    Link.Handler shipper = store.accept(link);
+    shipper.received(new Message.Ship("host"));
+    return shipper;
+  }
+
+  void fromPeer(String name, Message message) {
+    Objects.requireNonNull(peers.get(name)).received(message);
+  }
+
+  TestLink linkTo(String name) {
+    return Objects.requireNonNull(peerLinks.get(name));
+  }
+
+  void assertServes(String run, long history, long offset, int length) {
+    byte[] read = new byte[length];
+    store.read(run, history, offset, read, length);
+    assertThat(read).isEqualTo(bytes(history, offset, length));
+  }
+
+  Map<Long, Long> lengths(String run) {
+    Map<Long, Long> lengths = new HashMap<>();
+    store.histories(run, (same, history, length, alive) -> lengths.put(history, length));
+    return lengths;
+  }
+
+  /** Does the disk's work and the timers', with no tick. */
+  void work() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  void ticks(int count) {
+    work();
+    for (int i = 0; i < count; i++) {
+      nowMillis += Store.TICK_MILLIS;
+      store.tick();
+      work();
+    }
+  }
+
+  /** Lets the log grow old, so that all is moved into segments. */
+  void fileAll() {
+    nowMillis += 60_000;
+    ticks(2);
+  }
+
+  @Override
+  public void historyGrew(String run, long history, long length, long aliveMicros) {
+    growth.add(length + " alive " + aliveMicros);
+  }
+
+  @Override
+  public void pageConfirmed(String run, Pieces page) {
+    pages.add(page);
+    GrowthListener.super.pageConfirmed(run, page);
+  }
+
+  @Override
+  public long millis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long wallMicros() {
+    return 0;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void after(long millis, Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public <T> void submit(Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    tasks.add(
+        () -> {
+          try {
+            done.accept(job.run());
+          } catch (IOException e) {
+            failed.accept(e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+}

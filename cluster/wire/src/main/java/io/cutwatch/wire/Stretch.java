@@ -1,0 +1,32 @@
+package io.cutwatch.wire;
+
+import java.util.List;
+
+/**
+ * Consecutive pages of a stream, perhaps none. Its encoding is part of the store's log too.
+ *
+ * @param confirmed the pages before this number are known to be confirmed
+ * @param first the number of the first page, counting from 0
+ */
+public record Stretch(StreamId stream, long confirmed, long first, List<Page> pages) {
+  /** The number after that of its last page. */
+  public long end() {
+    return first + pages.size();
+  }
+
+  public void write(Encoder out) {
+    stream.write(out);
+    out.number(confirmed)
+        .number(first)
+        .list(pages, page -> out.bytes(page.bytes(), 0, page.length()));
+  }
+
+  public static Stretch read(Decoder in) {
+    return new Stretch(StreamId.read(in), in.length(), in.length(), in.list(() -> page(in)));
+  }
+
+  static Page page(Decoder in) {
+    byte[] bytes = in.bytes();
+    return new Page(bytes, bytes.length);
+  }
+}
