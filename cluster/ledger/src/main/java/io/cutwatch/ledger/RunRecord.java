@@ -328,7 +328,10 @@ final class RunRecord {
   }
 
   List<String> awaitedHosts() {
-    return hosts.keySet().stream().filter(host -> hosts.get(host).awaited()).toList();
+    return hosts.entrySet().stream()
+        .filter(host -> host.getValue().awaited())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private RunFacts facts() {

@@ -144,6 +144,34 @@ class LivePageTest {
   }
 
   @Test
+  void aBacklogIsNotTakenForKeepingUp() {
+    browser.open(node, "");
+    assertThat(judge(0, true, false, "")).isEqualTo("good: Keeping up");
+    assertThat(judge(0, true, true, "")).isEqualTo("late: Checking is behind by 1 KiB");
+    assertThat(judge(9 << 20, false, false, "")).isEqualTo("late: Shipping is behind on h");
+    assertThat(judge(0, false, false, "a checker")).isEqualTo("late: No checker yet for w");
+  }
+
+  /** What the page makes of a status that only a heavy load would bring about. */
+  private static Object judge(int spoolBytes, boolean oneBehind, boolean twoBehind, String wait) {
+    return browser.evaluate(
+        """
+        import('/page/health.js').then(({concernsOf}) => {
+          const node = (behind) =>
+            ({up: true, problems: [], jobs: [{run: 'r', part: 'whole', behind}]});
+          const [worst] = concernsOf({
+            run: {awaited_hosts: ['h']},
+            report: {run: 'r', watches: []},
+            status: {
+              hosts: [{name: 'h', connected: true, spool_bytes: %d}],
+              nodes: [node(%b), node(%b)],
+              runs: [{name: 'r', watches: [{name: 'w', lag_bytes: 1024, waiting_for: '%s'}]}]}});
+          return `${worst.level}: ${worst.title}`;
+        })"""
+            .formatted(spoolBytes, oneBehind, twoBehind, wait));
+  }
+
+  @Test
   void aLinkToARemovedWatchShowsNoOther() {
     start("removed", new WatchSpec("gone", "up@a", null), new WatchSpec("other", "up@a", null));
     try (Probe a = cluster.probe("removed", "a")) {
