@@ -37,9 +37,7 @@ final class Feed {
     }
   }
 
-  void deliver(CheckSession session, boolean mayTrail, long nowNanos) {
-    // The run's facts must not overtake the history that came before them.
-    boolean trail = mayTrail && !inbox.hasRun();
+  void deliver(CheckSession session, boolean trail, long nowNanos) {
     if (held != null) {
       if (trail && nowNanos - inputNanos < TRAIL_ROUND_NANOS) {
         return;

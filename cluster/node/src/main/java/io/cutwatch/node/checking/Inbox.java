@@ -97,10 +97,6 @@ final class Inbox {
     return filling != null;
   }
 
-  synchronized boolean hasRun() {
-    return filling != null && filling.run != null;
-  }
-
   /** Null if nothing has come. */
   synchronized @Nullable Batch take() {
     Batch taken = filling;
