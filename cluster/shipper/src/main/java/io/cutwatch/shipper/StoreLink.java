@@ -68,7 +68,7 @@ final class StoreLink extends DialledLink {
 
   void flush() {
     if (!queued.isEmpty()) {
-      link.send(new Message.Pages(queued));
+      link.send(new Message.Pages(queued, dispatcher.clock.wallMicros()));
       queued = new ArrayList<>();
       queuedBytes = 0;
       awaitingSinceMillis = Math.min(awaitingSinceMillis, dispatcher.clock.millis());

@@ -1,6 +1,7 @@
 package io.cutwatch.store;
 
 import io.cutwatch.model.Pieces;
+import io.cutwatch.wire.Page;
 
 /**
  * Hears of the confirmed bytes of mirrored runs. It is called on the store's thread, and must not
@@ -21,7 +22,7 @@ public interface GrowthListener {
    * A page is confirmed. Each history can be read here up to the end of its piece, which may repeat
    * bytes that were told of before. The pages of a stream come in their order.
    */
-  default void pageConfirmed(String run, Pieces page) {
+  default void pageConfirmed(String run, Pieces page, Page.Transit transit) {
     for (int i = 0; i < page.count(); i++) {
       historyGrew(
           run, page.histories()[i], page.offsets()[i] + page.lengths()[i], page.aliveMicros()[i]);

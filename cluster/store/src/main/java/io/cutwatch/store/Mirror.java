@@ -60,7 +60,8 @@ final class Mirror {
               all.starts(),
               all.lengths(),
               all.aliveMicros(),
-              all.bytes()));
+              all.bytes()),
+          page.transit());
     }
     joined.forEach(
         each -> listener.historyGrew(run, each.history(), each.length(), each.aliveMicros()));

@@ -42,7 +42,8 @@ final class ShipperSession implements Link.Handler {
   @Override
   public void received(Message message) {
     if (message instanceof Message.Pages pages) {
-      accept(pages.stretches());
+      var transit = new Page.Transit(pages.sentMicros(), store.clock.wallMicros());
+      accept(pages.stretches().stream().map(stretch -> stretch.after(transit)).toList());
     } else if (message instanceof Message.Request request) {
       forward(request);
     } else if (message instanceof Message.SpoolUse latest) {

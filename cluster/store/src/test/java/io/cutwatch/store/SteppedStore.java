@@ -156,9 +156,9 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
   }
 
   @Override
-  public void pageConfirmed(String run, Pieces page) {
+  public void pageConfirmed(String run, Pieces page, Page.Transit transit) {
     pages.add(page);
-    GrowthListener.super.pageConfirmed(run, page);
+    GrowthListener.super.pageConfirmed(run, page, transit);
   }
 
   @Override

@@ -43,8 +43,16 @@ public sealed interface Message {
   /** The cluster as it concerns one shipper: no other host is among those awaited. */
   record View(ClusterView view) implements Message {}
 
-  /** New pages from a shipper, or the answer to {@link FetchPages}. */
-  record Pages(List<Stretch> stretches) implements Message {}
+  /**
+   * New pages from a shipper, or the answer to {@link FetchPages}.
+   *
+   * @param sentMicros the shipper's wall time, which only times detections; 0 in an answer
+   */
+  record Pages(List<Stretch> stretches, long sentMicros) implements Message {
+    public Pages(List<Stretch> stretches) {
+      this(stretches, 0);
+    }
+  }
 
   /** How far a store is in some streams. */
   record Positions(List<Position> positions) implements Message {}

@@ -51,7 +51,7 @@ public final class MessageReader {
       case VIEW ->
           new Message.View(
               new ClusterView(in.text(), in.signed(), in.list(this::member), in.list(this::run)));
-      case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)));
+      case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)), in.signed());
       case POSITIONS -> new Message.Positions(in.list(this::position));
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
       case HOLDINGS ->

@@ -23,7 +23,9 @@ public final class MessageWriter {
 
   private void message(Message message) {
     if (message instanceof Message.Pages m) {
-      type(MessageType.PAGES).list(m.stretches(), stretch -> stretch.write(out));
+      type(MessageType.PAGES)
+          .list(m.stretches(), stretch -> stretch.write(out))
+          .signed(m.sentMicros());
     } else if (message instanceof Message.Positions m) {
       type(MessageType.POSITIONS).list(m.positions(), this::position);
     } else if (message instanceof Message.FetchPages m) {

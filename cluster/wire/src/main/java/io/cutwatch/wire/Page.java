@@ -17,7 +17,16 @@ import io.cutwatch.model.Pieces;
  * @param bytes starts with the page
  */
 @SuppressWarnings("ArrayRecordComponent") // Pages are handed on, never compared.
-public record Page(byte[] bytes, int length) {
+public record Page(byte[] bytes, int length, Transit transit) {
+  /** The wall times at which a shipper sent a page and this store got it. They are not stored. */
+  public record Transit(long sentMicros, long receivedMicros) {
+    public static final Transit UNKNOWN = new Transit(0, 0);
+  }
+
+  public Page(byte[] bytes, int length) {
+    this(bytes, length, Transit.UNKNOWN);
+  }
+
   /** Throws {@link MalformedException} unless it is a page of this group. */
   public void check(int group) {
     for (PageCursor piece = new PageCursor(this); piece.next(); ) {

@@ -14,6 +14,12 @@ public record Stretch(StreamId stream, long confirmed, long first, List<Page> pa
     return first + pages.size();
   }
 
+  public Stretch after(Page.Transit transit) {
+    List<Page> timed =
+        pages.stream().map(page -> new Page(page.bytes(), page.length(), transit)).toList();
+    return new Stretch(stream, confirmed, first, timed);
+  }
+
   public void write(Encoder out) {
     stream.write(out);
     out.number(confirmed)

@@ -6,7 +6,7 @@ import java.util.List;
  * Where the time of one detection went, from the start of its last interval to its commit. All are
  * wall times. The first two are on the host's clock, and the rest on the checking node's.
  *
- * @param shippedMicros the shipper had put that start into a page
+ * @param shippedMicros the shipper sent the page with that start
  * @param receivedMicros the node's store had the page
  * @param confirmedMicros it knew that the page was safe
  * @param searchMicros the checker had the last of the history that the match needed

@@ -7,6 +7,7 @@ import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Page;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -113,10 +114,10 @@ final class SimulatedNode {
     }
 
     @Override
-    public void pageConfirmed(String run, Pieces page) {
+    public void pageConfirmed(String run, Pieces page, Page.Transit transit) {
       if (run.equals(World.RUN)) {
         world.promises.checkPage(page);
-        checkers.pageConfirmed(run, page);
+        checkers.pageConfirmed(run, page, transit);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.store.GrowthListener;
+import io.cutwatch.wire.Page;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,10 +37,10 @@ public final class Checkers implements GrowthListener {
     }
   }
 
-  /** A page of the run is confirmed. */
-  public void offer(String run, Pieces pieces) {
+  @Override
+  public void pageConfirmed(String run, Pieces page, Page.Transit transit) {
     for (RunChecker checker : of(run)) {
-      checker.offer(pieces, 0, 0);
+      checker.offer(page, transit.sentMicros(), transit.receivedMicros());
     }
   }
 

@@ -35,7 +35,7 @@ final class Inbox {
     }
   }
 
-  /** The wall times at which a page was made, reached this node, and was confirmed here. */
+  /** The wall times at which a page was sent, reached this node, and was confirmed here. */
   record PageTimes(long shippedMicros, long receivedMicros, long confirmedMicros) {}
 
   record Arrival(Pieces pieces, PageTimes times) {}

@@ -100,7 +100,7 @@ final class Stopwatch {
     return Objects.requireNonNullElse(entry.startMicros(), 0L);
   }
 
-  /** The first page of its history that was made after it started, if that is remembered. */
+  /** The first page of its history that was sent after it started, if that is remembered. */
   private Inbox.@Nullable PageTimes pageOf(CutEntry entry) {
     long history = HistoryIds.parse(entry.history());
     if (start(entry) > forgottenMicros) {
