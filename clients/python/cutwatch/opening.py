@@ -13,6 +13,7 @@ from pathlib import Path
 from . import encoding, spool_file
 from .clocks import DirectClock, VectorClock
 from .history import Writer
+from .name_index import NameIndex
 from .probe import Probe
 from .recorder import Recorder
 from .writer_lock import WriterLock
@@ -61,9 +62,10 @@ def _home() -> Path:
 def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit: int, inherit: bool) -> Recorder | None:
     if _has_finished(directory, run):
         return None
-    if inherit:
-        _seal_dead_namesakes(directory, run, process, direct, limit)
-    path, history, lock = _claim_history(directory, process, direct, inherit)
+    index = NameIndex(directory)
+    namesakes = index.namesakes(_hash(process)) if inherit else []
+    _seal_dead(namesakes, run, process, direct, limit)
+    path, history, lock = _claim_history(index, namesakes, process, direct)
     try:
         if not path.exists():
             spool_file.create(path, history, process, direct)
@@ -95,9 +97,9 @@ def _wall_micros() -> int:
     return time.time_ns() // 1000
 
 
-def _seal_dead_namesakes(directory: Path, run: str, process: str, direct: bool, limit: int) -> None:
+def _seal_dead(namesakes: list[Path], run: str, process: str, direct: bool, limit: int) -> None:
     """Until the seal, a shipper would take a successor's lock for a sign that the dead one lives."""
-    for path in directory.glob(f"{_hashed(process)}-*.spool"):
+    for path in namesakes:
         earlier = spool_file.continuable(path, process, direct)
         if earlier and (lock := WriterLock.acquire(path, show_alive=False)):
             try:
@@ -112,27 +114,28 @@ def _seal_dead_namesakes(directory: Path, run: str, process: str, direct: bool, 
                 _recorder(run, earlier[1], direct, file, writer).close(dead_by=_wall_micros())
 
 
-def _claim_history(directory: Path, process: str, direct: bool, inherit: bool) -> tuple[Path, int, WriterLock]:
-    prefix = _hashed(process)
-    namesakes = list(directory.glob(f"{prefix}-*.spool")) if inherit else []
+def _claim_history(index: NameIndex, namesakes: list[Path], process: str, direct: bool) -> tuple[Path, int, WriterLock]:
     earlier = (spool_file.continuable(path, process, direct) for path in namesakes)
-    newest_first = [history for _, history in sorted(filter(None, earlier), reverse=True)]
-    for history in [*newest_first, _new_id(directory)]:
-        path = directory / f"{prefix}-{history:012x}.spool"
+    for _, history in sorted(filter(None, earlier), reverse=True):
+        path = index.main_file(_hash(process), history)
         if lock := WriterLock.acquire(path):
             return path, history, lock
-    raise OSError(f"cannot lock a new history in {directory}")
+    history = _new_id(index)
+    index.add(_hash(process), history)
+    path = index.main_file(_hash(process), history)
+    if lock := WriterLock.acquire(path):
+        return path, history, lock
+    raise OSError(f"cannot lock a new history in {index.directory}")
 
 
-def _new_id(directory: Path) -> int:
+def _new_id(index: NameIndex) -> int:
     """Stores keep together the histories whose ids differ only in the random bits."""
-    earlier = sum(1 for _ in directory.glob("*.lock"))
-    group = int(_hashed(f"{spool_file.boot()}{ascii(directory)}"), 16) + earlier // _GROUP_HISTORIES
+    group = _hash(f"{spool_file.boot()}{ascii(index.directory)}") + index.count() // _GROUP_HISTORIES
     return (group << _RANDOM_ID_BITS | secrets.randbits(_RANDOM_ID_BITS)) % (1 << 8 * encoding.ID_BYTES)
 
 
 def _run_directory(root: Path, run: str) -> Path:
-    directory = root.resolve() / f"{_hashed(run)}.run"
+    directory = root.resolve() / f"{_hash(run):016x}.run"
     name = directory / "name"
     if not name.exists():
         for missing in [*reversed(directory.parents), directory]:
@@ -168,5 +171,5 @@ def _checked_name(what: str, name: str) -> str:
     return normal
 
 
-def _hashed(name: str) -> str:
-    return f"{encoding.hash64(0, name.encode()):016x}"
+def _hash(name: str) -> int:
+    return encoding.hash64(0, name.encode())

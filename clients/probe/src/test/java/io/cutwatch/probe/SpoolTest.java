@@ -60,7 +60,8 @@ class SpoolTest {
       assertThat(shipment.reader.state()).isEqualTo(State.ENDED);
 
       shipment.entry.delete();
-      assertThat(shipment.entry.file().getParent().toFile().list()).containsExactly("name");
+      assertThat(shipment.entry.file().getParent().toFile().list())
+          .allMatch(name -> name.equals("name") || name.startsWith("index"));
     }
   }
 

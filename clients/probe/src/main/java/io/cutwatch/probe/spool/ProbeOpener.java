@@ -46,14 +46,16 @@ final class ProbeOpener {
     if (run.isFinished()) {
       return tooLate();
     }
-    for (Predecessor predecessor : predecessorsNewestFirst()) {
+    NameIndex index = NameIndex.of(run);
+    for (Predecessor predecessor : predecessorsNewestFirst(index)) {
       sealIfDead(predecessor.entry());
       Probe probe = writeTo(predecessor.entry(), predecessor.file());
       if (probe != null) {
         return probe;
       }
     }
-    SpoolEntry entry = SpoolEntry.of(run, process, newId());
+    SpoolEntry entry = SpoolEntry.of(run, process, newId(index.count()));
+    index.add(entry);
     Probe probe = writeTo(entry, null);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
@@ -70,17 +72,16 @@ final class ProbeOpener {
     }
   }
 
-  private long newId() throws IOException {
-    int earlier = PrivateFiles.list(run.directory(), "", ".lock").size();
+  private long newId(long earlier) throws IOException {
     long group =
         Hash.of(0, Host.boot() + Host.name() + run.directory()) + earlier / GROUP_HISTORIES;
     long random = Host.randomLong() >>> (Long.SIZE - RANDOM_ID_BITS);
     return (group << RANDOM_ID_BITS | random) & HistoryFormat.ID_MASK;
   }
 
-  private List<Predecessor> predecessorsNewestFirst() throws IOException {
+  private List<Predecessor> predecessorsNewestFirst(NameIndex index) throws IOException {
     List<Predecessor> found = new ArrayList<>();
-    for (SpoolEntry entry : run.entries(SpoolEntry.prefix(process))) {
+    for (SpoolEntry entry : index.namesakes(process)) {
       try {
         SpoolFile file = SpoolFile.open(entry);
         if (file.isFromThisBoot() && file.kind() == kind && file.process().equals(process)) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The files of one history in a run's directory.
@@ -14,29 +15,23 @@ import java.util.Optional;
 public record SpoolEntry(String run, long id, Path file) {
   static final String SUFFIX = ".spool";
 
-  private static final int ID_START = 17;
+  private static final int HASH_DIGITS = 16;
+  private static final int ID_START = HASH_DIGITS + 1;
   private static final int ID_DIGITS = 12;
+  private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{12}\\.spool");
 
   static SpoolEntry of(SpoolRun run, String process, long id) {
-    String name = prefix(process) + HexFormat.of().toHexDigits(id, ID_DIGITS) + SUFFIX;
+    String name = Spool.hashed(process) + '-' + HexFormat.of().toHexDigits(id, ID_DIGITS) + SUFFIX;
     return new SpoolEntry(run.name(), id, run.directory().resolve(name));
-  }
-
-  static String prefix(String process) {
-    return Spool.hashed(process) + '-';
   }
 
   static Optional<SpoolEntry> parse(String run, Path file) {
     String name = file.getFileName().toString();
-    if (name.length() != ID_START + ID_DIGITS + SUFFIX.length()) {
+    if (!NAME.matcher(name).matches()) {
       return Optional.empty();
     }
-    try {
-      long id = HexFormat.fromHexDigitsToLong(name, ID_START, ID_START + ID_DIGITS);
-      return Optional.of(new SpoolEntry(run, id, file));
-    } catch (IllegalArgumentException someoneElsesFile) {
-      return Optional.empty();
-    }
+    long id = HexFormat.fromHexDigitsToLong(name, ID_START, ID_START + ID_DIGITS);
+    return Optional.of(new SpoolEntry(run, id, file));
   }
 
   /**
@@ -60,6 +55,10 @@ public record SpoolEntry(String run, long id, Path file) {
     for (Path rest : PrivateFiles.list(directory(), file.getFileName() + ".", "")) {
       Files.deleteIfExists(rest);
     }
+  }
+
+  long nameHash() {
+    return HexFormat.fromHexDigitsToLong(file.getFileName().toString(), 0, HASH_DIGITS);
   }
 
   Path lockFile() {

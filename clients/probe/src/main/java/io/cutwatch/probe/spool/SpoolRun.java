@@ -30,7 +30,11 @@ public final class SpoolRun {
 
   /** The histories that are here now. This lists the directory and opens nothing. */
   public List<SpoolEntry> histories() throws IOException {
-    return entries("");
+    List<SpoolEntry> entries = new ArrayList<>();
+    for (Path file : PrivateFiles.list(directory, "", SpoolEntry.SUFFIX)) {
+      SpoolEntry.parse(name, file).ifPresent(entries::add);
+    }
+    return entries;
   }
 
   /**
@@ -58,13 +62,5 @@ public final class SpoolRun {
   /** Opens a probe that writes here. Applications use {@link Probe#builder}. */
   public Probe openProbe(String process, StampKind kind, long limitBytes) throws IOException {
     return new ProbeOpener(this, process, kind, limitBytes).open();
-  }
-
-  List<SpoolEntry> entries(String prefix) throws IOException {
-    List<SpoolEntry> entries = new ArrayList<>();
-    for (Path file : PrivateFiles.list(directory, prefix, SpoolEntry.SUFFIX)) {
-      SpoolEntry.parse(name, file).ifPresent(entries::add);
-    }
-    return entries;
   }
 }

@@ -1,0 +1,69 @@
+package io.cutwatch.probe;
+
+import static io.cutwatch.probe.StampKind.DIRECT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.cutwatch.probe.spool.Spool;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OpeningTest {
+  @TempDir Path root;
+
+  /** Listing a directory allocates over a hundred bytes for each file. */
+  @Test
+  void openingDoesNoWorkForTheOtherFilesOfItsRun() throws IOException {
+    int others = 3000;
+    bytesToOpen("a");
+    long alone = bytesToOpen("b");
+    Path directory = new Spool(root).run(Shipment.RUN).directory();
+    for (int other = 0; other < others; other++) {
+      Files.createFile(directory.resolve("%016x-%012x.spool.lock".formatted(other, other)));
+    }
+
+    assertThat(bytesToOpen("c")).isLessThan(alone + 30 * others);
+  }
+
+  @Test
+  void aHistoryOfAReleaseThatKeptNoIndexIsContinued() throws IOException {
+    Shipment.probe(root, "a", DIRECT).open().close();
+    Path directory = new Spool(root).run(Shipment.RUN).directory();
+    try (DirectoryStream<Path> index = Files.newDirectoryStream(directory, "index*")) {
+      for (Path file : index) {
+        Files.delete(file);
+      }
+    }
+
+    Shipment.probe(root, "b", DIRECT).open().close();
+    Shipment.probe(root, "a", DIRECT).open().close();
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().records)
+          .containsExactly("open a", "closed", "restart", "closed");
+    }
+  }
+
+  @Test
+  void aDeletedHistoryIsPassedOver() throws IOException {
+    Shipment.probe(root, "a", DIRECT).open().close();
+    long deleted = Shipment.histories(root).get(0).id();
+    Shipment.histories(root).get(0).delete();
+
+    Shipment.probe(root, "a", DIRECT).open().close();
+
+    assertThat(Shipment.histories(root)).singleElement().matches(entry -> entry.id() != deleted);
+  }
+
+  private long bytesToOpen(String process) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Shipment.probe(root, process, DIRECT).open().close();
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+}
