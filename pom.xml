@@ -27,6 +27,7 @@
     <module>testing/oracle</module>
     <module>testing/simulation</module>
     <module>testing/audit</module>
+    <module>testing/races</module>
     <module>measuring/load</module>
     <module>measuring/benchmarks</module>
     <module>clients/adapters/junit</module>

@@ -18,7 +18,7 @@ import time
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-LIBRARIES = HERE.parent.parent / "target/launcher/latest/lib"
+LIBRARIES = HERE.parents[2] / "target/launcher/latest/lib"
 LOAD = next(LIBRARIES.glob("cutwatch-load-*.jar"))
 PROBE = next(LIBRARIES.glob("cutwatch-probe-*.jar"))
 
@@ -46,10 +46,10 @@ def ask(workers: list[Worker], order: str) -> list[str]:
 
 
 def start_worker(process: int, scale: float, run: str, probe: str, spool: str) -> Worker:
-    workload = f"{scale} {1.5e6 * scale} 1 STANDARD STANDARD 60000 8000 600000 10 14".split()
+    workload = f"{scale} {1.5e6 * scale} 1 STANDARD STANDARD 60000 8000 600000 10 14 SOCKETS false".split()
     class_path = f"{LOAD}:{PROBE if probe == 'none' else probe}"
     worker = subprocess.Popen(
-        ["java", *FLAGS, "-cp", class_path, "io.cutwatch.load.tidewater.Worker", *workload],
+        ["java", *FLAGS, "-cp", class_path, "io.cutwatch.load.worker.Worker", *workload],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,

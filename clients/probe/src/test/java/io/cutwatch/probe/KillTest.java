@@ -2,16 +2,19 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real processes, killed with SIGKILL at whatever instruction they have reached. */
@@ -20,6 +23,7 @@ class KillTest {
 
   @TempDir Path root;
   private Process child;
+  private int racers;
 
   /** Hears of a peer, says so with its stamp, and then idles or writes as fast as it can. */
   static final class Victim {
@@ -35,6 +39,13 @@ class KillTest {
       tick.set(true);
       probe.accept(peer.stamp());
       System.out.println(probe.stampText());
+      int racers = Integer.parseInt(arguments[3]);
+      for (int racer = 0; racer < racers; racer++) {
+        ((RecordingProbe) probe).startRacing();
+        String key = "racer-" + racer;
+        new Thread(() -> IntStream.range(0, 1_000_000).forEach(n -> work.set(key, n % 2 == 0)))
+            .start();
+      }
       for (long key = 0; Boolean.parseBoolean(arguments[2]) && key < 2_000_000; key++) {
         tick.set(key % 2 == 1);
         probe.accept(peer.stamp());
@@ -90,8 +101,10 @@ class KillTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void oneHistoryRunsThroughKillsInTheMidstOfWriting(StampKind kind) throws Exception {
+  @CsvSource({"VECTOR, 0", "DIRECT, 0", "DIRECT, 4"})
+  void oneHistoryRunsThroughKillsInTheMidstOfWriting(StampKind kind, int otherThreads)
+      throws Exception {
+    racers = otherThreads;
     Random random = new Random(5);
     int kills = 6;
     start(kind, true);
@@ -149,7 +162,8 @@ class KillTest {
                 Victim.class.getName(),
                 root.toString(),
                 kind.toString(),
-                Boolean.toString(busy))
+                Boolean.toString(busy),
+                Integer.toString(racers))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     BufferedReader output = child.inputReader();

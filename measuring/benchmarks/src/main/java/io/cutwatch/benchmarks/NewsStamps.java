@@ -16,13 +16,19 @@ final class NewsStamps {
 
   private static final long KEY = Hash.of(2, ScratchSpool.RUN);
 
-  private final Random random = new Random(1);
+  private final Random random;
   private final long[] peers;
   private final int inARow;
   private long time;
 
   /** Each peer that is drawn sends {@code inARow} stamps. */
   NewsStamps(int peerCount, int inARow) {
+    this(peerCount, inARow, 1);
+  }
+
+  /** Each seed has peers of its own. */
+  NewsStamps(int peerCount, int inARow, long seed) {
+    random = new Random(seed);
     this.inARow = inARow;
     peers = random.longs(peerCount).toArray();
   }

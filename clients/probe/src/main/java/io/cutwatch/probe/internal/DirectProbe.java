@@ -7,6 +7,7 @@ import io.cutwatch.probe.Channel;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ReadOnlyBufferException;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,10 @@ final class DirectProbe extends RecordingProbe implements Channel {
   private static final int STAMP_BYTES = DirectStamp.BYTES;
   private static final long LOW_HALF = 0xffff_ffffL;
   private static final long CLOCK_LOST = -1;
+
+  /** Calls race, and only the sink has the clock. A copy would be one more line to fight over. */
+  private static final long CLOCK_IN_SINK = -2;
+
   private static final int NO_SLOT = -1;
 
   private final RunKeys keys;
@@ -31,6 +36,9 @@ final class DirectProbe extends RecordingProbe implements Channel {
    * would.
    */
   private long clock;
+
+  private boolean racing;
+  private @Nullable SharedSink racingSink;
 
   /**
    * The last stamp's check and, while it fits in 32 bits, its clock: one word, so that senders need
@@ -77,8 +85,8 @@ final class DirectProbe extends RecordingProbe implements Channel {
   public void stamp(ByteBuffer into) {
     long now = clock;
     VarHandle.acquireFence();
-    if (now == CLOCK_LOST || into == null || into.remaining() < STAMP_BYTES) {
-      refuse(now, into);
+    if (now < 0 || into == null || into.remaining() < STAMP_BYTES) {
+      stampOtherwise(now, into);
       return;
     }
     long field = DirectStamp.field(key, now);
@@ -96,7 +104,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
       LittleEndian.putWord(into, at + Long.BYTES, DirectStamp.secondWord(field, checked));
       into.position(at + STAMP_BYTES);
     } catch (ReadOnlyBufferException noRoom) {
-      refuse(now, into);
+      Stamps.putNoRoom(into);
     }
   }
 
@@ -123,8 +131,32 @@ final class DirectProbe extends RecordingProbe implements Channel {
   }
 
   @Override
-  void publishClock() {
-    show(clockLost ? CLOCK_LOST : writer.clock());
+  protected void publishClock() {
+    if (closed || racing) {
+      publishOtherwise();
+    } else {
+      showWritersClock();
+    }
+  }
+
+  private void showWritersClock() {
+    show(writer.clock());
+  }
+
+  private void publishOtherwise() {
+    show(clockLost ? CLOCK_LOST : closed ? writer.clock() : CLOCK_IN_SINK);
+  }
+
+  @Override
+  @Nullable Sequencer newSequencer() {
+    Sequencer sequencer = Sequencer.over(sink);
+    if (sequencer != null) {
+      trueKeys = trueKeys.forRacing();
+      racingSink = sequencer.sink();
+      racing = true;
+      publishClock();
+    }
+    return sequencer;
   }
 
   private void show(long now) {
@@ -132,12 +164,23 @@ final class DirectProbe extends RecordingProbe implements Channel {
     clock = now;
   }
 
-  private static void refuse(long now, @Nullable ByteBuffer into) {
+  private void stampOtherwise(long shown, @Nullable ByteBuffer into) {
+    long now = shown == CLOCK_IN_SINK ? clockFromSink() : shown;
     if (now == CLOCK_LOST) {
       Stamps.putUnreadable(into);
+    } else if (into != null && Stamps.fits(into, STAMP_BYTES)) {
+      DirectStamp.put(into, key, id, now);
     } else {
       Stamps.putNoRoom(into);
     }
+  }
+
+  /** After a close the sink may have a successor's clock, but this probe's is shown by then. */
+  private long clockFromSink() {
+    long committed = Objects.requireNonNull(racingSink).clock();
+    long shown = clock;
+    VarHandle.acquireFence();
+    return shown == CLOCK_IN_SINK ? committed : shown;
   }
 
   private void acceptOtherLength(ByteBuffer from) {
@@ -161,16 +204,71 @@ final class DirectProbe extends RecordingProbe implements Channel {
     }
   }
 
+  /**
+   * Takes in a stamp. News from a known peer, with nothing unusual about it, takes a path with few
+   * branches and no calls: a process that has just woken mispredicts each branch and misses the
+   * cache on each method. See journal/probe-cost.md.
+   */
   private void acceptWords(long first, long second) {
-    if (isLastHeard(first, second) && !closed) {
+    if (((first ^ heardFirst) | (second ^ heardSecond)) == 0 && !closed) {
       VarHandle.acquireFence(); // The clock was shown before these words were stored.
-    } else {
-      hear(first, second);
+      return;
     }
+    if (lock.tryLock()) {
+      boolean sinkUsed = false;
+      try {
+        long[] table = peers;
+        long sender = first & HistoryFormat.ID_MASK;
+        int slot = HeardTable.homeOf(sender, peerMask);
+        long field = DirectStamp.fieldOf(first, second);
+        long tagMask = DirectStamp.tagMaskOf(field);
+        long sent = DirectStamp.untagged(field, tagMask);
+        long sentAt = sent >>> 1;
+        long ahead = Encoder.zigzag(sentAt - writer.time);
+        long unusual =
+            writer.longWay(ahead)
+                | DirectStamp.failsAsTagged(first, second)
+                | DirectStamp.otherTag(field, key, tagMask)
+                | (sent & ~writer.clock() & 1); // It brings a taint.
+        if (HeardTable.otherPeer(table, slot, sender) != 0) {
+          slot = HeardTable.slotOf(table, sender);
+          unusual |= HeardTable.otherPeer(table, slot, sender);
+        }
+        long head = (long) HeardTable.number(table, slot) << 1;
+        long isOld = (sentAt - 1 - HeardTable.time(table, slot)) >>> 63;
+        if ((unusual | isOld | head >>> Varints.SHORT_BITS) == 0) {
+          Tail tail = writer.tail;
+          long word = Varints.pair(head, ahead);
+          int length = Varints.pairLength(head, ahead);
+          if (tail.isNearBlockEnd()) {
+            sink.writeWord(word, length);
+            sinkUsed = true;
+          } else {
+            tail.put(word, length);
+          }
+          writer.pass(sentAt, 1);
+          tail.putTime(writer.time);
+          tail.publish();
+          HeardTable.setTime(table, slot, sentAt);
+          showWritersClock();
+          remember(first, second);
+          return;
+        }
+      } finally {
+        if (sinkUsed) {
+          lock.unlock();
+        } else {
+          lock.unlockPlainly();
+        }
+      }
+    }
+    hear(first, second);
   }
 
-  private boolean isLastHeard(long first, long second) {
-    return first == heardFirst && second == heardSecond;
+  private void remember(long first, long second) {
+    VarHandle.releaseFence();
+    heardFirst = first;
+    heardSecond = second;
   }
 
   private void hear(long first, long second) {
@@ -183,7 +281,12 @@ final class DirectProbe extends RecordingProbe implements Channel {
       }
       return;
     }
-    lock.lock();
+    if (!lock.tryLock()) {
+      if (race(first & HistoryFormat.ID_MASK, sent)) {
+        return;
+      }
+      lock.lock();
+    }
     try {
       if (closed) {
         loseClock();
@@ -203,14 +306,42 @@ final class DirectProbe extends RecordingProbe implements Channel {
           && writer.heard(HeardTable.number(peers, slot), sentAt, 1)) {
         HeardTable.setTime(peers, slot, sentAt);
       }
-      show(writer.clock());
+      publishClock();
       if (slot != NO_SLOT && !writer.dropping) {
-        VarHandle.releaseFence();
-        heardFirst = first;
-        heardSecond = second;
+        remember(first, second);
       }
     } finally {
       lock.unlock();
+    }
+  }
+
+  /** Returns false, having done nothing, if the call needs the lock. */
+  private boolean race(long sender, long sent) {
+    Sequencer sequencer = lock.sequencer();
+    if (sequencer == null) {
+      return false;
+    }
+    long sentAt = sent >>> 1;
+    Proposal next = sequencer.claim();
+    try {
+      while (sequencer.prepare(next)) {
+        long[] table = peers;
+        int slot = HeardTable.slotOf(table, sender);
+        boolean isKnown = sender == id ? sentAt <= next.time : !HeardTable.isEmpty(table, slot);
+        if (!isKnown || closed || ((sent & 1) != 0 && !writer.tainted)) {
+          return false;
+        }
+        if (sender != id && sentAt > HeardTable.time(table, slot)) {
+          HeardTable.proposeTime(next, table, slot, sentAt);
+          next.heard(HeardTable.number(table, slot), sentAt);
+        }
+        if (sequencer.commit(next)) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      sequencer.release(next);
     }
   }
 

@@ -27,23 +27,34 @@ public final class DirectStamp {
 
   private static final int CHECKED_BYTES = 12;
   private static final int ID_BITS = 48;
+  private static final int LOW_FIELD_BITS = Long.SIZE - ID_BITS;
   private static final long LOW_HALF = 0xffff_ffffL;
   private static final long TAGGED = 1L << 47;
   private static final long TAGGED_SEED = 3;
   private static final int SIZE_SHIFT = 45;
   private static final int MAX_SIZE = 3;
   private static final int LEAST_CLOCK_BITS = 13;
+  private static final long MOST_TAGGED_CLOCK =
+      (1L << (LEAST_CLOCK_BITS + Byte.SIZE * MAX_SIZE)) - 1;
   private static final long TAG_AND_CLOCK = (1L << SIZE_SHIFT) - 1;
 
   private DirectStamp() {}
 
   static long field(long key, long clock) {
-    int excessBits = Long.SIZE - Long.numberOfLeadingZeros(clock >>> LEAST_CLOCK_BITS);
-    int size = (excessBits + Byte.SIZE - 1) >>> 3;
-    if (size > MAX_SIZE) {
-      return clock;
-    }
-    return TAGGED | ((long) size << SIZE_SHIFT) | (key & tagMask(size)) | clock;
+    return clock > MOST_TAGGED_CLOCK ? clock : prefix(key, size(clock)) | clock;
+  }
+
+  private static int size(long clock) {
+    return exceeds(clock, 0) + exceeds(clock, 1) + exceeds(clock, 2);
+  }
+
+  /** 1 if the clock has more bits than this size gives it, and otherwise 0. */
+  private static int exceeds(long clock, int size) {
+    return (int) (-(clock >>> (LEAST_CLOCK_BITS + Byte.SIZE * size)) >>> 63);
+  }
+
+  private static long prefix(long key, int size) {
+    return TAGGED | ((long) size << SIZE_SHIFT) | (key & tagMask(size));
   }
 
   /** Appends the stamp that this history would send at this clock. */
@@ -62,27 +73,55 @@ public final class DirectStamp {
 
   /** The check is in the high half of its argument, whose low half is ignored. */
   static long secondWord(long field, long check) {
-    return (field >>> (Long.SIZE - ID_BITS)) | (check & ~LOW_HALF);
+    return (field >>> LOW_FIELD_BITS) | (check & ~LOW_HALF);
   }
 
   /** {@link Hash#of} over the id and the field, with the result left in the high half. */
   static long check(long key, long first, long field) {
-    long seed = field >= TAGGED ? TAGGED_SEED : key;
-    long rest = field >>> (Long.SIZE - ID_BITS);
-    return Hash.mix(Hash.mix((seed + CHECKED_BYTES) ^ first) ^ rest) & ~LOW_HALF;
+    return hash(seed(key, field), first, field >>> LOW_FIELD_BITS) & ~LOW_HALF;
   }
 
   /** The clock that a stamp shows to the run of this key, or a negative reason why it has none. */
   static long clock(long key, long first, long second) {
-    long field = (first >>> ID_BITS) | ((second & LOW_HALF) << (Long.SIZE - ID_BITS));
+    long field = fieldOf(first, second);
     if ((second & ~LOW_HALF) != check(key, first, field)) {
       return DAMAGED;
     }
     if (field < TAGGED) {
       return field;
     }
-    long tagMask = tagMask((int) (field >>> SIZE_SHIFT) & MAX_SIZE);
-    return ((field ^ key) & tagMask) == 0 ? field & TAG_AND_CLOCK & ~tagMask : OTHER_RUN;
+    long tagMask = tagMaskOf(field);
+    return otherTag(field, key, tagMask) == 0 ? untagged(field, tagMask) : OTHER_RUN;
+  }
+
+  static long fieldOf(long first, long second) {
+    return (first >>> ID_BITS) | ((second & LOW_HALF) << LOW_FIELD_BITS);
+  }
+
+  /** 0 if the check is the one that a tagged stamp would have. */
+  static long failsAsTagged(long first, long second) {
+    return (hash(TAGGED_SEED, first, second & LOW_HALF) ^ second) >>> Integer.SIZE;
+  }
+
+  static long tagMaskOf(long field) {
+    return tagMask((int) (field >>> SIZE_SHIFT) & MAX_SIZE);
+  }
+
+  /** 0 if the field is tagged, and with this run's tag. */
+  static long otherTag(long field, long key, long tagMask) {
+    return (field ^ (key | TAGGED)) & (tagMask | TAGGED);
+  }
+
+  static long untagged(long field, long tagMask) {
+    return field & TAG_AND_CLOCK & ~tagMask;
+  }
+
+  private static long seed(long key, long field) {
+    return field >= TAGGED ? TAGGED_SEED : key;
+  }
+
+  private static long hash(long seed, long first, long rest) {
+    return Hash.mix(Hash.mix((seed + CHECKED_BYTES) ^ first) ^ rest);
   }
 
   private static long tagMask(int size) {

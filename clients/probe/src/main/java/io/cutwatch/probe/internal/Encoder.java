@@ -3,6 +3,7 @@ package io.cutwatch.probe.internal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable buffer in which a record or a stamp is put together. */
 final class Encoder {
@@ -59,11 +60,19 @@ final class Encoder {
     return utf8(text, 1, 0);
   }
 
-  Encoder key(String text) {
-    return utf8(text, 2, 1);
+  /** Starts an event's record, after its note's. */
+  Encoder event(int type, int argument, @Nullable String note, long elapsedMicros) {
+    if (note != null) {
+      head(HistoryFormat.NOTE, 0).text(note);
+    }
+    return head(type, argument).varint(elapsedMicros);
   }
 
-  Encoder key(long number) {
+  /** The key is the text, or the number if that is null. */
+  Encoder key(long number, @Nullable String text) {
+    if (text != null) {
+      return utf8(text, 2, 1);
+    }
     return number >= 0 && number < FIRST_19_DIGIT_NUMBER ? varint(2 * number) : digits(number);
   }
 

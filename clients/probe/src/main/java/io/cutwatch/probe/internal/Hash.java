@@ -26,8 +26,10 @@ public final class Hash {
 
   /** MurmurHash3's finalizer. */
   static long mix(long value) {
-    long x = (value ^ (value >>> 33)) * 0xff51afd7ed558ccdL;
-    x = (x ^ (x >>> 33)) * 0xc4ceb9fe1a85ec53L;
-    return x ^ (x >>> 33);
+    return fold(fold(fold(value) * 0xff51afd7ed558ccdL) * 0xc4ceb9fe1a85ec53L);
+  }
+
+  private static long fold(long value) {
+    return value ^ (value >>> 33);
   }
 }

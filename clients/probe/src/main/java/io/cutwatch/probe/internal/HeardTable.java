@@ -33,7 +33,12 @@ final class HeardTable {
   }
 
   static boolean holds(long[] table, int slot, long id) {
-    return table[slot] >>> 15 == (id << 1) + 1;
+    return otherPeer(table, slot, id) == 0;
+  }
+
+  /** 0 if the slot holds this peer. */
+  static long otherPeer(long[] table, int slot, long id) {
+    return (table[slot] >>> 15) ^ ((id << 1) + 1);
   }
 
   /** The peer's slot, or the empty one that it would take. */
@@ -59,6 +64,11 @@ final class HeardTable {
 
   static void setTime(long[] table, int slot, long time) {
     table[slot + 1] = (time << 16) | (char) table[slot + 1];
+  }
+
+  /** Leaves {@link #setTime} to whoever carries out the proposal. */
+  static void proposeTime(Proposal proposal, long[] table, int slot, long time) {
+    proposal.replace(table, slot + 1, (time << 16) | (char) table[slot + 1]);
   }
 
   /**

@@ -5,7 +5,6 @@ import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
 import static io.cutwatch.probe.internal.HistoryFormat.PEER;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * them. When the sink has no room it writes a GAP, and then only counts. Not thread-safe.
  *
  * <p>A mostly idle process calls with cold caches, and pays for each object and method that it
- * touches. So the writer is its own state, and a short record goes straight to the sink.
+ * touches. So the writer is its own state, and a short record goes straight to the {@link Tail}.
  */
 final class HistoryWriter extends WriterState {
   /** The number of a peer or flag whose record has not been written. */
@@ -31,8 +30,7 @@ final class HistoryWriter extends WriterState {
   /** Over two thousand years, and it fits in a record's head. */
   private static final long MAX_UNSEEN_MICROS = 1L << 56;
 
-  private static final long NO_KEY = -1;
-  private static final int SHORT_RECORD_BYTES = 2 * Long.BYTES;
+  final Tail tail;
 
   private final HistorySink sink;
   private final LongSupplier wallMicros;
@@ -44,6 +42,7 @@ final class HistoryWriter extends WriterState {
       HistorySink sink, WriterState state, LongSupplier wallMicros, BooleanSupplier resume) {
     super(state);
     this.sink = sink;
+    this.tail = sink.tail();
     this.wallMicros = wallMicros;
     this.resume = resume;
   }
@@ -51,6 +50,11 @@ final class HistoryWriter extends WriterState {
   /** Time * 2 + taint. */
   long clock() {
     return (time << 1) + (tainted ? 1 : 0);
+  }
+
+  /** Any thread may call this. */
+  long readWallClock() {
+    return wallMicros.getAsLong();
   }
 
   void open(int bits, long id, String process, String host) {
@@ -81,40 +85,72 @@ final class HistoryWriter extends WriterState {
   boolean heard(int peer, long sentAt, int tick) {
     long head = (long) peer << 1;
     long ahead = Encoder.zigzag(sentAt - time);
-    if (dropping
-        || !sink.hasRoom(SHORT_RECORD_BYTES)
-        || (head | ahead) >>> Varints.SHORT_BITS != 0) {
+    if (longWay(head | ahead) != 0) {
       return heardAtLength(head, ahead, sentAt, tick);
     }
-    long word = Varints.pair(head, ahead);
-    time = Math.max(time, sentAt) + tick;
-    sink.commitShort(word, Varints.pairLength(word), this, true);
+    sink.writeWord(Varints.pair(head, ahead), Varints.pairLength(head, ahead));
+    pass(sentAt, tick);
+    tail.putTime(time);
+    tail.publish();
     return true;
   }
 
-  /** Records a RAISE or a LOWER. */
-  void change(int type, int flag, @Nullable String note) {
-    if (note != null || !changeBriefly(type, flag, NO_KEY)) {
-      changeAtLength(type, flag, note);
-    }
+  /** 0 if a record whose first two numbers have these bits can go straight to the tail. */
+  long longWay(long bits) {
+    return (bits >>> Varints.SHORT_BITS) | tail.lacksRoom();
   }
 
-  /** Records a RAISE_KEY or a LOWER_KEY. The key is the text, or the number if that is null. */
-  void changeKey(int type, int flag, long number, @Nullable String text, @Nullable String note) {
-    boolean fitsWord = text == null && number >>> (Varints.WORD_BITS - 1) == 0;
-    if (note != null || !fitsWord || !changeBriefly(type, flag, number << 1)) {
-      changeKeyAtLength(type, flag, number, text, note);
-    }
+  /** Moves the time to {@code tick} past the later of itself and a peer's. */
+  void pass(long sentAt, int tick) {
+    time += atLeastZero(sentAt - time) + tick;
   }
 
-  private void changeKeyAtLength(
-      int type, int flag, long number, @Nullable String text, @Nullable String note) {
-    long now = now();
+  /** The quick compiler makes a branch of Math.max, and this one is often mispredicted. */
+  private static long atLeastZero(long value) {
+    return value & ~(value >> 63);
+  }
+
+  /**
+   * Records a RAISE or a LOWER, with or without a key. That is the text, or the number if the text
+   * is null. With no key, they are 0 and null.
+   */
+  void change(int type, int flag, long number, @Nullable String text, @Nullable String note) {
+    long head = HistoryFormat.head(type, flag);
+    long elapsed = now() - wall;
+    boolean keyFitsWord = text == null && number >>> (Varints.WORD_BITS - 1) == 0;
+    if (note != null || !keyFitsWord || longWay(head | elapsed) != 0) {
+      changeAtLength(type, flag, number, text, note, wall + elapsed);
+      return;
+    }
+    wall += elapsed;
+    time++;
+    position++;
+    long word = Varints.pair(head, elapsed);
+    int length = Varints.pairLength(head, elapsed);
+    for (boolean keyFollows = hasKey(type); ; keyFollows = false) {
+      if (tail.isNearBlockEnd()) {
+        sink.writeWord(word, length);
+      } else {
+        tail.put(word, length);
+      }
+      if (!keyFollows) {
+        break;
+      }
+      word = Varints.word(number << 1);
+      length = Varints.length(word);
+    }
+    tail.commitEvent(this);
+  }
+
+  private static boolean hasKey(int type) {
+    return type >= HistoryFormat.RAISE_KEY;
+  }
+
+  private void changeAtLength(
+      int type, int flag, long number, @Nullable String text, @Nullable String note, long now) {
     beginEvent(type, flag, note, now);
-    if (text == null) {
-      record.key(number);
-    } else {
-      record.key(text);
+    if (hasKey(type)) {
+      record.key(number, text);
     }
     endEvent(now);
   }
@@ -185,46 +221,13 @@ final class HistoryWriter extends WriterState {
   private boolean heardAtLength(long head, long ahead, long sentAt, int tick) {
     record.clear().varint(head).varint(ahead);
     boolean written = append();
-    time = Math.max(time, sentAt) + tick;
+    pass(sentAt, tick);
     sink.commit(this);
     return written;
   }
 
-  /** Returns false, having written nothing, if the change must take the long way. */
-  private boolean changeBriefly(int type, int flag, long key) {
-    long head = HistoryFormat.head(type, flag);
-    long elapsed = now() - wall;
-    if (dropping
-        || !sink.hasRoom(SHORT_RECORD_BYTES)
-        || (head | elapsed) >>> Varints.SHORT_BITS != 0) {
-      return false;
-    }
-    long word = Varints.pair(head, elapsed);
-    wall += elapsed;
-    time++;
-    position++;
-    if (key == NO_KEY) {
-      sink.commitShort(word, Varints.pairLength(word), this, false);
-    } else {
-      sink.writeShort(word, Varints.pairLength(word));
-      int keyLength = Varints.wordLength(key);
-      sink.commitShort(Varints.word(key, keyLength), keyLength, this, false);
-    }
-    return true;
-  }
-
-  private void changeAtLength(int type, int flag, @Nullable String note) {
-    long now = now();
-    beginEvent(type, flag, note, now);
-    endEvent(now);
-  }
-
   private void beginEvent(int type, int argument, @Nullable String note, long now) {
-    record.clear();
-    if (note != null) {
-      record.head(NOTE, 0).text(note);
-    }
-    record.head(type, argument).varint(now - wall);
+    record.clear().event(type, argument, note, now - wall);
   }
 
   private void endEvent(long now) {

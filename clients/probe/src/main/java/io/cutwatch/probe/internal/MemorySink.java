@@ -1,21 +1,31 @@
 package io.cutwatch.probe.internal;
 
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a whole history on the heap. It never runs out of room, and has no successor to serve. */
+/**
+ * Keeps a whole history on the heap, after a header that only its {@link Tail} uses. It never runs
+ * out of room, and has no successor to serve.
+ */
 final class MemorySink implements HistorySink {
-  private byte[] bytes = new byte[64];
-  private int length;
+  private ByteBuffer bytes = ByteBuffer.allocate(Tail.HEADER_BYTES + 64);
+  private final Tail tail = new Tail(bytes);
+
+  MemorySink() {
+    tail.goOnFrom(0);
+    tail.moveTo(Tail.HEADER_BYTES, Long.MAX_VALUE);
+  }
 
   int length() {
-    return length;
+    return (int) tail.length();
   }
 
   void read(long offset, byte[] into, int at, int count) {
-    Objects.checkFromIndexSize(offset, count, length);
-    System.arraycopy(bytes, (int) offset, into, at, count);
+    Objects.checkFromIndexSize(offset, count, length());
+    bytes.get(Tail.HEADER_BYTES + (int) offset, into, at, count);
   }
 
   @Override
@@ -25,28 +35,33 @@ final class MemorySink implements HistorySink {
 
   @Override
   public void write(byte[] record, int count) {
-    reserve(count);
-    System.arraycopy(record, 0, bytes, length, count);
-    length += count;
+    int needed = Math.addExact(tail.address(), count);
+    if (needed > bytes.capacity()) {
+      bytes = ByteBuffer.allocate(Math.max(needed, 2 * bytes.capacity())).put(0, bytes.array());
+      tail.remap(bytes);
+    }
+    bytes.put(tail.address(), record, 0, count);
+    tail.advance(count);
   }
 
   @Override
-  public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
-    writeShort(word, count);
+  public void writeWord(long word, int count) {
+    tail.put(word, count);
   }
 
   @Override
-  public void writeShort(long word, int count) {
-    reserve(Long.BYTES);
-    LittleEndian.putWord(bytes, length, word);
-    length += count;
+  public void commit(WriterState state) {
+    boolean isOpen = !state.dropping && !state.ended;
+    tail.allowShortRecordsUpTo(isOpen ? bytes.capacity() - Tail.HEADER_BYTES : 0);
+  }
+
+  @Override
+  public Tail tail() {
+    return tail;
   }
 
   @Override
   public void overdraw(boolean allowed) {}
-
-  @Override
-  public void commit(WriterState state) {}
 
   @Override
   public void saveEntry(int index, long history, long time) {}
@@ -55,12 +70,18 @@ final class MemorySink implements HistorySink {
   public void whenRoomReturns(BooleanSupplier resume) {}
 
   @Override
-  public void close() {}
-
-  private void reserve(int count) {
-    int needed = Math.addExact(length, count);
-    if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(needed, 2 * bytes.length));
-    }
+  public boolean hasChores() {
+    return false;
   }
+
+  @Override
+  public void doChores() {}
+
+  @Override
+  public @Nullable SharedSink shared(AtomicReferenceArray<Proposal> proposals) {
+    return null;
+  }
+
+  @Override
+  public void close() {}
 }

@@ -1,13 +1,9 @@
 package io.cutwatch.probe.internal;
 
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_DIRECT;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
 import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
@@ -24,8 +20,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A probe's flags and life cycle; a subclass adds one kind of stamp. One lock puts all threads'
- * calls in one order, and each record is committed before a stamp can show its effect.
+ * A probe's flags and life cycle; a subclass adds one kind of stamp. All threads' calls have one
+ * order, and each record is committed before a stamp can show its effect.
  */
 public abstract class RecordingProbe implements Probe {
   /** Room for the records that start a history again: a SKIP, a TAINT and a RESTART. */
@@ -34,7 +30,8 @@ public abstract class RecordingProbe implements Probe {
   final long id;
   final HistorySink sink;
   final HistoryWriter writer;
-  final BriefLock lock = new BriefLock();
+  final ProbeLock lock;
+  TrueKeys trueKeys = new TrueKeys(false);
 
   /** A message arrived after the close, so no stamp can tell what this process has heard. */
   boolean clockLost;
@@ -43,12 +40,12 @@ public abstract class RecordingProbe implements Probe {
 
   private final List<DeclaredFlag> flags = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
-  private TrueKeys trueKeys = new TrueKeys();
 
   RecordingProbe(long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     this.id = id;
     this.sink = sink;
     this.writer = new HistoryWriter(sink, state, wallMicros, this::resume);
+    this.lock = new ProbeLock(sink, writer, this::newSequencer);
   }
 
   /** Makes a probe that goes on from {@code state}. Next, open, restart or end its history. */
@@ -61,17 +58,22 @@ public abstract class RecordingProbe implements Probe {
       LongSupplier wallMicros) {
     return kind == StampKind.DIRECT
         ? new DirectProbe(run, id, sink, state, wallMicros)
-        : new VectorProbe(run, id, sink, state, wallMicros);
+        : VectorProbe.of(run, id, sink, state, wallMicros);
   }
 
   /** Takes over an entry that {@link HistorySink#saveEntry} kept. Direct stamps keep none. */
   public void inheritEntry(long history, long time) {}
 
   /** Writes what has been heard and not yet recorded, as an event is about to follow. */
-  void beforeEvent() {}
+  protected void beforeEvent() {}
 
   /** Lets the stamps show the clock as it is now. */
-  abstract void publishClock();
+  protected abstract void publishClock();
+
+  /** Prepares for calls that race, or returns null if they cannot. The caller holds the lock. */
+  @Nullable Sequencer newSequencer() {
+    return null;
+  }
 
   /** Starts a new history. */
   public final void open(String process, String host, int openBits) {
@@ -89,8 +91,8 @@ public abstract class RecordingProbe implements Probe {
       }
       closed = false;
       clockLost = false;
-      trueKeys = new TrueKeys();
-      flags.forEach(flag -> flag.value = false);
+      trueKeys = new TrueKeys(lock.sequencer() != null);
+      flags.forEach(DeclaredFlag::reset);
       if (writer.dropping) {
         writer.skip();
       }
@@ -122,6 +124,9 @@ public abstract class RecordingProbe implements Probe {
             leaveGap();
             beforeEvent(); // A successor's RESTART is an event, and nothing may come before it.
             writer.mark(markKind, deadByMicros);
+            if (lock.sequencer() != null) {
+              publishClock(); // Stamps must stop reading the sink before a successor writes to it.
+            }
             sink.close();
           }
         });
@@ -157,6 +162,11 @@ public abstract class RecordingProbe implements Probe {
     accept(Stamps.fromText(stamp));
   }
 
+  /** Lets calls race from now on, as if one had had to sleep. */
+  public final void startRacing() {
+    locked(lock::markCrowded);
+  }
+
   /** Whether an incoming stamp can still be recorded. The caller holds the lock. */
   final boolean canHear() {
     if (closed) {
@@ -171,6 +181,10 @@ public abstract class RecordingProbe implements Probe {
   }
 
   final void acceptUnstamped() {
+    Sequencer racing = lock.sequencer();
+    if (racing != null && raceUnstamped(racing)) {
+      return;
+    }
     lock.lock();
     try {
       if (!closed) {
@@ -178,6 +192,21 @@ public abstract class RecordingProbe implements Probe {
       }
     } finally {
       lock.unlock();
+    }
+  }
+
+  private static boolean raceUnstamped(Sequencer sequencer) {
+    Proposal next = sequencer.claim();
+    try {
+      while (sequencer.prepare(next)) {
+        next.record.head(HistoryFormat.UNSTAMPED, 1);
+        if (sequencer.commit(next)) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      sequencer.release(next);
     }
   }
 
@@ -196,6 +225,13 @@ public abstract class RecordingProbe implements Probe {
   final void event(int type) {
     beforeEvent();
     writer.event(type);
+    publishClock();
+  }
+
+  /** Records a flag's change, as {@link HistoryWriter#change}. The caller holds the lock. */
+  final void change(int type, int flag, long key, @Nullable String text, @Nullable String note) {
+    beforeEvent();
+    writer.change(type, flag, key, text, note);
     publishClock();
   }
 
@@ -248,11 +284,13 @@ public abstract class RecordingProbe implements Probe {
 
   private void raiseTrueFlags() {
     for (DeclaredFlag flag : flags) {
-      if (flag.value) {
-        change(flag, true, null);
+      if (flag.isTrue()) {
+        change(HistoryFormat.RAISE, flag.number, 0, null, null);
       }
     }
-    trueKeys.forEach((flag, number, text) -> changeKey(flags.get(flag), number, text, true, null));
+    trueKeys.forEach(
+        (flag, number, text) ->
+            change(HistoryFormat.RAISE_KEY, flags.get(flag).number, number, text, null));
     if (trueKeys.isComplete()) {
       event(RESUME);
     }
@@ -264,7 +302,7 @@ public abstract class RecordingProbe implements Probe {
     try {
       DeclaredFlag flag = flagsByName.get(storable);
       if (flag == null) {
-        flag = new DeclaredFlag(storable, flags.size());
+        flag = new DeclaredFlag(this, storable, flags.size());
         flags.add(flag);
         flagsByName.put(storable, flag);
         if (!closed) {
@@ -283,88 +321,12 @@ public abstract class RecordingProbe implements Probe {
     }
   }
 
-  private void change(DeclaredFlag flag, boolean value, @Nullable String note) {
-    beforeEvent();
-    writer.change(value ? RAISE : LOWER, flag.number, note);
-    publishClock();
-  }
-
-  private void changeKey(
-      DeclaredFlag flag, long number, @Nullable String text, boolean value, @Nullable String note) {
-    beforeEvent();
-    writer.changeKey(value ? RAISE_KEY : LOWER_KEY, flag.number, number, text, note);
-    publishClock();
-  }
-
   private void locked(Runnable rareWork) {
     lock.lock();
     try {
       rareWork.run();
     } finally {
       lock.unlock();
-    }
-  }
-
-  private static @Nullable String storableNote(@Nullable String note) {
-    return note == null ? null : Texts.storable(note);
-  }
-
-  /** A flag's name, which serves both with and without a key. */
-  private final class DeclaredFlag implements Flag, KeyedFlag {
-    private final String name;
-    private final int index;
-    private int number = UNNUMBERED;
-    private boolean value;
-
-    DeclaredFlag(String name, int index) {
-      this.name = name;
-      this.index = index;
-    }
-
-    @Override
-    public void set(boolean newValue, @Nullable String note) {
-      String storableNote = storableNote(note);
-      lock.lock();
-      try {
-        if (value != newValue && !closed) {
-          value = newValue;
-          change(this, newValue, storableNote);
-        }
-      } finally {
-        lock.unlock();
-      }
-    }
-
-    @Override
-    public void set(String key, boolean newValue, @Nullable String note) {
-      String text = Texts.storable(key);
-      long decimal = Texts.decimal(text);
-      if (decimal == Texts.NOT_DECIMAL) {
-        setKey(text.hashCode(), text, newValue, note);
-      } else {
-        setKey(decimal, null, newValue, note);
-      }
-    }
-
-    @Override
-    public void set(long key, boolean newValue, @Nullable String note) {
-      if (key == Texts.NOT_DECIMAL) {
-        set(Long.toString(key), newValue, note);
-      } else {
-        setKey(key, null, newValue, note);
-      }
-    }
-
-    private void setKey(long key, @Nullable String text, boolean newValue, @Nullable String note) {
-      String storableNote = storableNote(note);
-      lock.lock();
-      try {
-        if (!closed && trueKeys.set(index, key, text, newValue)) {
-          changeKey(this, key, text, newValue, storableNote);
-        }
-      } finally {
-        lock.unlock();
-      }
     }
   }
 }

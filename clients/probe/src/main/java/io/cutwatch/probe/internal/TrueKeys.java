@@ -1,5 +1,7 @@
 package io.cutwatch.probe.internal;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,7 +9,15 @@ import org.jspecify.annotations.Nullable;
  * changes nothing, and raise every true flag again after a gap. Once a key has not fitted, every
  * set of an absent key counts as a change.
  *
- * <p>A key is a number with null text, or text with its hash code as the number.
+ * <p>It is a hash table of chains, so adding or removing a key changes one link, which a {@link
+ * Proposal} can carry. Finding is safe during a change, though its answer is then worthless. A key
+ * is a number with null text, or text with its hash code as the number.
+ *
+ * <pre>
+ * words:  the free cells' link, the texts' bytes, unused; the cells; each chain's first link
+ * cell:   the next link; the flag's index * 2, plus 1 if the key is text; the key's number
+ * link:   times changed * 2^20 + the index of a cell's first word, or NONE
+ * </pre>
  */
 final class TrueKeys {
   /** Receives the members. */
@@ -15,137 +25,208 @@ final class TrueKeys {
     void visit(int flag, long number, @Nullable String text);
   }
 
-  private static final int MAX_KEYS = 1 << 15;
+  static final int NONE = 0;
+
+  private static final int FIRST_CELLS = 4;
+  private static final int MAX_CELLS = 1 << 15;
   private static final int MAX_TEXT_BYTES = 1 << 20;
   private static final int STRING_OVERHEAD_BYTES = 48;
-  private static final int FIRST_SLOTS = 8;
 
-  /**
-   * Open addressing, an eighth full, or half at the largest size. A slot is a tag and a number,
-   * side by side so that they come in one cache line. The tag is 0, or its flag's index * 2 + 2,
-   * plus 1 if the key is text.
-   */
-  private long[] slots = new long[2 * FIRST_SLOTS];
+  /** Nearly all chains are empty, since a collision is a mispredicted branch. */
+  private static final int CHAINS_FOR_A_CELL = 8;
 
-  private @Nullable String[] texts = new String[FIRST_SLOTS];
-  private int mask = FIRST_SLOTS - 1;
-  private int size;
-  private int textBytes;
+  private static final int FREE_LINK = 0;
+  private static final int TEXT_BYTES = 1;
+  private static final int CELL_WORDS = 3;
+  private static final int CELL_MASK = (1 << 20) - 1;
+
+  /** Apart, so that a probe whose calls never race neither loads nor inlines this. */
+  private static final class Racing {
+    static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
+    static boolean replaceTop(long[] words, long top, int cell) {
+      return WORDS.compareAndSet(words, FREE_LINK, top, changed(top, cell));
+    }
+  }
+
+  final long[] words;
+  private final @Nullable String[] texts;
+  private final int firstChain;
+  private final int chains;
+
+  /** Whether threads take and free cells at once, for which they need atomic instructions. */
+  private final boolean racing;
+
   private boolean complete = true;
+
+  TrueKeys(boolean racing) {
+    this(FIRST_CELLS, racing);
+  }
+
+  private TrueKeys(int cells, boolean racing) {
+    this.racing = racing;
+    firstChain = CELL_WORDS * (cells + 1);
+    chains = Math.min(CHAINS_FOR_A_CELL * cells, 2 * MAX_CELLS);
+    words = new long[firstChain + chains];
+    texts = new String[cells + 1];
+    for (int link = FREE_LINK; link < CELL_WORDS * cells; link += CELL_WORDS) {
+      words[link] = (long) link + CELL_WORDS;
+    }
+  }
 
   /** Whether every true key is a member. */
   boolean isComplete() {
     return complete;
   }
 
-  /** Returns whether the flag may have changed. */
-  boolean set(int flag, long number, @Nullable String text, boolean value) {
-    long tag = 2L * flag + (text == null ? 2 : 3);
-    int slot = home(tag, number);
-    while (tag(slot) != 0) {
-      if (tag(slot) == tag
-          && number(slot) == number
-          && (text == null || text.equals(texts[slot]))) {
-        if (!value) {
-          remove(slot);
-        }
-        return !value;
+  /** The index of the link that leads to the key's cell, or else of the one that ends its chain. */
+  int find(int flag, long number, @Nullable String text) {
+    long tag = tag(flag, text);
+    long hash = ((number + (tag << 40)) * Hash.GOLDEN_RATIO) >>> 32;
+    int link = firstChain + (int) ((hash * chains) >>> 32);
+    for (int steps = 0; steps < MAX_CELLS; steps++) { // A torn view can have a cycle.
+      int cell = cellAt(link);
+      if (cell == NONE
+          || (words[cell + 1] == tag
+              && words[cell + 2] == number
+              && (text == null || text.equals(texts[cell / CELL_WORDS])))) {
+        break;
       }
-      slot = (slot + 1) & mask;
+      link = cell;
     }
-    if (value) {
-      add(slot, tag, number, text);
+    return link;
+  }
+
+  int cellAt(int link) {
+    return (int) words[link] & CELL_MASK;
+  }
+
+  /** What the link must become to lead to this cell. A cell's index is also that of its link. */
+  long relinked(int link, int cell) {
+    return changed(words[link], cell);
+  }
+
+  /**
+   * Adds an absent key at the link that {@link #find} gave, and returns the table to use from now
+   * on. No other thread may be changing links.
+   */
+  TrueKeys add(int link, int flag, long number, @Nullable String text) {
+    int cell = take(flag, number, text);
+    return cell == NONE ? addToFull(flag, number, text) : relink(link, cell);
+  }
+
+  /** No other thread may be changing links. */
+  void remove(int link, int cell) {
+    relink(link, cellAt(cell));
+    free(cell);
+  }
+
+  /** Returns a cell that holds the key and is in no chain yet, or NONE if there is no room. */
+  int take(int flag, long number, @Nullable String text) {
+    if (text != null && words[TEXT_BYTES] + cost(text) > MAX_TEXT_BYTES) {
+      return NONE;
     }
-    return value || !complete;
+    int cell;
+    long top;
+    do {
+      top = words[FREE_LINK];
+      VarHandle.acquireFence(); // The top is read before its link.
+      cell = (int) top & CELL_MASK;
+      if (cell == NONE) {
+        return NONE;
+      }
+    } while (!replaceTop(top, cellAt(cell)));
+    words[cell] = relinked(cell, NONE);
+    words[cell + 1] = tag(flag, text);
+    words[cell + 2] = number;
+    if (text != null) {
+      setText(cell, text);
+    }
+    return cell;
+  }
+
+  /** Takes back a cell that is in no chain. */
+  void free(int cell) {
+    if ((words[cell + 1] & 1) != 0) {
+      setText(cell, null);
+    }
+    long top;
+    do {
+      top = words[FREE_LINK];
+      words[cell] = relinked(cell, (int) top & CELL_MASK);
+    } while (!replaceTop(top, cell));
   }
 
   void forEach(Visitor visitor) {
-    for (int slot = 0; slot <= mask; slot++) {
-      if (tag(slot) != 0) {
-        visitor.visit((int) tag(slot) / 2 - 1, number(slot), texts[slot]);
+    for (int chain = firstChain; chain < words.length; chain++) {
+      for (int cell = cellAt(chain); cell != NONE; cell = cellAt(cell)) {
+        visitor.visit((int) (words[cell + 1] >>> 1), words[cell + 2], texts[cell / CELL_WORDS]);
       }
     }
   }
 
-  private void add(int slot, long tag, long number, @Nullable String text) {
-    if (size == MAX_KEYS || textBytes + cost(text) > MAX_TEXT_BYTES) {
+  /** The same keys, for threads that race. */
+  TrueKeys forRacing() {
+    return copy(cells(), true);
+  }
+
+  /** Whether a larger table would take a key for which this one has no room. */
+  boolean canGrowFor(@Nullable String text) {
+    return cells() < MAX_CELLS && words[TEXT_BYTES] + cost(text) <= MAX_TEXT_BYTES;
+  }
+
+  private TrueKeys relink(int link, int cell) {
+    words[link] = relinked(link, cell);
+    return this;
+  }
+
+  private int cells() {
+    return texts.length - 1;
+  }
+
+  private TrueKeys addToFull(int flag, long number, @Nullable String text) {
+    if (!canGrowFor(text)) {
       complete = false;
-      return;
+      return this;
     }
-    put(slot, tag, number);
-    if (text != null) {
-      texts[slot] = text;
-      textBytes += cost(text);
-    }
-    if (++size > (mask + 1) / 8 && mask + 1 < 2 * MAX_KEYS) {
-      grow();
-    }
+    TrueKeys larger = copy(2 * cells(), racing);
+    return larger.add(larger.find(flag, number, text), flag, number, text);
   }
 
-  /** Closes the hole by moving back the members that probed past it. */
-  private void remove(int slot) {
-    size--;
-    if (isText(slot)) {
-      textBytes -= cost(texts[slot]);
-      texts[slot] = null;
-    }
-    int hole = slot;
-    for (int next = (slot + 1) & mask; tag(next) != 0; next = (next + 1) & mask) {
-      if (((next - home(tag(next), number(next))) & mask) >= ((next - hole) & mask)) {
-        put(hole, tag(next), number(next));
-        if (isText(next)) {
-          texts[hole] = texts[next];
-          texts[next] = null;
-        }
-        hole = next;
-      }
-    }
-    put(hole, 0, 0);
+  private TrueKeys copy(int cells, boolean forRacing) {
+    TrueKeys copy = new TrueKeys(cells, forRacing);
+    copy.complete = complete;
+    forEach((flag, number, text) -> copy.add(copy.find(flag, number, text), flag, number, text));
+    return copy;
   }
 
-  private void grow() {
-    long[] oldSlots = slots;
-    @Nullable String[] oldTexts = texts;
-    slots = new long[2 * oldSlots.length];
-    texts = new String[2 * oldTexts.length];
-    mask = texts.length - 1;
-    for (int old = 0; old < oldTexts.length; old++) {
-      long tag = oldSlots[2 * old];
-      long number = oldSlots[2 * old + 1];
-      if (tag != 0) {
-        int slot = home(tag, number);
-        while (tag(slot) != 0) {
-          slot = (slot + 1) & mask;
-        }
-        put(slot, tag, number);
-        texts[slot] = oldTexts[old];
-      }
+  private boolean replaceTop(long top, int cell) {
+    if (racing) {
+      return Racing.replaceTop(words, top, cell);
+    }
+    words[FREE_LINK] = changed(top, cell);
+    return true;
+  }
+
+  private void setText(int cell, @Nullable String text) {
+    long added = cost(text) - cost(texts[cell / CELL_WORDS]);
+    texts[cell / CELL_WORDS] = text;
+    if (racing) {
+      Racing.WORDS.getAndAdd(words, TEXT_BYTES, added);
+    } else {
+      words[TEXT_BYTES] += added;
     }
   }
 
-  private long tag(int slot) {
-    return slots[2 * slot];
+  private static long changed(long link, int cell) {
+    return (link | CELL_MASK) + 1 + cell;
   }
 
-  private long number(int slot) {
-    return slots[2 * slot + 1];
+  private static long tag(int flag, @Nullable String text) {
+    return 2L * flag + (text == null ? 0 : 1);
   }
 
-  private boolean isText(int slot) {
-    return (tag(slot) & 1) != 0;
-  }
-
-  private void put(int slot, long tag, long number) {
-    slots[2 * slot] = tag;
-    slots[2 * slot + 1] = number;
-  }
-
-  /** Takes the product's high bits, as many as the table needs. */
-  private int home(long tag, long number) {
-    return (int) (((((number + (tag << 40)) * Hash.GOLDEN_RATIO) >>> 32) * (mask + 1)) >>> 32);
-  }
-
-  private static int cost(@Nullable String text) {
-    return text == null ? 0 : STRING_OVERHEAD_BYTES + 2 * text.length();
+  private static long cost(@Nullable String text) {
+    return text == null ? 0 : STRING_OVERHEAD_BYTES + 2L * text.length();
   }
 }

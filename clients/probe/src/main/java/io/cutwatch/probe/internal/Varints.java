@@ -2,7 +2,7 @@ package io.cutwatch.probe.internal;
 
 /**
  * Varints as little-endian words, so that one store writes a record or half of one. There is no
- * branch to mispredict.
+ * branch to mispredict, and each method is small enough for the quick compiler to inline.
  */
 final class Varints {
   /** A short number has at most this many bits, and takes up to three bytes. */
@@ -11,38 +11,64 @@ final class Varints {
   /** The most bits of a number whose varint fits in a word. */
   static final int WORD_BITS = 56;
 
-  /** Multiplying by this puts a number in both halves of a word. */
-  private static final long HALVES = 0x1_0000_0001L;
+  private static final long TOP_BITS = 0x8080_8080_8080_8080L;
+  private static final long BYTES = 0x0101_0101_0101_0101L;
 
   private Varints() {}
 
-  /**
-   * Two short numbers, encoded at once in the halves of a word and then closed up. The top byte,
-   * which they never reach, holds their {@link #pairLength}.
-   */
+  /** Two short numbers, one after the other. */
   static long pair(long first, long second) {
-    long both = first | (second << 32);
-    long hasSecondByte = ((both + (0x20_0000 - 0x80) * HALVES) >>> SHORT_BITS) & HALVES;
-    long hasThirdByte = ((both + (0x20_0000 - 0x4000) * HALVES) >>> SHORT_BITS) & HALVES;
-    long spread = both + (both & (0x1f_ff80 * HALVES)) + ((both & (0x1f_c000 * HALVES)) << 1);
-    long bytes = spread | (hasSecondByte << 7) | (hasThirdByte << 15);
-    long lengths = HALVES + hasSecondByte + hasThirdByte;
-    long closedUp = (int) bytes | ((bytes >>> 32) << ((int) lengths << 3));
-    return closedUp | ((lengths + (lengths >>> 32)) << 56);
+    return shortWord((int) first)
+        | (long) shortWord((int) second) << (shortLength((int) first) << 3);
   }
 
-  static int pairLength(long pair) {
-    return (int) (pair >>> 56);
+  static int pairLength(long first, long second) {
+    return shortLength((int) first) + shortLength((int) second);
   }
 
-  static int wordLength(long value) {
-    return ((70 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by 7, faster.
+  static long word(long value) {
+    long bytes = inBytes(inQuarters(inHalves(value)));
+    return bytes | (upToLast(nonZero(bytes)) >>> Byte.SIZE);
   }
 
-  static long word(long value, int length) {
-    long halves = (value & 0xfff_ffffL) | ((value << 4) & 0x0fff_ffff_0000_0000L);
-    long quarters = (halves & 0x3fff_0000_3fffL) | ((halves << 2) & 0x3fff_0000_3fff_0000L);
-    long bytes = (quarters & 0x7f_007f_007f_007fL) | ((quarters << 1) & 0x7f00_7f00_7f00_7f00L);
-    return bytes | (0x80_8080_8080_8080L >>> (64 - (length << 3)));
+  /** The length of a {@link #word}. */
+  static int length(long word) {
+    return 1 + (int) ((((word & TOP_BITS) >>> 7) * BYTES) >>> 56);
+  }
+
+  private static int shortLength(int value) {
+    return 1 + ((0x7f - value) >>> 31) + ((0x3fff - value) >>> 31);
+  }
+
+  private static int shortWord(int value) {
+    return spread(value) + (0x8080 >>> (24 - (shortLength(value) << 3)));
+  }
+
+  private static int spread(int value) {
+    return value + (value & ~0x7f) + ((value & ~0x3fff) << 1);
+  }
+
+  private static long inHalves(long value) {
+    return (value & 0xfff_ffffL) | ((value << 4) & 0x0fff_ffff_0000_0000L);
+  }
+
+  private static long inQuarters(long halves) {
+    return (halves & 0x3fff_0000_3fffL) | ((halves << 2) & 0x3fff_0000_3fff_0000L);
+  }
+
+  private static long inBytes(long quarters) {
+    return (quarters & 0x7f_007f_007f_007fL) | ((quarters << 1) & 0x7f00_7f00_7f00_7f00L);
+  }
+
+  /** The top bit of each byte that has one of its other bits set. */
+  private static long nonZero(long bytes) {
+    return (bytes + ~TOP_BITS) & TOP_BITS;
+  }
+
+  /** Copies each byte's bits to all the bytes below it. */
+  private static long upToLast(long bits) {
+    long two = bits | (bits >>> 8);
+    long four = two | (two >>> 16);
+    return four | (four >>> 32);
   }
 }

@@ -22,7 +22,14 @@ final class VectorProbe extends RecordingProbe {
   private final VectorCodec codec;
   private byte[] incoming = {};
 
-  VectorProbe(String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
+  /** Unlike a constructor, it leaves this class unloaded, so that DirectProbe's methods inline. */
+  static RecordingProbe of(
+      String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
+    return new VectorProbe(run, id, sink, state, wallMicros);
+  }
+
+  private VectorProbe(
+      String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     super(id, sink, state, wallMicros);
     clock = new VectorClock(id, sink);
     codec = new VectorCodec(run, clock);
@@ -68,12 +75,12 @@ final class VectorProbe extends RecordingProbe {
   }
 
   @Override
-  void beforeEvent() {
+  protected void beforeEvent() {
     clock.record(writer);
   }
 
   @Override
-  void publishClock() {
+  protected void publishClock() {
     if (!clockLost) {
       clock.setOwnTime(writer.time);
     }

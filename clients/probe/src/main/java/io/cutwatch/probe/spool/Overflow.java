@@ -4,6 +4,7 @@ import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.invoke.VarHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -14,6 +15,7 @@ import java.nio.file.Path;
  */
 final class Overflow {
   private static final int FILE_BYTES = 1 << 20;
+  private static final int FILE_BLOCKS = FILE_BYTES / BLOCK_BYTES;
 
   private final SpoolEntry entry;
   private final SpoolFile file;
@@ -23,25 +25,38 @@ final class Overflow {
     this.file = file;
   }
 
-  /** Moves the full, unreleased blocks out of their slots. */
-  void spill(byte[] block) throws IOException {
-    long end = file.length() / BLOCK_BYTES * BLOCK_BYTES;
-    long offset = Math.max(file.spilled(), file.released()) / BLOCK_BYTES * BLOCK_BYTES;
-    while (offset < end) {
-      Path path = entry.overflowFile(offset / FILE_BYTES);
+  /**
+   * Moves some of the full, unreleased blocks out of their slots, oldest first. Threads may do so
+   * at once, and none waits for another: at worst, both write the same bytes to the same place.
+   */
+  void spill(int mostBlocks) throws IOException {
+    long block = file.firstKeptBlock();
+    long end = Math.min(file.length() / BLOCK_BYTES, block + mostBlocks);
+    byte[] bytes = new byte[BLOCK_BYTES];
+    while (block < end) {
+      long number = block / FILE_BLOCKS;
+      Path path = entry.overflowFile(number);
       if (!Files.exists(path)) {
         PrivateFiles.create(path);
       }
       try (RandomAccessFile out = new RandomAccessFile(path.toFile(), "rw")) {
-        out.seek(offset % FILE_BYTES);
-        do {
-          // If the block is released and reused meanwhile, this copies bytes that nobody will read.
-          file.get(file.addressOf(offset), block, 0, BLOCK_BYTES);
-          out.write(block);
-          offset += BLOCK_BYTES;
-          file.setSpilled(offset);
-        } while (offset < end && offset % FILE_BYTES != 0);
+        while (block < end && block / FILE_BLOCKS == number) {
+          spillBlock(block, bytes, out);
+          block = file.firstKeptBlock();
+        }
       }
+    }
+  }
+
+  private void spillBlock(long block, byte[] bytes, RandomAccessFile out) throws IOException {
+    long offset = block * BLOCK_BYTES;
+    file.get(file.addressOf(offset), bytes, 0, BLOCK_BYTES);
+    VarHandle.acquireFence();
+    if (file.firstKeptBlock()
+        == block) { // Otherwise the slot may have been reused during the copy.
+      out.seek(offset % FILE_BYTES);
+      out.write(bytes);
+      file.raiseSpilled(offset + BLOCK_BYTES);
     }
   }
 

@@ -1,11 +1,21 @@
 package io.cutwatch.probe.spool;
 
+import static io.cutwatch.probe.internal.Tail.COMMIT_AT;
+import static io.cutwatch.probe.internal.Tail.COUNTS;
+import static io.cutwatch.probe.internal.Tail.DROPPING;
+import static io.cutwatch.probe.internal.Tail.ENDED;
+import static io.cutwatch.probe.internal.Tail.FLAGS_SHIFT;
+import static io.cutwatch.probe.internal.Tail.POSITION;
+import static io.cutwatch.probe.internal.Tail.TAINTED;
+import static io.cutwatch.probe.internal.Tail.WALL;
+import static io.cutwatch.probe.internal.Tail.stateAt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.PeerTable;
 import io.cutwatch.probe.internal.RecordingProbe;
+import io.cutwatch.probe.internal.Tail;
 import io.cutwatch.probe.internal.WriterState;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -45,10 +55,7 @@ class SpoolFile {
   private static final int KIND_AT = 12;
   private static final int ID_AT = 16;
   private static final int OPENED_AT = 24;
-  private static final int COMMIT_AT = 64;
   private static final int SPILLED_AT = 72;
-  private static final int STATES_AT = 128;
-  private static final int STATE_BYTES = 32;
   private static final int RELEASED_AT = 192;
   private static final int LAST_SEEN_AT = 200;
   private static final int SLOT_TABLE_AT = 256;
@@ -59,19 +66,12 @@ class SpoolFile {
   private static final int ENTRY_BYTES = 16;
   private static final long ENTRY_PRESENT = 1L << 48;
 
-  // A state's counts: peers in the high half, then flags, then these three bits.
-  private static final int DROPPING = 1;
-  private static final int TAINTED = 2;
-  private static final int ENDED = 4;
-  private static final int FLAGS_SHIFT = 3;
-
-  /** The quick compiler inlines this, where the buffer's own methods are two calls. */
   private static final VarHandle WORDS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final ByteBuffer map;
 
-  private SpoolFile(MappedByteBuffer map) {
+  SpoolFile(MappedByteBuffer map) {
     this.map = map;
     map.order(ByteOrder.LITTLE_ENDIAN);
   }
@@ -156,13 +156,18 @@ class SpoolFile {
     return acquire(COMMIT_AT);
   }
 
+  /** The same, in one order with this thread's earlier atomic instructions. */
+  long latestCommitWord() {
+    return (long) WORDS.getVolatile(map, COMMIT_AT);
+  }
+
   /** Bytes below this have left the slots; those not yet released are in overflow files. */
   long spilled() {
     return acquire(SPILLED_AT);
   }
 
-  void setSpilled(long offset) {
-    release(SPILLED_AT, offset);
+  void raiseSpilled(long offset) {
+    raise(SPILLED_AT, offset);
   }
 
   /** Bytes below this are confirmed by the cluster and need not be kept. */
@@ -183,36 +188,44 @@ class SpoolFile {
     release(LAST_SEEN_AT, wallMicros);
   }
 
-  /** Prepares the copy of the state that is not current for {@link #commitTime}. */
-  void putAllButTime(long commitWord, WriterState state) {
-    int at = stateAt(commitWord);
-    int bits =
-        (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
-    WORDS.set(map, at + 8, state.position);
-    WORDS.set(map, at + 16, state.wall);
-    WORDS.set(
-        map, at + 24, ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits);
+  /** Makes the writing end. There must be one at a time. */
+  Tail newTail() {
+    return new Tail(map);
   }
 
-  /**
-   * Completes the copy that is not current, and then makes it current and publishes the length with
-   * one store. So a kill at any instruction leaves a length and a state that agree.
-   */
-  void commitTime(long commitWord, long time) {
-    WORDS.set(map, stateAt(commitWord), time);
-    VarHandle.releaseFence();
-    WORDS.set(map, COMMIT_AT, commitWord);
-    VarHandle.storeStoreFence();
+  /** Commits as {@link Tail} does, but on several threads, any of which may be late. */
+  void commitRacing(long before, long commitWord, long time, long position, long wall) {
+    int at = stateAt(commitWord);
+    raise(at, time);
+    raise(at + POSITION, position);
+    raise(at + WALL, wall);
+    WORDS.compareAndSet(map, COMMIT_AT, before, commitWord);
+  }
+
+  long time(long commitWord) {
+    return map.getLong(stateAt(commitWord));
+  }
+
+  long position(long commitWord) {
+    return map.getLong(stateAt(commitWord) + POSITION);
+  }
+
+  long wall(long commitWord) {
+    return map.getLong(stateAt(commitWord) + WALL);
+  }
+
+  boolean isTainted(long commitWord) {
+    return (map.getLong(stateAt(commitWord) + COUNTS) & TAINTED) != 0;
   }
 
   /** The last committed state. It may be torn while a writer is at work. */
   WriterState state() {
-    int at = stateAt(commitWord());
+    long commitWord = commitWord();
     WriterState state = new WriterState();
-    state.time = map.getLong(at);
-    state.position = map.getLong(at + 8);
-    state.wall = map.getLong(at + 16);
-    long counts = map.getLong(at + 24);
+    state.time = time(commitWord);
+    state.position = position(commitWord);
+    state.wall = wall(commitWord);
+    long counts = map.getLong(stateAt(commitWord) + COUNTS);
     state.peers = (int) (counts >>> 32);
     state.flags = (int) counts >>> FLAGS_SHIFT;
     state.dropping = (counts & DROPPING) != 0;
@@ -252,12 +265,17 @@ class SpoolFile {
     return SLOTS_AT + slotOf(offset / BLOCK_BYTES) * BLOCK_BYTES + (int) (offset % BLOCK_BYTES);
   }
 
-  void put(int address, byte[] bytes, int from, int count) {
-    map.put(address, bytes, from, count);
+  static int slotAt(int address) {
+    return (address - SLOTS_AT) / BLOCK_BYTES;
   }
 
-  void putWord(int address, long word) {
-    WORDS.set(map, address, word);
+  /** The first block that is still in a slot. */
+  long firstKeptBlock() {
+    return Math.max(released(), spilled()) / BLOCK_BYTES;
+  }
+
+  void put(int address, byte[] bytes, int from, int count) {
+    map.put(address, bytes, from, count);
   }
 
   void putByte(int address, byte value) {
@@ -281,6 +299,13 @@ class SpoolFile {
     VarHandle.storeStoreFence();
   }
 
+  private void raise(int at, long value) {
+    long found;
+    do {
+      found = (long) WORDS.getVolatile(map, at);
+    } while (found < value && !WORDS.compareAndSet(map, at, found, value));
+  }
+
   private boolean hasText(int at) {
     return map.getInt(at) >= 0 && map.getInt(at) <= HistoryFormat.MAX_TEXT_BYTES;
   }
@@ -289,10 +314,6 @@ class SpoolFile {
     byte[] bytes = new byte[map.getInt(at)];
     map.get(at + Integer.BYTES, bytes);
     return new String(bytes, UTF_8);
-  }
-
-  private static int stateAt(long commitWord) {
-    return STATES_AT + STATE_BYTES * (int) (commitWord & 1);
   }
 
   private static void putText(ByteBuffer content, int at, String text) {

@@ -1,22 +1,28 @@
 package io.cutwatch.probe.spool;
 
+import io.cutwatch.probe.internal.Backoff;
 import io.cutwatch.probe.internal.HistorySink;
+import io.cutwatch.probe.internal.Proposal;
 import io.cutwatch.probe.internal.RecordingProbe;
+import io.cutwatch.probe.internal.SharedSink;
+import io.cutwatch.probe.internal.Tail;
 import io.cutwatch.probe.internal.Warnings;
 import io.cutwatch.probe.internal.WriterState;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A spool file as its writer sees it. Being the file, and not pointing to it, saves a cache miss.
+ * A spool file as its writer sees it.
  *
  * <p>Each new block takes the lowest free slot, so a probe whose shipper keeps up goes round the
  * same few pages. When half the slots are taken, the {@link Housekeeper} spills them to overflow
- * files. If it has not done so by the time that all are taken, the caller does, since a write to
- * the page cache is better than a gap.
+ * files. If it has not done so by three quarters, each caller that starts a block spills a few,
+ * once it has unlocked. Only if all are taken even so does a caller spill under the lock, since
+ * that is better than a gap.
  */
 final class SpoolSink extends SpoolFile implements HistorySink {
   private static final int GAP_BYTES = 16;
@@ -24,33 +30,32 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   /** Ordinary records leave room for a GAP and for the few that end or restart a history. */
   private static final int RESERVED_BYTES = 256;
 
+  private static final int ALL_SLOTS = -1;
+  private static final int BLOCKS_IN_A_CHORE = 4;
+
   private final SpoolEntry entry;
   private final Overflow overflow;
   private final WriterLock turn;
   private final long limitBytes;
 
-  private long length;
-  private long commits;
+  private final Tail tail = newTail();
   private boolean overdrawing;
-
-  /** Whether the file's two states differ in more than their time. */
-  private boolean copiesDiffer = true;
 
   /** Up to here there is known to be room. */
   private long roomEnd;
 
-  /** Where the next byte goes, and the length at which its block is full. */
-  private int address;
-
+  /** The length at which the present block is full. */
   private long blockEnd;
 
+  /** How many slots were taken at a block's start, if that calls for chores that are not begun. */
+  private volatile int crowding;
+
+  private @Nullable SharedSpool shared;
   private volatile boolean spillWanted;
   private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
   private boolean warned;
 
-  // Guarded by this.
-  private final byte[] spillBlock = new byte[BLOCK_BYTES];
-  private boolean closed;
+  private volatile boolean closed;
 
   SpoolSink(SpoolEntry entry, SpoolFile file, WriterLock turn, long limitBytes) {
     super(file);
@@ -58,12 +63,11 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     this.overflow = new Overflow(entry, file);
     this.turn = turn;
     this.limitBytes = limitBytes;
-    commits = commitWord();
-    length = length();
-    blockEnd = length;
-    if (length % BLOCK_BYTES != 0) {
-      address = addressOf(length);
-      blockEnd += BLOCK_BYTES - length % BLOCK_BYTES;
+    tail.goOnFrom(commitWord());
+    blockEnd = length();
+    if (blockEnd % BLOCK_BYTES != 0) {
+      blockEnd += BLOCK_BYTES - blockEnd % BLOCK_BYTES;
+      tail.moveTo(addressOf(length()), blockEnd);
     }
   }
 
@@ -77,55 +81,54 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   @Override
   public boolean hasRoom(int bytes) {
-    return length + bytes <= roomEnd || findRoom(length + bytes);
+    long end = tail.length() + bytes;
+    return end <= roomEnd || findRoom(end);
   }
 
   @Override
   public void overdraw(boolean allowed) {
     overdrawing = allowed;
     roomEnd = 0;
+    tail.refuseShortRecords();
   }
 
   @Override
   public void write(byte[] bytes, int count) {
     for (int done = 0; done < count; ) {
-      if (length == blockEnd) {
+      if (tail.length() == blockEnd) {
         startBlock();
       }
-      int piece = (int) Math.min(count - done, blockEnd - length);
-      put(address, bytes, done, piece);
-      advance(piece);
+      int piece = (int) Math.min(count - done, blockEnd - tail.length());
+      put(tail.address(), bytes, done, piece);
+      tail.advance(piece);
       done += piece;
     }
   }
 
   @Override
-  public void writeShort(long word, int count) {
-    if (blockEnd - length < Long.BYTES) {
-      writeNearBlockEnd(word, count);
-    } else {
-      putWord(address, word); // What this puts past the record is never published.
-      advance(count);
+  public void writeWord(long word, int count) {
+    if (!tail.isNearBlockEnd()) {
+      tail.put(word, count);
+      return;
     }
-  }
-
-  @Override
-  public void commitShort(long word, int count, WriterState state, boolean onlyTime) {
-    writeShort(word, count);
-    long commitWord = nextCommitWord();
-    if (copiesDiffer || !onlyTime) {
-      putAllButTime(commitWord, state);
-      copiesDiffer = !onlyTime;
+    for (int done = 0; done < count; done++) {
+      if (tail.length() == blockEnd) {
+        startBlock();
+      }
+      putByte(tail.address(), (byte) (word >>> (done * Byte.SIZE)));
+      tail.advance(1);
     }
-    commitTime(commitWord, state.time);
   }
 
   @Override
   public void commit(WriterState state) {
-    long commitWord = nextCommitWord();
-    putAllButTime(commitWord, state);
-    copiesDiffer = true;
-    commitTime(commitWord, state.time);
+    tail.commit(state);
+    tail.allowShortRecordsUpTo(knownRoomEnd(state));
+  }
+
+  @Override
+  public Tail tail() {
+    return tail;
   }
 
   @Override
@@ -135,17 +138,53 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   }
 
   @Override
+  public boolean hasChores() {
+    return crowding != 0;
+  }
+
+  @Override
+  public void doChores() {
+    int taken = crowding;
+    crowding = 0;
+    if (taken >= SLOTS - SLOTS / 4 && !closed) {
+      spill(BLOCKS_IN_A_CHORE);
+    } else if (taken != 0 && !spillWanted) {
+      spillWanted = true;
+      Housekeeper.wake();
+    }
+  }
+
+  @Override
+  public SharedSink shared(AtomicReferenceArray<Proposal> proposals) {
+    shared = new SharedSpool(this, proposals);
+    return shared;
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
+    for (int failures = 0; shared != null && shared.pinnedSlots() != 0; failures++) {
+      Backoff.pause(failures); // A successor would not know of the pins.
+    }
     Housekeeper.dismiss(this);
     turn.close();
+  }
+
+  /** Whether the file may be a successor's. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** The length up to which records need neither a new block nor a search for room. */
+  long writableEnd(WriterState state) {
+    return Math.min(blockEnd, knownRoomEnd(state));
   }
 
   /** The housekeeper's work here. Returns whether it should come back without being woken. */
   boolean tend() {
     if (spillWanted) {
       spillWanted = false;
-      spill();
+      spillAll();
     }
     BooleanSupplier resumer = resume.get();
     if (resumer == null) {
@@ -156,7 +195,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
       Warnings.warn("the spool of " + process() + " is full, so its history has a gap");
     }
     // Waiting for half the space keeps a struggling shipper from causing a stream of short gaps.
-    if (length() - released() <= limitBytes / 2 && (hasHalfTheSlots() || spill())) {
+    if (length() - released() <= limitBytes / 2 && (hasHalfTheSlots() || spillAll())) {
       resume.set(null);
       boolean resumed = false;
       try {
@@ -170,8 +209,8 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     return resume.get() != null;
   }
 
-  private long nextCommitWord() {
-    return 2 * length + (++commits & 1);
+  private long knownRoomEnd(WriterState state) {
+    return state.dropping || state.ended || closed ? 0 : roomEnd;
   }
 
   private boolean hasHalfTheSlots() {
@@ -185,7 +224,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
       return false;
     }
     if (end > slotsEnd() - reserved) {
-      spill();
+      spill(SLOTS);
     }
     roomEnd = slotsEnd() - reserved;
     if (!overdrawing && roomEnd - released > limitBytes) {
@@ -198,46 +237,39 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     return (firstKeptBlock() + SLOTS) * BLOCK_BYTES;
   }
 
-  private long firstKeptBlock() {
-    return Math.max(released(), spilled()) / BLOCK_BYTES;
-  }
-
-  private void advance(int count) {
-    length += count;
-    address += count;
-  }
-
-  private void writeNearBlockEnd(long word, int count) {
-    for (int done = 0; done < count; done++) {
-      if (length == blockEnd) {
-        startBlock();
-      }
-      putByte(address, (byte) (word >>> (done * Byte.SIZE)));
-      advance(1);
-    }
-  }
-
   private void startBlock() {
+    long length = tail.length();
     long block = length / BLOCK_BYTES;
-    int taken = 0;
-    for (long kept = firstKeptBlock(); kept < block; kept++) {
-      taken |= 1 << slotOf(kept);
+    int taken = takenSlots(block);
+    for (int failures = 0; taken == ALL_SLOTS; failures++) {
+      Backoff.pause(failures); // There is room, but descheduled threads have pinned all of it.
+      taken = takenSlots(block);
     }
     setSlot(block, Integer.numberOfTrailingZeros(~taken));
-    address = addressOf(length);
     blockEnd = length + BLOCK_BYTES;
-    if (Integer.bitCount(taken) >= SLOTS / 2 && !spillWanted) {
-      spillWanted = true;
-      Housekeeper.wake();
+    tail.moveTo(addressOf(length), blockEnd);
+    if (Integer.bitCount(taken) >= SLOTS / 2) {
+      crowding = Integer.bitCount(taken);
     }
+  }
+
+  private int takenSlots(long newBlock) {
+    int taken = shared == null ? 0 : shared.pinnedSlots();
+    for (long kept = firstKeptBlock(); kept < newBlock; kept++) {
+      taken |= 1 << slotOf(kept);
+    }
+    return taken;
+  }
+
+  /** The housekeeper's spill. A close waits for it, so that it leaves no file behind. */
+  private synchronized boolean spillAll() {
+    return closed || spill(SLOTS);
   }
 
   /** Returns false if the disk refused. The slots then fill up, and the history gets a gap. */
-  private synchronized boolean spill() {
+  private boolean spill(int mostBlocks) {
     try {
-      if (!closed) {
-        overflow.spill(spillBlock);
-      }
+      overflow.spill(mostBlocks);
       return true;
     } catch (IOException refused) {
       return false;

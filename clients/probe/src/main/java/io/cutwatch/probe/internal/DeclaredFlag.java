@@ -1,0 +1,189 @@
+package io.cutwatch.probe.internal;
+
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
+import static io.cutwatch.probe.internal.TrueKeys.NONE;
+
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
+import org.jspecify.annotations.Nullable;
+
+/** A flag's name, which serves both with and without a key. */
+final class DeclaredFlag implements Flag, KeyedFlag {
+  final String name;
+  int number = UNNUMBERED;
+
+  private final RecordingProbe probe;
+  private final int index;
+
+  /** One word, which a {@link Proposal} can replace. It is odd while the flag is true. */
+  private final long[] changes = new long[1];
+
+  DeclaredFlag(RecordingProbe probe, String name, int index) {
+    this.probe = probe;
+    this.name = name;
+    this.index = index;
+  }
+
+  /** The value without a key. */
+  boolean isTrue() {
+    return (changes[0] & 1) != 0;
+  }
+
+  /** Makes that false, with no record. */
+  void reset() {
+    changes[0] += changes[0] & 1;
+  }
+
+  @Override
+  public void set(boolean value, @Nullable String note) {
+    String storableNote = storableNote(note);
+    if (!probe.lock.tryLock()) {
+      if (race(value, storableNote)) {
+        return;
+      }
+      probe.lock.lock();
+    }
+    try {
+      if (isTrue() != value && !probe.closed) {
+        changes[0]++;
+        probe.change(value ? RAISE : LOWER, number, 0, null, storableNote);
+      }
+    } finally {
+      probe.lock.unlock();
+    }
+  }
+
+  @Override
+  public void set(String key, boolean value, @Nullable String note) {
+    String text = Texts.storable(key);
+    long decimal = Texts.decimal(text);
+    if (decimal == Texts.NOT_DECIMAL) {
+      setKey(text.hashCode(), text, value, storableNote(note));
+    } else {
+      setKey(decimal, null, value, storableNote(note));
+    }
+  }
+
+  @Override
+  public void set(long key, boolean value, @Nullable String note) {
+    if (key == Texts.NOT_DECIMAL) {
+      set(Long.toString(key), value, note);
+    } else {
+      setKey(key, null, value, storableNote(note));
+    }
+  }
+
+  private void setKey(long key, @Nullable String text, boolean value, @Nullable String note) {
+    if (!probe.lock.tryLock()) {
+      if (raceKey(key, text, value, note)) {
+        return;
+      }
+      probe.lock.lock();
+    }
+    try {
+      if (probe.closed) {
+        return;
+      }
+      TrueKeys keys = probe.trueKeys;
+      int link = keys.find(index, key, text);
+      int cell = keys.cellAt(link);
+      if (cell == NONE && value) {
+        TrueKeys roomy = keys.add(link, index, key, text);
+        if (roomy != keys) {
+          probe.trueKeys = roomy;
+        }
+      } else if (cell != NONE && !value) {
+        keys.remove(link, cell);
+      } else if (value || keys.isComplete()) {
+        return;
+      }
+      probe.change(value ? RAISE_KEY : LOWER_KEY, number, key, text, note);
+    } finally {
+      probe.lock.unlock();
+    }
+  }
+
+  /** Returns false, having done nothing, if the call needs the lock. */
+  private boolean race(boolean value, @Nullable String note) {
+    Sequencer sequencer = probe.lock.sequencer();
+    if (sequencer == null) {
+      return false;
+    }
+    Proposal next = sequencer.claim();
+    try {
+      while (sequencer.prepare(next)) {
+        if (isTrue() != value) {
+          next.replace(changes, 0, changes[0] + 1);
+          next.event(value ? RAISE : LOWER, number, note, probe.writer.readWallClock());
+        }
+        if (sequencer.commit(next)) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      sequencer.release(next);
+    }
+  }
+
+  /** Returns false, having done nothing, if the call needs the lock. */
+  private boolean raceKey(long key, @Nullable String text, boolean value, @Nullable String note) {
+    Sequencer sequencer = probe.lock.sequencer();
+    if (sequencer == null) {
+      return false;
+    }
+    Proposal next = sequencer.claim();
+    try {
+      while (sequencer.prepare(next)) {
+        if (attemptKey(sequencer, next, key, text, value, note)) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      sequencer.release(next);
+    }
+  }
+
+  private boolean attemptKey(
+      Sequencer sequencer,
+      Proposal next,
+      long key,
+      @Nullable String text,
+      boolean value,
+      @Nullable String note) {
+    TrueKeys keys = probe.trueKeys;
+    int link = keys.find(index, key, text);
+    int cell = keys.cellAt(link);
+    int added = NONE;
+    if (cell == NONE && value) {
+      added = keys.take(index, key, text);
+      if (added != NONE) {
+        next.replace(keys.words, link, keys.relinked(link, added));
+      } else if (keys.isComplete() || keys.canGrowFor(text)) {
+        next.refused = true;
+        return false;
+      }
+    } else if (cell != NONE && !value) {
+      next.replace(keys.words, link, keys.relinked(link, keys.cellAt(cell)));
+    } else if (value || keys.isComplete()) {
+      return sequencer.commit(next);
+    }
+    int type = value ? RAISE_KEY : LOWER_KEY;
+    next.event(type, number, note, probe.writer.readWallClock()).key(key, text);
+    boolean done = sequencer.commit(next);
+    int unlinked = done ? cell : added;
+    if (unlinked != NONE) {
+      keys.free(unlinked);
+    }
+    return done;
+  }
+
+  private static @Nullable String storableNote(@Nullable String note) {
+    return note == null ? null : Texts.storable(note);
+  }
+}
