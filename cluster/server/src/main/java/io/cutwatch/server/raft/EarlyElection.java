@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cutwatch.server.raft.Request.Checked;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class EarlyElection {
       Comparator.comparing(Checked::last).thenComparing(Checked::follower);
 
   private final Rpc rpc;
+  private final AtomicBoolean rehearsed = new AtomicBoolean();
   private final AtomicBoolean checking = new AtomicBoolean();
 
   EarlyElection(Rpc rpc) {
@@ -56,8 +58,29 @@ final class EarlyElection {
     var check = new Check(voter, leader);
     check
         .after(OWN_PING_MILLIS)
-        .thenCompose(own -> own.silent() ? poll(check) : completedFuture(null))
+        .thenCompose(
+            own ->
+                own.silent()
+                    ? poll(check).thenAccept(others -> decide(check, others))
+                    : completedFuture(null))
         .whenComplete((ignored, failure) -> checking.set(false));
+  }
+
+  /**
+   * Call now and then. The first call as a follower sends each message once, to no effect, since
+   * loading their classes would take longer than an election.
+   */
+  void rehearse(Voter voter) {
+    Seat leader = voter.followedLeader().orElse(null);
+    if (leader != null && rehearsed.compareAndSet(false, true)) {
+      var check = new Check(voter, leader);
+      var never = new Request.Stand(leader.id(), new Position(-1, -1));
+      Address self = voter.identity().seat().address();
+      check
+          .after(OWN_PING_MILLIS)
+          .thenCompose(own -> poll(check).thenApply(others -> choose(voter.voters(), own, others)))
+          .thenCompose(ignored -> rpc.call(self, never, Boolean.class, CALL_PATIENCE));
+    }
   }
 
   CompletableFuture<Checked> answer(Voter voter, Request.CheckLeader request) throws IOException {
@@ -69,7 +92,7 @@ final class EarlyElection {
     return new Check(voter, leader).after(OTHERS_PING_MILLIS);
   }
 
-  private CompletableFuture<Void> poll(Check own) {
+  private CompletableFuture<List<Checked>> poll(Check own) {
     var request = new Request.CheckLeader(own.leader.id());
     List<CompletableFuture<Checked>> answers = new ArrayList<>();
     for (Seat seat : own.voter.voters().all()) {
@@ -82,7 +105,7 @@ final class EarlyElection {
       }
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-        .thenRun(() -> decide(own, answers.stream().map(CompletableFuture::join).toList()));
+        .thenApply(all -> answers.stream().map(CompletableFuture::join).toList());
   }
 
   private void decide(Check check, List<Checked> others) {

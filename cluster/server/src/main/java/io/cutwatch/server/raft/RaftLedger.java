@@ -205,6 +205,7 @@ public final class RaftLedger implements Ledger {
       while (true) {
         stop.sleep(WITNESS_PAUSE);
         supervisor.bearWitness();
+        supervisor.voter().ifPresent(election::rehearse);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -71,7 +71,8 @@ final class RatisSettings {
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 1024));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("16MB"));
-    Log.setPreallocatedSize(properties, SizeInBytes.ONE_MB);
+    // Each term begins a segment, whose zeros are synced before the new leader can commit.
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("64KB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("48MB"));
     // A dead follower must not hold the log. One that is just behind should not need a snapshot.

@@ -186,9 +186,6 @@ final class Voter implements AutoCloseable {
   /** Stands as if the leader had handed over. Ratis refuses if that leader's term is over. */
   boolean stand(Request.Stand request) throws IOException {
     Position last = request.last();
-    if (followedLeader().isEmpty() || !last.equals(lastLogged())) {
-      return false;
-    }
     var header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(RaftPeerId.valueOf(request.leader()).toByteString())
@@ -198,7 +195,9 @@ final class Voter implements AutoCloseable {
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(header)
             .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto());
-    return server.startLeaderElection(handOver.build()).getServerReply().getSuccess();
+    return followedLeader().isPresent()
+        && last.equals(lastLogged())
+        && server.startLeaderElection(handOver.build()).getServerReply().getSuccess();
   }
 
   long durable() {

@@ -138,7 +138,7 @@ final class LedgerMeasurement {
     cluster.startRun(0);
     for (String signal : List.of("STOP", "KILL")) {
       List<Long> micros = new ArrayList<>();
-      while (micros.size() < 15) {
+      while (micros.size() < Integer.getInteger("trials", 15)) {
         if (cluster.leader(0) == 0) {
           cluster.stop(0);
           cluster.start(0, false);
