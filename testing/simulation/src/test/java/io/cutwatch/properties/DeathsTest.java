@@ -148,28 +148,19 @@ class DeathsTest {
       found.values().stream().filter(Verifier::isUnsettled).limit(5).forEach(this::settle);
     }
 
-    /** A trim drops receives, so it may turn a match that only they proved into a gap. */
+    /** A trim costs no match, though it may add a gap for a death just after its cut. */
     void runTrimmed(long seed) {
-      var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detectedTrimmed);
+      var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detected);
       List<RunFacts> facts = Runs.facts(recording);
       host.tell(facts.get(0));
       Judge.watches(scenario).forEach(host::addWatch);
       host.play(0, scenario.steps().size(), 12);
       host.finish(facts.get(2));
       for (Watch watch : scenario.watches()) {
+        assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
         if (!hasUnseenDeath(host.conclusions(watch.name()))) {
-          assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
           assertThat(dependsOnADeath(watch)).as("whether %s needs a gap", watch.name()).isFalse();
         }
-      }
-    }
-
-    private void detectedTrimmed(Detection detection) {
-      if (detection.afterGaps().isEmpty()) {
-        detected(detection);
-      } else {
-        Match earliest = certain.get(detection.watch()).matchOf(detection.bindings());
-        found.put(List.of(detection.watch(), earliest.instance()), detection);
       }
     }
 

@@ -80,10 +80,16 @@ final class Compaction {
     return holds.stream().distinct().toList();
   }
 
-  /** From a checker that started at the parent, and has just these watches. */
+  /**
+   * From a checker that started at the parent, and has just these watches. A survey pauses it, so
+   * this node's own, which is mostly the first racer, is asked last.
+   */
   private @Nullable Needs needsOf(Job job, Map<String, Long> ids) {
-    for (Address node :
-        Stream.concat(Stream.of(peers.self()), plans.likelyDonors(job).stream()).toList()) {
+    Stream<Address> level =
+        peers.ask(plans.likelyDonors(job), peer -> peer.index(job)).entrySet().stream()
+            .filter(answer -> answer.getValue() == Peer.Index.OPEN)
+            .map(Map.Entry::getKey);
+    for (Address node : Stream.concat(level, Stream.of(peers.self())).toList()) {
       Peer.Survey survey;
       try {
         survey = peers.at(node).survey(job, parent.number(), goneBeforeMicros);

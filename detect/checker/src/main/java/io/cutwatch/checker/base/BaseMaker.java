@@ -49,7 +49,13 @@ public final class BaseMaker {
             .map(RunFacts.Loss::history)
             .filter(Objects::nonNull)
             .collect(Collectors.toSet());
-    cut = new ConsistentCut(parent, source, lengths, this::spare, lost);
+    long hint = needs.stream().mapToLong(Needs::consistentThrough).min().orElse(0);
+    var hasty = new ConsistentCut(parent, source, lengths, this::spare, lost);
+    cut =
+        hasty.takeThrough(hint)
+            ? hasty
+            : new ConsistentCut(parent, source, lengths, this::spare, lost);
+    cut.complete();
   }
 
   private long spare(long history) {

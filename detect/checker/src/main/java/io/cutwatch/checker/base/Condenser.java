@@ -69,8 +69,17 @@ final class Condenser {
     var replay = new Replay(source, history, bytes, BUFFER_BYTES);
     var prelude = new Prelude(replay, wanted, receives);
     prelude.take(replay.next());
+    Replay.Receives ignored = (peer, heardAt, sentAt) -> prelude.ignores(peer);
     var tables = new Tables(history, prelude.process());
-    count(replay, prelude.process(), tables, 1, prelude::take);
+    count(
+        replay,
+        prelude.process(),
+        tables,
+        1,
+        type -> {
+          prelude.take(type);
+          replay.skip(ignored);
+        });
     byte[] condensed = prelude.finish();
     HistorySource again =
         (id, at, into, size) -> System.arraycopy(condensed, (int) at, into, 0, size);
@@ -126,7 +135,6 @@ final class Condenser {
       }
     }
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
-      alsoTo.accept(type);
       if (type == GAP || type == RESUME || type == RESTART) {
         intervals.split(type);
       } else if (replay.isChange()) {
@@ -137,6 +145,7 @@ final class Condenser {
           term.getValue()[0] += comesToHold(term.getKey(), key, replay.raises()) ? sign : 0;
         }
       }
+      alsoTo.accept(type);
     }
   }
 

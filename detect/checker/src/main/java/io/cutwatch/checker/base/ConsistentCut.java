@@ -17,6 +17,7 @@ import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Finds the largest cut within some limits that has the sending of each message it receives. No
@@ -41,12 +43,12 @@ final class ConsistentCut {
   private final Map<Long, Edge> absent = new HashMap<>();
   private final HistorySource source;
   private final Set<Long> lost;
-  private final List<Needs.Hold> holds;
   private final Set<Long> silent = new HashSet<>();
+  private List<Needs.Hold> holds = List.of();
   private long hiddenThrough;
 
   /**
-   * Reads on from the parent's cut.
+   * Starts with nothing in the cut. Call {@link #complete}.
    *
    * @param lengths of the histories as {@code source} has them, preludes included
    * @param spare for a history, the latest time that may be in the cut
@@ -68,6 +70,19 @@ final class ConsistentCut {
           edges.put(
               history, new Edge(history, length, bufferBytes, limit, parent.length(history, 0)));
         });
+  }
+
+  /**
+   * Takes each history up to one time, by itself, which is several times faster than keeping them
+   * in step. If that was not consistent after all, or met {@link Suspects}, it returns false, and
+   * the cut is then of no use.
+   */
+  boolean takeThrough(long time) {
+    return edges.values().stream().allMatch(edge -> edge.takeThrough(time))
+        && edges.values().stream().allMatch(Edge::hasEverySender);
+  }
+
+  void complete() {
     List<Edge> moving = new ArrayList<>(edges.values());
     for (boolean moved = true; moved; moving.removeIf(edge -> edge.stopped)) {
       moved = false;
@@ -153,8 +168,11 @@ final class ConsistentCut {
 
     boolean stopped;
 
-    /** The record is a receive that waits for its sender. */
-    boolean waiting;
+    /** The type of a record that has been read and waits, or else INCOMPLETE. */
+    int waiting = INCOMPLETE;
+
+    /** By peer, the latest time that {@link #takeThrough} took a receive of. */
+    long[] heard = {};
 
     boolean inHole;
     boolean ended;
@@ -172,14 +190,55 @@ final class ConsistentCut {
       return peers.get((int) replay.record.argument());
     }
 
+    boolean takeThrough(long hint) {
+      long last = Math.min(hint, limit);
+      Replay.Receives taking =
+          (peer, heardAt, sentAt) -> heardAt <= last && noteHeard(peer, sentAt);
+      for (int type = read(); !exhausted; type = read()) {
+        if (replay.record.time() > last) {
+          waiting = type;
+          return true;
+        }
+        if (type == DAMAGE || type == GAP) {
+          return false;
+        }
+        if (type == HEARD) {
+          noteHeard((int) replay.record.argument(), replay.record.sentAt());
+        } else {
+          take(type);
+        }
+        if (type != NOTE) {
+          long before = replay.offset();
+          replay.skip(taking);
+          ended &= replay.offset() == before;
+          moveOn();
+        }
+      }
+      stopped = true;
+      return true;
+    }
+
+    private boolean noteHeard(int peer, long sentAt) {
+      if (peer >= heard.length) {
+        heard = Arrays.copyOf(heard, 2 * peer + 1);
+      }
+      heard[peer] = Math.max(heard[peer], sentAt);
+      return true;
+    }
+
+    boolean hasEverySender() {
+      return IntStream.range(0, Math.min(heard.length, peers.size()))
+          .allMatch(peer -> heard[peer] <= peers.get(peer).time);
+    }
+
     /** Returns whether anything changed that another edge may be waiting for. */
     boolean advance() {
       long before = bytes;
       while (!stopped) {
-        int type = waiting ? HEARD : read();
+        int type = waiting == INCOMPLETE ? read() : waiting;
         stopped = exhausted || replay.record.time() > limit;
-        waiting = !stopped && type == HEARD && !isSent();
-        if (stopped || waiting) {
+        waiting = !stopped && type == HEARD && !isSent() ? HEARD : INCOMPLETE;
+        if (stopped || waiting == HEARD) {
           break;
         }
         take(type);
@@ -257,9 +316,13 @@ final class ConsistentCut {
       }
       // A note stays with its event, and a gap with its end.
       if (type != NOTE && !inHole) {
-        bytes = replay.offset();
-        time = replay.record.time();
+        moveOn();
       }
+    }
+
+    private void moveOn() {
+      bytes = replay.offset();
+      time = replay.record.time();
     }
   }
 }

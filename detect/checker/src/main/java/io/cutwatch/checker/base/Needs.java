@@ -8,9 +8,11 @@ import java.util.Map;
  * is committed.
  *
  * @param spare by history, the time up to which they need no record; 0 for one that is not here
+ * @param consistentThrough a hint: no receive up to this time seems to name what cannot be spared
  * @param holds why the watches that need old history do so
  */
-public record Needs(Map<Long, Long> spare, List<Standing> standings, List<Hold> holds) {
+public record Needs(
+    Map<Long, Long> spare, long consistentThrough, List<Standing> standings, List<Hold> holds) {
   /**
    * Something that keeps history from being trimmed.
    *

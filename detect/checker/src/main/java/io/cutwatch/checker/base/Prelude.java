@@ -130,6 +130,11 @@ final class Prelude {
     }
   }
 
+  /** Whether it has no use for a receive from this peer. */
+  boolean ignores(int peer) {
+    return receives.length == 0 && !silentPeers.get(peer);
+  }
+
   private void open(HistoryDecoder record) {
     process = record.text();
     wall = record.wall();

@@ -12,9 +12,18 @@ import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one history forward, and keeps its tables. The getters describe the last record read. */
 final class Replay {
+  /** Is shown receives in order, until it declines one. */
+  @FunctionalInterface
+  interface Receives {
+    boolean passes(int peer, long heardAt, long sentAt);
+  }
+
+  private static final int RECEIVES_AT_ONCE = 32;
+
   final HistoryDecoder record = new HistoryDecoder();
   final LongArrayList peers = new LongArrayList();
   final List<String> flags = new ArrayList<>();
@@ -23,6 +32,13 @@ final class Replay {
   private final long history;
   private final long length;
   private final byte[] buffer;
+  private final int[] senders = new int[RECEIVES_AT_ONCE];
+  private final long[] times = new long[2 * RECEIVES_AT_ONCE];
+
+  /** For each of the flags, its plain kind and then its keyed one. */
+  private final List<FlagKind> kinds = new ArrayList<>();
+
+  private @Nullable String key;
   private long bufferOffset;
   private long bufferEnd;
   private int type;
@@ -34,8 +50,31 @@ final class Replay {
     buffer = new byte[(int) Math.min(length, bufferBytes)];
   }
 
+  /**
+   * Passes over receives, several times faster than {@link #next}, which must read any that it
+   * leaves. Of the getters, only the time and the offset follow it.
+   */
+  void skip(Receives receives) {
+    for (int passed = RECEIVES_AT_ONCE; passed == RECEIVES_AT_ONCE; ) {
+      int from = record.offset();
+      long time = record.time();
+      int count = record.nextReceives(peers.size(), senders, times, 0, RECEIVES_AT_ONCE);
+      passed = 0;
+      while (passed < count
+          && receives.passes(senders[passed], times[2 * passed], times[2 * passed + 1])) {
+        passed++;
+      }
+      if (passed < count) {
+        record.resume(record.direct(), time, record.position(), record.wall());
+        record.feed(buffer, from, (int) (bufferEnd - bufferOffset));
+        record.nextReceives(peers.size(), senders, times, 0, passed);
+      }
+    }
+  }
+
   /** As {@link HistoryDecoder#next}, but INCOMPLETE only at the end. */
   int next() {
+    key = null;
     type = record.next();
     if (type == HistoryDecoder.INCOMPLETE && bufferEnd < length) {
       bufferOffset = offset();
@@ -52,6 +91,8 @@ final class Replay {
       peers.addLong(record.id());
     } else if (type == FLAG) {
       flags.add(record.text());
+      kinds.add(new FlagKind(record.text(), false));
+      kinds.add(new FlagKind(record.text(), true));
     }
     return type;
   }
@@ -70,11 +111,14 @@ final class Replay {
   }
 
   FlagKind flag() {
-    return new FlagKind(flags.get((int) record.argument()), type >= RAISE_KEY);
+    return kinds.get(2 * (int) record.argument() + (type >= RAISE_KEY ? 1 : 0));
   }
 
   /** Empty for a flag without keys. */
   String key() {
-    return type >= RAISE_KEY ? record.key() : "";
+    if (key == null) {
+      key = type >= RAISE_KEY ? record.key() : "";
+    }
+    return key;
   }
 }

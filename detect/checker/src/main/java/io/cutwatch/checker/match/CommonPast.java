@@ -72,6 +72,7 @@ final class CommonPast {
       long dead = Math.max(past.reached(party), lastTooEarly(party, startWall));
       spare.keepFor(slowest, party, beforeNextChange(party, dead));
     }
+    spare.keepSignsOfLife(parties, watch.limits());
   }
 
   /** False once the watch was re-armed before all that is left to see of the process. */

@@ -125,6 +125,7 @@ final class FixedMatcher implements Matcher {
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       if (!elimination.isUnprovable(parts)) {
         spare.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
+        spare.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits());
       }
     }
     return true;

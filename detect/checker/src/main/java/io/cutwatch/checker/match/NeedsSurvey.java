@@ -50,7 +50,10 @@ public final class NeedsSurvey {
     if (watch == null) {
       standings.keySet().removeAll(unsure);
       return new Needs(
-          through, List.copyOf(standings.values()), holds.stream().distinct().toList());
+          through,
+          consistentThrough(),
+          List.copyOf(standings.values()),
+          holds.stream().distinct().toList());
     }
     var spare = new Spare(run, watch.assignment().spec().name(), goneBeforeMicros);
     Standing standing = hasReadPreludes() ? watch.need(spare, EFFORT_PER_WATCH) : null;
@@ -69,6 +72,15 @@ public final class NeedsSurvey {
     unasked.remove();
     tries = 0;
     return null;
+  }
+
+  private long consistentThrough() {
+    long time = run.wholeThrough();
+    for (Timeline timeline : run.all()) {
+      long spared = through.getOrDefault(timeline.history(), 0L);
+      time = run.frontier().lastHeard(timeline.number()) > spared ? Math.min(time, spared) : time;
+    }
+    return time;
   }
 
   /** Whether the next step is worth taking at once. */

@@ -1,9 +1,11 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -72,6 +74,44 @@ final class Spare {
       boolean closed = hasHead.test(part) && !part.isOpen();
       keepFor(closed ? other : null, part.timeline(), closed ? part.end() - 1 : part.through());
     }
+  }
+
+  /**
+   * A process that heard of an event was alive then, but a base keeps no receives. So the cut must
+   * not pass the moment at which any of these was last seen alive, in case it died just after. Call
+   * this once all else has been kept.
+   */
+  void keepSignsOfLife(List<Timeline> parties, WallLimits limits) {
+    Timeline unseen =
+        parties.stream()
+            .filter(party -> !party.isScripted() && !isGone(party))
+            .min(Comparator.comparingLong(this::lastSeen))
+            .orElse(null);
+    long seen = unseen == null ? Long.MAX_VALUE : lastSeen(unseen);
+    if (limits.hasSlack()
+        || limits.whileAlive()
+        || limits.excludesAlive(seen, HistoryFormat.NO_WALL)) {
+      parties.forEach(party -> keepFor(unseen, party, lastTimeBy(party, seen)));
+    }
+  }
+
+  /** Before the first end of a life that is still kept. */
+  private long lastSeen(Timeline process) {
+    long split = process.breaks().nextSplit(through(process));
+    return split == Breaks.NEVER ? process.lastAliveWall() : process.lastAliveBefore(split);
+  }
+
+  private long lastTimeBy(Timeline process, long wall) {
+    long high = through(process);
+    long low = Math.min(high, run.base().cutoff(process.history()).time());
+    for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
+      if (process.wallAt(probe) <= wall) {
+        low = probe;
+      } else {
+        high = probe - 1;
+      }
+    }
+    return low;
   }
 
   void keepAll(String reason) {
