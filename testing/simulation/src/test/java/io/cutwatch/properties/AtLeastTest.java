@@ -95,7 +95,7 @@ class AtLeastTest {
   }
 
   private void check(Function<Scenario, Scenario> change, Seeds.Property property) {
-    Map.of(Shape.TINY, 200, Shape.SMALL, 150, LONGER, 6)
+    Map.of(Shape.TINY, 600, Shape.SMALL, 200, LONGER, 6)
         .forEach(
             (shape, count) ->
                 Seeds.check(

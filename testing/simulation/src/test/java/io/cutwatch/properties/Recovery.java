@@ -103,7 +103,9 @@ final class Recovery implements Faults {
   Map<String, List<Match>> laterMatches() {
     List<Watch> later = new ArrayList<>();
     for (Watch watch : scenario.watches()) {
-      long since = Math.max(recoveredMicros, watch.sinceMicros() == null ? 0 : watch.sinceMicros());
+      // What held before a loss does not count towards FOR.
+      long lasted = recoveredMicros + (watch.forMicros() == null ? 0 : watch.forMicros());
+      long since = Math.max(lasted, watch.sinceMicros() == null ? 0 : watch.sinceMicros());
       later.add(
           watch.withLimits(watch.withinMicros(), watch.forMicros(), watch.whileAlive(), since));
     }

@@ -66,6 +66,7 @@ public final class Timeline {
   private long known;
   private long position;
   private long wall;
+  private long openedWall = NO_WALL;
   private long unstamped;
 
   /** While it has ended: when its process was found dead. */
@@ -161,6 +162,7 @@ public final class Timeline {
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text();
     opened = true;
+    openedWall = record.wall();
     direct = record.direct();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     events = new EventWindow(run.budget(), 0, 0, record.wall());
@@ -423,6 +425,9 @@ public final class Timeline {
 
   /** The wall time of the last event at or before this time, or a later one that it had reached. */
   public long wallAt(long time) {
+    if (time == 0) {
+      return openedWall;
+    }
     EventWindow window = eventsBy(time);
     return window.wall(window.lastBy(time));
   }
@@ -457,7 +462,7 @@ public final class Timeline {
 
   void save(Saver out) {
     out.put(opened).put(process).put(scripted).put(ended).put(known).put(unstamped);
-    out.put(direct).put(position).put(wall).put(deadBy);
+    out.put(direct).put(position).put(wall).put(openedWall).put(deadBy);
     out.put(changes, changes.length);
     supply.save(out);
     breaks.save(out);
@@ -476,6 +481,7 @@ public final class Timeline {
     direct = in.nextBoolean();
     position = in.nextLong();
     wall = in.nextLong();
+    openedWall = in.nextLong();
     deadBy = in.nextLong();
     changes = in.nextLongs();
     supply.load(in);

@@ -40,6 +40,14 @@ final class JoinPlan {
     return pattern.constraints().peers(variable) & processVariables;
   }
 
+  /** How many processes a match needs to hold the trigger's key, as it and its peers. */
+  int holdersNeeded(Atom trigger) {
+    int variable = trigger.processVariable();
+    return variable == NO_VARIABLE || pattern.isLoose(trigger)
+        ? pattern.count(trigger)
+        : Long.bitCount(peers(variable));
+  }
+
   /** False if a newcomer would give the same instances as an interchangeable trigger. */
   boolean standsForItsPeers(Atom trigger) {
     int variable = trigger.processVariable();

@@ -1,5 +1,8 @@
 package io.cutwatch.checker.match;
 
+import java.util.function.LongToIntFunction;
+import java.util.function.LongPredicate;
+import io.cutwatch.checker.causality.Handoffs;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Timeline;
@@ -10,7 +13,7 @@ import java.util.function.LongConsumer;
 /**
  * Spares a newcomer from comparing itself with every earlier holder of a key.
  *
- * <p>Each group has a <em>barrier</em>, the start of one of its intervals, and a list of
+ * <p>Each group has a <em>barrier</em>, the start or end of one of its intervals, and a list of
  * <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
  * follows the barrier can overlap only the active ones: just one, while holders take turns. Under
  * WITHIN a track may instead have gone down long enough before by the wall clock, since such
@@ -68,13 +71,66 @@ final class Succession {
     if (scratch.get(word(group, STALE)) == 0) {
       return;
     }
+    dropBarrierUnlessFollowed(group);
+    deactivate(group, this::senseInWhichItIsOver);
+    scratch.set(word(group, BARRIER_TRACK), track);
+    scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
+    scratch.set(word(group, BARRIER_WALL), newcomer.wall());
+    scratch.set(word(group, STALE), scratch.get(word(group, STALE)) - 1);
+  }
+
+  /**
+   * As {@link #advance}, for a key that several hold at once, with no limit on the wall clock. The
+   * next holder need not follow the newcomer, so the barrier is the latest end that this follows.
+   */
+  void advanceToLastEnd(long track, Handoffs handoffs) {
+    long group = tracks.group(track);
+    if (scratch.get(word(group, STALE)) == 0) {
+      return;
+    }
+    dropBarrierUnlessFollowed(group);
+    long last = lastEnded(group);
+    if (last == NULL) {
+      return;
+    }
+    Timeline holder = tracks.timeline(last);
+    long end = tracks.lastTime(last);
+    long former = scratch.get(word(group, BARRIER_TRACK));
+    long formerTime = scratch.get(word(group, BARRIER_TIME));
+    if (scratch.get(word(group, SENSES)) == 0
+        || handoffs.follows(holder, end, tracks.timeline(former), formerTime)) {
+      LongPredicate isBefore =
+          other -> handoffs.follows(holder, end, tracks.timeline(other), tracks.lastTime(other));
+      deactivate(group, t -> t != last && !tracks.isUp(t) && isBefore.test(t) ? BY_CAUSE : 0);
+      scratch.set(word(group, BARRIER_TRACK), last);
+      scratch.set(word(group, BARRIER_TIME), end);
+      scratch.set(word(group, STALE), 0);
+    }
+  }
+
+  /** Of the active tracks that went down before the newcomer, the last to do so; or NULL. */
+  private long lastEnded(long group) {
+    long last = NULL;
+    long active = scratch.get(word(group, FIRST_ACTIVE));
+    for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      boolean later = last == NULL || tracks.lastTime(active) > tracks.lastTime(last);
+      last = later && senseInWhichItIsOver(active) != 0 ? active : last;
+    }
+    return last;
+  }
+
+  private void dropBarrierUnlessFollowed(long group) {
     if (!followsBarrier(group)) {
       groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
       scratch.set(word(group, SENSES), 0);
     }
+  }
+
+  /** Takes each track off the active list for which the function gives a sense. */
+  private void deactivate(long group, LongToIntFunction senseOf) {
     long link = word(group, FIRST_ACTIVE);
     for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
-      int sense = senseInWhichItIsOver(active);
+      int sense = senseOf.applyAsInt(active);
       if (sense != 0) {
         scratch.set(word(group, SENSES), scratch.get(word(group, SENSES)) | sense);
         scratch.set(link, scratch.get(active + Tracks.SUCCESSION));
@@ -83,10 +139,6 @@ final class Succession {
         link = active + Tracks.SUCCESSION;
       }
     }
-    scratch.set(word(group, BARRIER_TRACK), track);
-    scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
-    scratch.set(word(group, BARRIER_WALL), newcomer.wall());
-    scratch.set(word(group, STALE), scratch.get(word(group, STALE)) - 1);
   }
 
   /** Whether it is plain that the newcomer follows the end of every holder. */

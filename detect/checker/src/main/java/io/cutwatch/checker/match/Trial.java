@@ -51,6 +51,7 @@ final class Trial {
   private int suppliers;
   private @Nullable TrackedIntervals reading;
   private int candidatesBefore;
+  private int spansMade;
 
   private @Nullable Selection selection;
   private boolean finished;
@@ -133,7 +134,7 @@ final class Trial {
     }
     shard.effort().spend(Join.LOOKUP_EFFORT);
     if (part.findHead() && Sweep.Start.of(source, part).compareTo(last) < 0) {
-      Span span = supplies.span(candidates.size(), part);
+      Span span = supplies.span(++spansMade, part);
       if (!isOutOfScope(span)
           && span.mayOverlap(latest.span(), shard.handoffs())
           && (toBeat == null || isNoLater(span, toBeat))) {
