@@ -60,20 +60,26 @@ public final class CrowdedCalls {
       measure(WARM_UP_THREADS, WARM_UP_SECONDS, workNanos, design);
     }
     for (long workNanos : WORK_NANOS) {
-      Histogram nanos = measure(threads, seconds, workNanos, design);
+      List<Histogram> ofThreads = measure(threads, seconds, workNanos, design);
+      Histogram nanos = new Histogram(3);
+      ofThreads.forEach(nanos::add);
+      long fewest = ofThreads.stream().mapToLong(Histogram::getTotalCount).min().orElseThrow();
       System.out.printf(
           Locale.ROOT,
-          "%d us of work: %,d calls/s; p50 %,d ns, p99 %,d ns, p99.9 %,d ns, p99.99 %,d ns%n",
+          "%d us of work: %,d calls/s; p50 %,d ns, p99 %,d ns, p99.9 %,d ns, p99.99 %,d ns,"
+              + " max %,d ns; the slowest thread made %.0f%% of its share%n",
           workNanos / 1000,
           nanos.getTotalCount() / seconds,
           nanos.getValueAtPercentile(50),
           nanos.getValueAtPercentile(99),
           nanos.getValueAtPercentile(99.9),
-          nanos.getValueAtPercentile(99.99));
+          nanos.getValueAtPercentile(99.99),
+          nanos.getMaxValue(),
+          100.0 * fewest * threads / nanos.getTotalCount());
     }
   }
 
-  private static Histogram measure(
+  private static List<Histogram> measure(
       int threads, int seconds, long workNanos, UnaryOperator<Calls> design)
       throws IOException, InterruptedException {
     try (ScratchSpool spool = new ScratchSpool(StampKind.DIRECT)) {
@@ -93,8 +99,7 @@ public final class CrowdedCalls {
         Thread.sleep(SHIPPING_MILLIS);
         spool.ship();
       }
-      Histogram all = new Histogram(3);
-      callers.forEach(caller -> all.add(caller.join()));
+      List<Histogram> all = callers.stream().map(CompletableFuture::join).toList();
       NewsStamps.checkThatNoneWasDamaged(probe);
       return all;
     }
@@ -118,7 +123,7 @@ public final class CrowdedCalls {
       calls.lower().accept(key);
       end = System.nanoTime();
       probe.stamp(stamp.clear());
-      if (start - from > 0) {
+      if (end - from > 0) {
         nanos.recordValue(received - start);
         nanos.recordValue(raised - received);
         nanos.recordValue(changed - raised);

@@ -35,8 +35,11 @@ final class SmallSpool {
   private static final int TIME_MASK = 0xfff;
   private static final SpoolEntry ENTRY = new SpoolEntry(RUN, ID, scratchFile());
   private static final WriterLock TURN = turn();
+  private static final int SPOOLS_IN_BATCH = 256;
 
-  final SpoolFile file = new SpoolFile((MappedByteBuffer) ByteBuffer.allocateDirect(BYTES));
+  private static ByteBuffer unused = ByteBuffer.allocate(0);
+
+  final SpoolFile file = new SpoolFile(zeroedMemory());
   final RecordingProbe probe;
 
   SmallSpool() {
@@ -101,6 +104,16 @@ final class SmallSpool {
       }
     }
     return history;
+  }
+
+  /** Slices, since allocating direct memory for each test would take most of the time. */
+  private static synchronized MappedByteBuffer zeroedMemory() {
+    if (!unused.hasRemaining()) {
+      unused = ByteBuffer.allocateDirect(SPOOLS_IN_BATCH * BYTES);
+    }
+    ByteBuffer slice = unused.slice(unused.position(), BYTES);
+    unused.position(unused.position() + BYTES);
+    return (MappedByteBuffer) slice;
   }
 
   private static Path scratchFile() {
