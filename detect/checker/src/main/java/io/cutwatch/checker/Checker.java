@@ -100,14 +100,14 @@ public final class Checker {
   }
 
   /**
-   * Goes on from the checkpoint of a checker that started at this base. Tell it again how long the
+   * Goes on from the snapshot of a checker that started at this base. Tell it again how long the
    * histories are, and the run's facts.
    *
-   * @throws RuntimeException if the checkpoint is unusable; start afresh then
+   * @throws RuntimeException if the snapshot is unusable; start afresh then
    */
   public static Checker restore(
-      byte[] checkpoint, Base base, Resources resources, Findings findings) {
-    Loader in = new Loader(checkpoint);
+      byte[] state, Base base, Resources resources, Findings findings) {
+    Loader in = new Loader(state);
     Checker checker = new Checker(base, resources, in, findings);
     checker.load(in);
     checker.run.takePreludes();
@@ -311,14 +311,9 @@ public final class Checker {
   }
 
   /**
-   * Flushes the scratch file, and returns the rest of the state. Store it only once every finding
-   * handed over so far has been committed, and then call {@link #releaseOlderSnapshots}.
+   * Starts a snapshot of this moment, to be written between later steps. Store it only once every
+   * finding handed over so far has been committed, and then call {@link #releaseOlderSnapshots}.
    */
-  public byte[] checkpoint() {
-    return snapshot().finishAndSync();
-  }
-
-  /** Starts a {@link #checkpoint} of this moment, to be written between later steps. */
   public Snapshot snapshot() {
     return file.snapshot(this::save);
   }

@@ -101,7 +101,7 @@ class BadBytesTest {
                   run.settle();
                 }
                 explainAll(run);
-                run.restore(run.checker.checkpoint(), run.scratch);
+                run.restore(run.checker.snapshot().finishAndSync(), run.scratch);
                 run.settle();
               })
           .as("seed %d", seed)
@@ -165,7 +165,7 @@ class BadBytesTest {
     SplittableRandom random = new SplittableRandom(1);
     run.ship(traffic(run, random, 200));
     run.settle();
-    byte[] checkpoint = run.checker.checkpoint();
+    byte[] checkpoint = run.checker.snapshot().finishAndSync();
     for (int at = 0; at < checkpoint.length; at += 1 + at / 50) {
       byte[] flipped = checkpoint.clone();
       flipped[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
@@ -185,8 +185,8 @@ class BadBytesTest {
     other.ship(traffic(other, new SplittableRandom(2), 5_000));
     run.settle();
     other.settle();
-    other.checker.checkpoint();
-    byte[] checkpoint = run.checker.checkpoint();
+    other.checker.snapshot().finishAndSync();
+    byte[] checkpoint = run.checker.snapshot().finishAndSync();
     assertThatIllegalStateException()
         .isThrownBy(() -> run.restore(checkpoint, other.scratch))
         .withMessageContaining("damaged");

@@ -177,7 +177,7 @@ class CheckerTest {
     probes[2].probe().flag("busy");
     run.ship(probes);
     run.settle();
-    run.restore(run.checker.checkpoint(), run.scratch);
+    run.restore(run.checker.snapshot().finishAndSync(), run.scratch);
     probes[2].probe().flag("busy").set(true);
     run.conclude(probes);
     assertThat(run.detections).hasSize(1);

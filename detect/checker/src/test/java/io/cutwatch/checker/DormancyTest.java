@@ -59,7 +59,7 @@ class DormancyTest {
   @Test
   void lateHistoryOfItsTimeIsStillCheckedEvenAfterARestore() {
     linger();
-    run.restore(run.checker.checkpoint(), run.scratch);
+    run.restore(run.checker.snapshot().finishAndSync(), run.scratch);
     quiet.probe().keyedFlag("lock").set(7, true);
     run.ship(quiet);
     run.settle();

@@ -105,7 +105,7 @@ final class Host implements Findings {
         left = step() ? left : Math.min(left, 2);
       }
       if (random.nextDouble() < restoreRate) {
-        storedCheckpoint = checker.checkpoint();
+        storedCheckpoint = checker.snapshot().finishAndSync();
         pendingCheckpoint = null;
         crash();
       } else if (random.nextDouble() < upsetRate) {

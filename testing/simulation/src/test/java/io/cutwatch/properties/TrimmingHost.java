@@ -197,7 +197,7 @@ final class TrimmingHost implements Findings {
     }
     if (random.nextInt(4) == 0) {
       step(1);
-      byte[] saved = checkers.get(0).checkpoint();
+      byte[] saved = checkers.get(0).snapshot().finishAndSync();
       checkers.set(
           0,
           Checker.restore(

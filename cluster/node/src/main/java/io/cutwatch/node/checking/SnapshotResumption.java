@@ -22,6 +22,7 @@ import io.cutwatch.node.waiting.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,8 @@ final class SnapshotResumption implements Resumption {
   private static final System.Logger LOG = System.getLogger(SnapshotResumption.class.getName());
   private static final long SNAPSHOT_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** From a snapshot this young, catching up is no slower than a transfer. */
-  private static final long YOUNG_MICROS = 5_000_000;
+  /** From a snapshot this young it catches up in seconds, which spares a copy of the whole file. */
+  private static final long YOUNG_MICROS = 40_000_000;
 
   /** So many failures since the last snapshot may lie in its state, so it starts at the base. */
   private static final int SUSPECT_FAILURES = 2;
@@ -130,6 +131,8 @@ final class SnapshotResumption implements Resumption {
     Manifest own = null;
     try {
       own = workspace.load();
+    } catch (FileSystemException cannotOpen) {
+      throw cannotOpen;
     } catch (IOException | UncheckedIOException e) {
       LOG.log(Level.WARNING, "The snapshot of {0} is unusable: {1}", job.describe(), e);
     }

@@ -1,2 +1,2 @@
-/** Runs checkers: which runs this node checks, their threads, checkpoints and commits. */
+/** Runs checkers: which runs this node checks, their threads, snapshots and commits. */
 package io.cutwatch.node.checking;

@@ -82,7 +82,7 @@ public final class RunIndex {
     intake.offer(pieces);
   }
 
-  /** Call once, after any checkpoint has been loaded. */
+  /** Call once, after any snapshot has been loaded. */
   public void takePreludes() {
     base.cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
   }

@@ -39,10 +39,10 @@ public final class Summaries {
   private long newestOffset;
   private long newestRunRecords;
 
-  /** A checkpoint has the peers but not their times, so those start again where it is loaded. */
+  /** A snapshot has the peers but not their times, so those start again where it is loaded. */
   private long vectorAfter;
 
-  /** The peers' timelines, as far as they have been copied for checkpoints. */
+  /** The peers' timelines, as far as they have been copied for snapshots. */
   private long savedPeers = NULL;
 
   private int savedPeerCount;
