@@ -158,3 +158,76 @@ as in the benchmark's loop.
 
 A worker's private resident memory was 3,988 KiB higher with a probe (medians of 120 and 240 workers), though a probe in ordinary use holds
 about 120 KiB of heap. `SecureRandom` was part of the difference. Reading `/dev/urandom` directly brought it to 3,286 KiB.
+
+## A third attempt: one straight path
+
+The targets were 25 ns for a receive, 60 for a change, and 0.3 core of rise on the standard load. **The receive and the rise are still missed.**
+
+### What a call touches
+
+| call | heap lines | spool lines, pages | clock reads | atomics | methods under the quick compiler |
+| --- | --- | --- | --- | --- | --- |
+| send | 2 | 0 | 0 | 0 | 1, from 4 |
+| receive | 9: probe 2, lock, writer, tail, buffer, table 2, the stamp | 3, 2 | 0 | 1 | 2, from 9 |
+| flag change | 9 | 3, 2 | 1, and a second after 10 ms | 1 | 4, from 9 |
+| keyed change | 13 | 3, 2 | the same | 1 | 6, from 13 |
+
+A worker's tick is 25 receives, 25 sends and 2 changes, and 0.1 core is 1.7 µs of it. Its roofline, by estimate: about 20 data lines at 100 ns with little
+overlap (2 µs), two page walks in a virtual machine (0.7 µs), 6 KB of code (1 µs), and 15,000 instructions at 3 a nanosecond (5 µs) or a third of that under
+the optimizing compiler. So the quick compiler cannot get far below 0.4 core. Each access to a buffer is 45 of its instructions, and a receive needs five.
+Hot, an atomic takes about 5 ns, the hash's chain 7 and the clock 28, so a receive's floor is near 20 ns and a change's near 45.
+
+### Options
+
+Copies of the service ran side by side at scale 0.05 on a loaded machine, sampled with `perf`. The figure is the probe's samples for each 100 in the service's and the JDK's
+compiled code, one for each run. Runs of one version agree to about 5%. The code as it was had 12.8 to 13.1, which is 0.5 core.
+
+| change, alone unless it says "and" | samples | kept |
+| --- | --- | --- |
+| fewer methods: helpers that inline, no `numberOfLeadingZeros` or division call, one method for a change | 11.7, 12.4, 12.1, 11.7 | yes |
+| and no lock at all, as a bound | 2% fewer | no |
+| and the lock in the probe's object | 12.8 | no |
+| and touching every object first | 11.5 | no |
+| and touching both pages too | 12.8 | no |
+| and `Unsafe` for the spool, as a bound | 10.9 | no |
+| and the receive written out in one method with one branch, loading before it locks (a bound: it is not thread-safe) | 10.0, 10.0, 9.6 | no |
+| **and that shape made safe: `Tail`, and all that is unusual ORed into one word** | 10.3 | yes |
+
+One shared method for the spool's stores, the buffer's own `putLong`, and a `LongBuffer` for the header each changed nothing in the cold benchmark.
+
+So branches and calls were the cost, more than the objects or the stores: a process that has just woken predicts nothing, and each miss ends the overlap
+of the loads behind it. Three traps of the quick compiler: it makes branches of inlined boolean helpers, it never inlines a package-private method that is overridden
+anywhere or abstract, and it stops inlining a `VarHandle` three calls down.
+
+Sending the records near a block's end the long way raised the methods compiled from 8 to 13 s from 3.7 to 6.5 a JVM, at about 0.06 core each. They keep their own small path.
+
+### Result
+
+Three runs on a quiet machine, old and new at the same time. The first waited much for its host.
+
+| | before | after |
+| --- | --- | --- |
+| rise in cores, side by side at scale 0.25, 8 to 13 s | 1.25, 1.07, 1.01 | 1.08, 0.91, 0.79 |
+| the same, 28 to 48 s | 1.12, 0.92, 0.96 | 0.95, 0.70, 0.73 |
+| of which compiling, 8 to 13 s | 0.17-0.19 | 0.23-0.25 |
+| 25 cold receives, µs | 10.7, 7.8, 4.9 | 8.6, 6.4, 4.6 |
+| 25 cold sends | 2.2, 1.4, 0.8 | 1.7, 1.0, 0.7 |
+| a cold flag change | 3.0, 2.0, 1.3 | 3.9, 2.1, 1.7 |
+| two cold keyed changes after it | 3.2, 2.2, 1.7 | 3.0, 1.6, 1.2 |
+| hot receive, ns | 41, 31, 29 | 47, 29, 30 |
+| hot flag change | 63, 57, 51 | 71, 58, 57 |
+| hot keyed change | 82, 66, 67 | 93, 70, 73 |
+| hot send | 9.5, 6.7, 7.5 | 12.0, 7.3, 8.8 |
+| closed loop's loss, eight in a write, no shipper | 3.4, 2.7, 3.1% | 4.2, 4.1, 2.5% |
+
+A hot change is 2 to 6 ns slower in JMH. It now stores both copies of the state, to spare the next receive a branch, and multiplying by a double costs about 2 ns more than
+the optimizing compiler's division. Timed in turns in one JVM, old and new changes were within 3 ns, either way. The cold gain was preferred, since the standard load is cold.
+
+## Opening
+
+`Probe.open` listed the run's directory twice: to find a predecessor, and to count histories for the id's group. Both now read an index, of 256 files chosen by the name's hash.
+On a tmpfs and a loaded machine, the old code fell from 107 opens a second to 18 by the 5,000th. The new rose from 440 to 1,260 by the 30,000th, as it was compiled
+(`benchmarks/run open`). With three threads, and ended files emptied to save memory, it made 1,140 a second at 100,000. On a disk, two syncs bound it.
+
+A file for each name would take a disk block each, and could not be deleted safely while a namesake opens. One file would grow by 16 bytes for every process, all read at each open.
+Ids derived from names would repeat once an ended history is deleted.

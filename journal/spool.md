@@ -21,8 +21,8 @@ With a shipper that keeps up, a probe alternates between two slots, and its thre
 3,137,279, and resumed by itself after a release.
 
 The first plan was that only the background thread spills. But a tight loop fills the spare half of the slots in a few milliseconds,
-less than a busy machine may take to run that thread, and the result would be a gap with a gigabyte still allowed. So the caller spills
-when the slots are all taken. With no shipper, at 185,000 calls a second, p99.9 was 5.3 µs and the longest call 4.7 ms.
+less than a busy machine may take to run that thread, and the result would be a gap with a gigabyte still allowed. So [callers spill too](racing-calls.md#files).
+At first they did so only when the slots were all taken. With no shipper, at 185,000 calls a second, p99.9 was 5.3 µs and the longest call 4.7 ms.
 
 ## The clock must survive too
 
