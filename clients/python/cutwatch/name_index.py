@@ -5,6 +5,8 @@ import re
 import struct
 from pathlib import Path
 
+from .spool_file import archived
+
 _ROW = struct.Struct("<QQ")
 _MAIN_FILE = re.compile(r"([0-9a-f]{16})-([0-9a-f]{12})\.spool")
 
@@ -34,13 +36,13 @@ class NameIndex:
         return self.directory / f"{name_hash:016x}-{history:012x}.spool"
 
     def namesakes(self, name_hash: int) -> list[Path]:
-        """The main files that exist of the histories whose name has this hash."""
+        """The main files that exist, here or archived, of the histories whose name has this hash."""
         if not self._bucket(name_hash).exists():
             return []
         rows = self._bucket(name_hash).read_bytes()
         whole_rows = _ROW.iter_unpack(rows[: len(rows) - len(rows) % _ROW.size])
         paths = {self.main_file(name_hash, history) for hashed, history in whole_rows if hashed == name_hash}
-        return [path for path in sorted(paths) if path.exists()]
+        return [path for path in sorted(paths) if path.exists() or archived(path).exists()]
 
     def _add_row(self, name_hash: int, history: int) -> None:
         _append(self._bucket(name_hash), _ROW.pack(name_hash, history))

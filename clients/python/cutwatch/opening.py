@@ -67,6 +67,7 @@ def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit:
     _seal_dead(namesakes, run, process, direct, limit)
     path, history, lock = _claim_history(index, namesakes, process, direct)
     try:
+        spool_file.restore(path, direct)
         if not path.exists():
             spool_file.create(path, history, process, direct)
         # The shipper marks the finish before it looks, so it sees this probe or is seen by it.
@@ -74,6 +75,7 @@ def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit:
             lock.close()
             return None
         file = spool_file.SpoolFile(path, lock, limit)
+        file.mark_archivable()
         writer = Writer(file, file.roll_back(), _wall_micros)
         recorder = _recorder(run, history, direct, file, writer)
         if file.length == 0:
@@ -104,6 +106,9 @@ def _seal_dead(namesakes: list[Path], run: str, process: str, direct: bool, limi
         if earlier and (lock := WriterLock.acquire(path, show_alive=False)):
             try:
                 file = spool_file.SpoolFile(path, lock, limit)
+            except FileNotFoundError:  # It is archived, so it has ended.
+                lock.close()
+                continue
             except OSError:
                 lock.close()
                 raise

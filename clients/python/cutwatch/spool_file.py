@@ -14,13 +14,14 @@ from .writer_lock import WriterLock
 
 _MAGIC = b"cutspool"
 _VERSION = 1
+_ARCHIVE = "ended"
 _BLOCK = 8192
 _SLOTS = 32
 _OVERFLOW_FILE = 1 << 20
 
 _IDENTITY = struct.Struct("<8sIIQQ")
 _COMMIT, _SPILLED, _STATES, _RELEASED, _SLOT_TABLE = 64, 72, 128, 192, 256
-_LAST_SEEN = 200
+_ARCHIVABLE, _LAST_SEEN = 32, 200
 _BOOT, _PROCESS, _SLOTS_AT = 512, 1024, 4096
 _ENTRIES = _SLOTS_AT + _SLOTS * _BLOCK
 _STATE = struct.Struct("<qqqQ")
@@ -64,15 +65,40 @@ def create(path: Path, history: int, process: str, direct: bool) -> None:
 
 def continuable(path: Path, process: str, direct: bool) -> tuple[int, int] | None:
     """When the file was created and its history's id, if this process may continue it."""
-    with path.open("rb") as file:
-        header = file.read(_SLOTS_AT)
-    if path.stat().st_size != _size(direct):
+    # The archive is tried second, so that a spool on its way there is found in one place or the other.
+    header = _header(path, _size(direct)) or _header(archived(path), _SLOTS_AT)
+    if header is None:
         return None
     magic, version, kind, history, opened = _IDENTITY.unpack_from(header)
     if (magic, version, kind) != (_MAGIC, _VERSION, direct):
         return None
     ours = header.startswith(_field(boot()), _BOOT) and header.startswith(_field(process), _PROCESS)
     return (opened, history) if ours else None
+
+
+def _header(path: Path, least_size: int) -> bytes | None:
+    try:
+        with path.open("rb") as file:
+            header = file.read(_SLOTS_AT)
+            return header if os.fstat(file.fileno()).st_size >= least_size else None
+    except FileNotFoundError:
+        return None
+
+
+def archived(path: Path) -> Path:
+    """Where a shipper puts a main file some time after its process has ended."""
+    return path.parent / _ARCHIVE / path.name[:2] / path.name
+
+
+def restore(path: Path, direct: bool) -> None:
+    """Brings a spool back if it is archived, with all its disk space. The caller holds its lock."""
+    if archived(path).exists():
+        with archived(path).open("r+b") as file:
+            file.write(bytes(_size(direct) - file.seek(0, os.SEEK_END)))
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(archived(path), path)
+        sync_directory(path.parent)
 
 
 def boot() -> str:
@@ -102,6 +128,10 @@ class SpoolFile:
         self._fence_lock = threading.Lock()
         self._retry_at = 0.0
         self.length, self._current = divmod(self._load(_COMMIT), 2)
+
+    def mark_archivable(self) -> None:
+        """Tells the shipper that a successor would know to look in the archive."""
+        self._words[_ARCHIVABLE // 8] = 1
 
     def roll_back(self) -> State:
         self.length, self._current = divmod(self._load(_COMMIT), 2)

@@ -35,13 +35,17 @@ class WriterLock:
     @staticmethod
     def acquire(spool_file: Path, *, show_alive: bool = True) -> "WriterLock | None":
         """Waits for a sealer, but returns None if another probe has the history."""
-        lock, taken = WriterLock(spool_file), False
-        try:
-            taken = lock._take(Ownership(spool_file), show_alive)
-        finally:
-            if not taken:
-                lock.close()
-        return lock if taken else None
+        while True:
+            lock, taken, linked = WriterLock(spool_file), False, False
+            try:
+                taken = lock._take(Ownership(spool_file), show_alive)
+                # A shipper that archives the spool removes this file, whose locks then stop nobody.
+                linked = os.fstat(lock._descriptor).st_nlink > 0
+            finally:
+                if not (taken and linked):
+                    lock.close()
+            if linked:
+                return lock if taken else None
 
     def close(self) -> None:
         self._try(_ALIVE, fcntl.F_UNLCK)  # A child that is just being forked shares the open file.

@@ -150,7 +150,8 @@ public final class DataPathLoad {
             },
             request -> CompletableFuture.completedFuture(null));
     var members = IntStream.range(0, stores.size()).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
-    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, 1, List.of());
+    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
+    store.mirror(RUN, index < 2);
     store.viewChanged(new ClusterView("load", 1, members.toList(), List.of(run)));
     for (int order = System.in.read(); order == 'r'; order = System.in.read()) {
       Arrays.fill(ages, 0);

@@ -68,6 +68,27 @@ class PythonProbeTest {
     assertThat(python.waitFor()).as(output).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void itContinuesAnArchivedHistoryAndLetsItBeArchivedAgain(StampKind kind) throws Exception {
+    Shipment.probe(root, "a", kind).open().close();
+    try (Shipment shipment = new Shipment(root, "a")) {
+      shipment.shipAll();
+      long length = shipment.reader.length();
+      assertThat(shipment.reader.archive()).isTrue();
+
+      start(kind.toString(), "");
+      tell("busy.set(True); probe.close()");
+
+      assertThat(Shipment.histories(root)).containsExactly(shipment.entry);
+      try (SpoolReader restored = shipment.entry.open()) {
+        assertThat(restored.length()).isGreaterThan(length);
+        restored.release(restored.length());
+        assertThat(restored.archive()).isTrue();
+      }
+    }
+  }
+
   @Test
   void bothLanguagesHaveTheSameDefaultStamps() throws IOException {
     start("", "");

@@ -29,11 +29,10 @@ public final class DataPath {
     List<ClusterView.Run> runs = new ArrayList<>();
     for (Run run : ledger.runs()) {
       RunState state = run.facts().finished() ? RunState.FINISHED : RunState.RUNNING;
-      runs.add(
-          new ClusterView.Run(run.name(), state, run.spread(), run.facts().unconfirmedHosts()));
+      runs.add(new ClusterView.Run(run.name(), state, run.facts().unconfirmedHosts()));
     }
     for (String run : ledger.deletedRuns()) {
-      runs.add(new ClusterView.Run(run, RunState.DELETED, 1, List.of()));
+      runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));
     }
     return runs;
   }

@@ -6,21 +6,21 @@ import java.nio.file.Path;
 
 /** Says when a directory is worth listing again, for the price of one stat now and then. */
 final class DirectoryWatch {
-  private static final long MIN_SPACING_MILLIS = 20;
+  /**
+   * A modification time is coarse, so a change may hide behind the last for a tick of the system.
+   */
+  private static final long[] SETTLING_MILLIS = {15, 1_100};
 
-  /** A modification time is coarse, and does not show changes inside subdirectories. */
-  private static final long SETTLING_MILLIS = 1_000;
-
+  /** It does not show changes inside subdirectories either. */
   private static final long MAX_SPACING_MILLIS = 5_000;
 
   /** Keeps listing to a few percent of a core. */
-  private static final int ENTRIES_PER_MILLI = 10;
+  private static final int ENTRIES_PER_MILLI = 40;
 
   private final File directory;
   private long modified;
-  private long settledAtMillis;
-  private long lookAtMillis;
-  private long listAtMillis;
+  private long changedAtMillis;
+  private long listedAtMillis = -MAX_SPACING_MILLIS;
 
   DirectoryWatch(Path directory) {
     this.directory = directory.toFile();
@@ -28,19 +28,18 @@ final class DirectoryWatch {
 
   boolean isDue(int entries) {
     long now = Clock.SYSTEM.millis();
-    if (now < lookAtMillis) {
+    if (now < listedAtMillis + entries / ENTRIES_PER_MILLI) {
       return false;
     }
-    lookAtMillis = now + MIN_SPACING_MILLIS + entries / ENTRIES_PER_MILLI;
     long latest = directory.lastModified();
-    if (latest != modified) {
-      modified = latest;
-      settledAtMillis = now + SETTLING_MILLIS;
+    boolean due =
+        latest != modified || now >= listedAtMillis + Math.max(MAX_SPACING_MILLIS, 5L * entries);
+    changedAtMillis = latest != modified ? now : changedAtMillis;
+    modified = latest;
+    for (long settling : SETTLING_MILLIS) {
+      due |= listedAtMillis < changedAtMillis + settling && now >= changedAtMillis + settling;
     }
-    if (now >= settledAtMillis && now < listAtMillis) {
-      return false;
-    }
-    listAtMillis = now + MAX_SPACING_MILLIS;
-    return true;
+    listedAtMillis = due ? now : listedAtMillis;
+    return due;
   }
 }

@@ -9,6 +9,7 @@ import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,13 +30,16 @@ public final class Dispatcher {
    *
    * @param streamNumbers random, since no two streams may share a number
    * @param windowBytes the most memory for pages that are not yet confirmed
+   * @param endedKept so many ended histories of a run stay open, so that a quick restart is seen at
+   *     once
    */
   public record Environment(
       Clock clock,
       Spools spools,
       Link.Dialer dialer,
       LongSupplier streamNumbers,
-      int windowBytes) {}
+      int windowBytes,
+      int endedKept) {}
 
   private interface SpoolWork {
     void run() throws IOException;
@@ -67,6 +71,8 @@ public final class Dispatcher {
 
   private final @Nullable String onlyRun;
   private final Spools spools;
+  private final int endedKept;
+  private final Warnings spoolTrouble;
   private final Router router;
   private final Map<String, RunShipping> runs = new LinkedHashMap<>();
   private final Set<String> foreignRuns = new HashSet<>();
@@ -94,9 +100,11 @@ public final class Dispatcher {
     this.onlyRun = onlyRun;
     clock = world.clock();
     spools = world.spools();
+    endedKept = world.endedKept();
+    spoolTrouble = new Warnings(clock);
     requests = new Requests(clock);
     warnings = new Warnings(clock);
-    streams = new Streams(world.streamNumbers(), world.windowBytes(), warnings);
+    streams = new Streams(world.streamNumbers(), world.windowBytes(), spoolTrouble);
     router = new Router(this, world.dialer(), stores);
   }
 
@@ -123,6 +131,8 @@ public final class Dispatcher {
         (name, run) -> {
           if (isFinished(name)) {
             attempt(run::finish);
+          } else {
+            attempt(() -> run.archive(upkeep));
           }
         });
     if (upkeep) {
@@ -190,7 +200,8 @@ public final class Dispatcher {
         new Message.SpoolUse(
             shipments.size(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.released())).sum(),
-            shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum());
+            shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum(),
+            spoolTrouble.recent());
     router.links().stream().filter(StoreLink::isWritable).forEach(link -> link.send(use));
   }
 
@@ -200,7 +211,7 @@ public final class Dispatcher {
       return;
     }
     String clusterId = view.cluster();
-    Set<String> names = new LinkedHashSet<>(spools.runNames(fresh));
+    Set<String> names = new LinkedHashSet<>(spools.runNames(fresh, this::noteTrouble));
     names.addAll(runs.keySet());
     view.runs().stream()
         .filter(run -> run.awaitedHosts().contains(host))
@@ -235,9 +246,9 @@ public final class Dispatcher {
         shipping.close();
       }
       run.delete();
-      spools.runNames(true);
+      spools.runNames(true, this::noteTrouble);
     } else {
-      runs.put(name, new RunShipping(name, run, this));
+      runs.put(name, new RunShipping(name, run, this, endedKept));
       if (known.state() == RunState.RUNNING && registered && !leaving) {
         // An earlier shipper's request to retire may have been committed late.
         register();
@@ -309,6 +320,21 @@ public final class Dispatcher {
     retiring = true;
   }
 
+  /**
+   * Whether some history may be unshipped: a process lives, bytes are unconfirmed, or it cannot
+   * tell.
+   */
+  public boolean hasUnshipped() {
+    try {
+      return view == null
+          ? !spools.runNames(true, this::noteTrouble).isEmpty()
+          : !spoolTrouble.recent().isEmpty()
+              || !shipments().stream().allMatch(Shipment::isDelivered);
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
   public boolean isRetired() {
     return retired;
   }
@@ -342,7 +368,14 @@ public final class Dispatcher {
     try {
       work.run();
     } catch (IOException e) {
-      warnings.warn("Trouble with a spool: " + e);
+      noteTrouble(e);
     }
+  }
+
+  private void noteTrouble(IOException e) {
+    spoolTrouble.warn(
+        e instanceof AccessDeniedException
+            ? "Cannot use " + e.getMessage() + ": run the shipper as the user of the application"
+            : "Trouble with a spool: " + e);
   }
 }

@@ -12,11 +12,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The spools under a root directory. */
 final class LocalSpools implements Spools {
-  private static final int MAX_STALE_MAPPINGS = 100;
+  private static final int MAX_STALE_MAPPINGS = 5_000;
+
+  /** The mapping of a deleted file keeps its disk space, and so counts as many. */
+  private static final int DELETED_MAPPING_WEIGHT = 50;
 
   private final Spool spool;
   private final DirectoryWatch watch;
@@ -29,14 +33,14 @@ final class LocalSpools implements Spools {
   }
 
   @Override
-  public List<String> runNames(boolean fresh) throws IOException {
+  public List<String> runNames(boolean fresh, Consumer<IOException> unreadable) throws IOException {
     if (staleMappings > MAX_STALE_MAPPINGS) {
       // Java 17 unmaps a file only in a collection, and a shipper's old objects see few of those.
       staleMappings = 0;
       System.gc();
     }
     if (fresh || watch.isDue(runNames.size())) {
-      runNames = spool.runs().stream().map(SpoolRun::name).toList();
+      runNames = spool.runs(unreadable).stream().map(SpoolRun::name).toList();
     }
     return runNames;
   }
@@ -52,7 +56,7 @@ final class LocalSpools implements Spools {
 
     private final SpoolRun run;
     private final DirectoryWatch watch;
-    private Map<Long, SpoolEntry> entries = Map.of();
+    private final Map<Long, SpoolEntry> entries = new HashMap<>();
     private List<Long> ids = List.of();
 
     LocalRun(SpoolRun run) {
@@ -78,12 +82,12 @@ final class LocalSpools implements Spools {
     @Override
     public List<Long> histories(boolean fresh) throws IOException {
       if (fresh || watch.isDue(ids.size())) {
-        Map<Long, SpoolEntry> found = new HashMap<>();
-        run.histories().forEach(entry -> found.put(entry.id(), entry));
-        entries = found;
-        if (ids.size() != found.size() || !found.keySet().containsAll(ids)) {
-          ids = List.copyOf(found.keySet());
-        }
+        List<SpoolEntry> found = run.histories();
+        entries.clear();
+        found.forEach(entry -> entries.put(entry.id(), entry));
+        ids = List.copyOf(entries.keySet());
+      } else if (ids.size() != entries.size()) {
+        ids = List.copyOf(entries.keySet());
       }
       return ids;
     }
@@ -94,7 +98,7 @@ final class LocalSpools implements Spools {
       if (entry == null) {
         throw new NoSuchFileException("the spool of history " + id);
       }
-      return new LocalHistory(entry);
+      return new LocalHistory(this, entry);
     }
 
     @Override
@@ -103,16 +107,24 @@ final class LocalSpools implements Spools {
     }
 
     @Override
+    public boolean deleteSomeArchived() throws IOException {
+      return run.deleteSomeArchived();
+    }
+
+    @Override
     public void delete() throws IOException {
+      staleMappings += DELETED_MAPPING_WEIGHT * entries.size();
       run.delete();
     }
   }
 
   private final class LocalHistory implements History {
+    private final LocalRun run;
     private final SpoolEntry entry;
     private final SpoolReader reader;
 
-    LocalHistory(SpoolEntry entry) throws IOException {
+    LocalHistory(LocalRun run, SpoolEntry entry) throws IOException {
+      this.run = run;
       this.entry = entry;
       this.reader = entry.open();
     }
@@ -164,6 +176,20 @@ final class LocalSpools implements Spools {
     }
 
     @Override
+    public boolean isArchivable() {
+      return reader.isArchivable();
+    }
+
+    @Override
+    public boolean archive() throws IOException {
+      boolean archived = reader.archive();
+      if (archived) {
+        run.entries.remove(entry.id());
+      }
+      return archived;
+    }
+
+    @Override
     public void close() {
       reader.close();
 
@@ -172,7 +198,8 @@ final class LocalSpools implements Spools {
 
     @Override
     public void delete() throws IOException {
-      entry.delete();
+      staleMappings += DELETED_MAPPING_WEIGHT;
+      reader.delete();
     }
   }
 }

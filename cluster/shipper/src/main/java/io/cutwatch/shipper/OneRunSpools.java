@@ -1,6 +1,8 @@
 package io.cutwatch.shipper;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Spools in memory. They hold one run, for one cluster, and no history starts after its finish. */
 public abstract class OneRunSpools implements Spools, Spools.Run {
@@ -14,7 +16,7 @@ public abstract class OneRunSpools implements Spools, Spools.Run {
   protected abstract boolean isEmpty();
 
   @Override
-  public final List<String> runNames(boolean fresh) {
+  public final List<String> runNames(boolean fresh, Consumer<IOException> unreadable) {
     return isEmpty() ? List.of() : List.of(run);
   }
 
@@ -30,4 +32,9 @@ public abstract class OneRunSpools implements Spools, Spools.Run {
 
   @Override
   public final void markFinished() {}
+
+  @Override
+  public final boolean deleteSomeArchived() {
+    return true;
+  }
 }

@@ -11,6 +11,9 @@ import java.util.stream.Collectors;
 final class RecordedSpools extends OneRunSpools {
   private final Map<Long, RecordedHistory> histories;
   private List<Long> ids;
+  private long startNanos;
+  private long elapsedMicros;
+  private boolean started;
 
   RecordedSpools(String run, List<RecordedHistory> recorded) {
     super(run);
@@ -26,12 +29,16 @@ final class RecordedSpools extends OneRunSpools {
 
   @Override
   public List<Long> histories(boolean fresh) {
+    // A shipper asks once a tick, so all the lengths of a tick are of one moment.
+    startNanos = started ? startNanos : System.nanoTime();
+    started = true;
+    elapsedMicros = (System.nanoTime() - startNanos) / 1_000;
     return ids;
   }
 
   @Override
   public History open(long id) {
-    return new Fixed(Objects.requireNonNull(histories.get(id)));
+    return new Replayed(Objects.requireNonNull(histories.get(id)));
   }
 
   @Override
@@ -39,8 +46,15 @@ final class RecordedSpools extends OneRunSpools {
     ids = List.of();
   }
 
-  /** It releases nothing, so even a cluster that lost every copy gets the bytes again. */
-  private record Fixed(RecordedHistory history) implements History {
+  /** It releases nothing, so a second shipper can send it all again. */
+  private final class Replayed implements History {
+    private final RecordedHistory history;
+    private long length;
+
+    Replayed(RecordedHistory history) {
+      this.history = history;
+    }
+
     @Override
     public String process() {
       return history.process();
@@ -48,7 +62,10 @@ final class RecordedSpools extends OneRunSpools {
 
     @Override
     public long length() {
-      return history.bytes().length;
+      if (length < history.bytes().length) {
+        length = Math.min(history.bytes().length, history.lengthAfter().applyAsLong(elapsedMicros));
+      }
+      return length;
     }
 
     @Override
@@ -66,7 +83,9 @@ final class RecordedSpools extends OneRunSpools {
 
     @Override
     public SpoolReader.State state() {
-      return SpoolReader.State.ENDED;
+      return length() < history.bytes().length
+          ? SpoolReader.State.CHANGING
+          : SpoolReader.State.ENDED;
     }
 
     @Override
@@ -79,6 +98,16 @@ final class RecordedSpools extends OneRunSpools {
 
     @Override
     public boolean seal() {
+      return false;
+    }
+
+    @Override
+    public boolean isArchivable() {
+      return false;
+    }
+
+    @Override
+    public boolean archive() {
       return false;
     }
 

@@ -22,17 +22,20 @@ final class RunShipping {
   private final String name;
   private final Spools.Run spools;
   private final Dispatcher dispatcher;
+  private final Archiver archiver;
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
   private long listByMillis;
   private boolean marked;
   private boolean listed;
+  private boolean archiveDeleted;
 
-  RunShipping(String name, Spools.Run spools, Dispatcher dispatcher) {
+  RunShipping(String name, Spools.Run spools, Dispatcher dispatcher, int endedKept) {
     this.name = name;
     this.spools = spools;
     this.dispatcher = dispatcher;
+    this.archiver = new Archiver(this, endedKept);
   }
 
   Collection<Shipment> shipments() {
@@ -41,7 +44,7 @@ final class RunShipping {
 
   /** Whether the run has finished, and all that it had here is listed and gone. */
   boolean isDone() {
-    return listed && shipments.isEmpty();
+    return archiveDeleted && shipments.isEmpty();
   }
 
   /** Opens the spools that are new. If one cannot be opened, it throws after trying the rest. */
@@ -51,6 +54,7 @@ final class RunShipping {
     }
     List<Long> ids = spools.histories(fresh);
     if (ids.equals(opened)) {
+      opened = ids;
       return;
     }
     IOException failure = null;
@@ -89,9 +93,25 @@ final class RunShipping {
     }
   }
 
+  /** Does the next step of letting ended processes go. It is for a run that has not finished. */
+  void archive(boolean review) throws IOException {
+    if (review) {
+      archiver.review();
+    }
+    archiver.step();
+  }
+
+  /** Lets go of a history whose spool has left the run's directory. */
+  void forget(Shipment shipment) {
+    shipments.remove(shipment.id);
+    close(shipment);
+    opened = null;
+  }
+
   /** Does the next step of what a finish calls for. */
   void finish() throws IOException {
     if (listed) {
+      archiveDeleted = archiveDeleted || spools.deleteSomeArchived();
       listEndings();
       return;
     }
@@ -110,7 +130,7 @@ final class RunShipping {
         return;
       }
     }
-    list(List.copyOf(shipments.values()), true);
+    list(List.copyOf(shipments.values()), true, () -> {});
     listed = true;
     lengthsAtFinish = null;
   }
@@ -143,8 +163,7 @@ final class RunShipping {
     }
     for (Shipment shipment : List.copyOf(shipments.values())) {
       if (shipment.isDelivered()) {
-        shipments.remove(shipment.id);
-        close(shipment);
+        forget(shipment);
         shipment.spool.delete();
       }
     }
@@ -156,7 +175,7 @@ final class RunShipping {
             .filter(shipment -> shipment.isDelivered() && shipment.listedLength < shipment.length)
             .toList();
     if (!unlisted.isEmpty()) {
-      list(unlisted, false);
+      list(unlisted, false, () -> {});
     }
     return !unlisted.isEmpty();
   }
@@ -169,20 +188,24 @@ final class RunShipping {
         && !listDelivered();
   }
 
-  private void list(List<Shipment> all, boolean complete) {
+  /** Asks the ledger to list histories. {@code then} runs once it has them all. */
+  void list(List<Shipment> all, boolean complete, Runnable then) {
     List<RunFacts.Listed> part = new ArrayList<>();
     for (Shipment shipment : all) {
-      shipment.listedLength = shipment.length;
-      if (shipment.length > 0) {
-        part.add(shipment.listing());
-      }
       if (part.size() == MAX_HISTORIES_PER_REQUEST) {
         dispatcher.requests.add(new HostRequest.ListHistories(name, dispatcher.host, part, false));
         part = new ArrayList<>();
       }
+      shipment.listedLength = shipment.length;
+      if (shipment.length > 0) {
+        part.add(shipment.listing());
+      }
     }
     if (complete || !part.isEmpty()) {
-      dispatcher.requests.add(new HostRequest.ListHistories(name, dispatcher.host, part, complete));
+      dispatcher.requests.add(
+          new HostRequest.ListHistories(name, dispatcher.host, part, complete), then);
+    } else {
+      then.run();
     }
   }
 

@@ -151,6 +151,11 @@ final class Shipment {
     return isOver() && confirmed >= length;
   }
 
+  /** Whether its spool may be put away until its process restarts. */
+  boolean isArchivable() {
+    return state == State.ENDED && released >= length && spool.isArchivable();
+  }
+
   /** Whether a process is just now opening or closing it. */
   boolean isChanging() {
     return state == State.CHANGING;

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Shipper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
   private static final int WINDOW_BYTES = 16 << 20;
+  private static final int ENDED_KEPT = 128;
 
   private final Runnable unlock;
   private final Transport transport;
@@ -44,7 +45,12 @@ public final class Shipper implements AutoCloseable {
     transport = new Transport("shipper", credential);
     var world =
         new Dispatcher.Environment(
-            Clock.SYSTEM, spools, transport, new SecureRandom()::nextLong, WINDOW_BYTES);
+            Clock.SYSTEM,
+            spools,
+            transport,
+            new SecureRandom()::nextLong,
+            WINDOW_BYTES,
+            ENDED_KEPT);
     dispatcher = new Dispatcher(host, stores, onlyRun, world);
     transport.execute(this::tick);
   }
@@ -64,7 +70,10 @@ public final class Shipper implements AutoCloseable {
         lock::close);
   }
 
-  /** Ships histories from memory, as with {@link ShipperConfig#onlyRun}. It seals none of them. */
+  /**
+   * Ships histories from memory, as with {@link ShipperConfig#onlyRun}. It seals none of them.
+   * Those with a pace start to grow when the shipper first looks at the run.
+   */
   public static Shipper ofRecorded(
       String host,
       List<Address> stores,
@@ -112,6 +121,13 @@ public final class Shipper implements AutoCloseable {
   public boolean retire(Duration timeout) throws InterruptedException {
     transport.execute(dispatcher::retire);
     return await(retired, timeout.toNanos());
+  }
+
+  /** As {@link Dispatcher#hasUnshipped}. A shipper that has stopped cannot tell. */
+  public boolean hasUnshipped() throws InterruptedException {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    transport.execute(() -> answer.complete(dispatcher.hasUnshipped()));
+    return await(answer.applyToEither(stopped, unshipped -> unshipped), Long.MAX_VALUE);
   }
 
   /** Blocks until it is closed, or throws the failure that stopped it. */

@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.probe.spool.SpoolReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A host's spools, as its shipper sees them. */
 public interface Spools {
@@ -10,8 +11,9 @@ public interface Spools {
    * The names of the runs that have spools here.
    *
    * @param fresh if false, the answer may be a moment old
+   * @param unreadable hears why a run had to be left out
    */
-  List<String> runNames(boolean fresh) throws IOException;
+  List<String> runNames(boolean fresh, Consumer<IOException> unreadable) throws IOException;
 
   /** The spools of a run, which may be none yet. */
   Run run(String name) throws IOException;
@@ -28,6 +30,9 @@ public interface Spools {
 
     /** From now on no history starts or restarts here. */
     void markFinished() throws IOException;
+
+    /** Deletes some of the archived spools, and returns whether all are gone. */
+    boolean deleteSomeArchived() throws IOException;
 
     void delete() throws IOException;
   }
@@ -51,6 +56,10 @@ public interface Spools {
     void sighted(long wallMicros);
 
     boolean seal() throws IOException;
+
+    boolean isArchivable();
+
+    boolean archive() throws IOException;
 
     void close();
 

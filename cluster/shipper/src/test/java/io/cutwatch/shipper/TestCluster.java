@@ -58,7 +58,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void setRun(ClusterView.RunState state, String... awaitedHosts) {
-    runs = List.of(new ClusterView.Run(RUN, state, 1, List.of(awaitedHosts)));
+    runs = List.of(new ClusterView.Run(RUN, state, List.of(awaitedHosts)));
     publish();
   }
 

@@ -24,7 +24,7 @@ final class HostViews {
       runs.add(
           run.awaitedHosts().isEmpty()
               ? run
-              : new ClusterView.Run(run.name(), run.state(), run.spread(), awaited));
+              : new ClusterView.Run(run.name(), run.state(), awaited));
     }
     return new ClusterView(whole.cluster(), whole.version(), whole.members(), runs);
   }

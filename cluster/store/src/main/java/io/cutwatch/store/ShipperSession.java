@@ -27,7 +27,7 @@ final class ShipperSession implements Link.Handler {
   /** The streams of which this link has brought pages that the shipper does not know to be safe. */
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
 
-  private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0);
+  private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0, "");
   private @Nullable ClusterView shown;
   private Message.@Nullable Hints shownHints;
   private long unacknowledgedBytes;
@@ -133,7 +133,12 @@ final class ShipperSession implements Link.Handler {
   }
 
   StoreStatus.Host status() {
-    return new StoreStatus.Host(host, use.spools(), use.spoolBytes(), use.unconfirmedBytes());
+    return new StoreStatus.Host(
+        host,
+        use.spools(),
+        use.spoolBytes(),
+        use.unconfirmedBytes(),
+        use.problem().isEmpty() ? null : use.problem());
   }
 
   @Override

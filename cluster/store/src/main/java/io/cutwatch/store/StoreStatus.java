@@ -20,5 +20,6 @@ public record StoreStatus(
     List<Host> hosts) {
 
   /** A shipper's latest account of its spools. */
-  public record Host(String host, int spools, long spoolBytes, long unconfirmedBytes) {}
+  public record Host(
+      String host, int spools, long spoolBytes, long unconfirmedBytes, @Nullable String problem) {}
 }

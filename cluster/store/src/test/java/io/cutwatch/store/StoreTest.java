@@ -187,7 +187,7 @@ class StoreTest {
     node.ticks(1);
     assertThat(node.store.status().problem()).startsWith("cannot write its log");
 
-    var deleted = new ClusterView.Run(RUN, ClusterView.RunState.DELETED, 1, List.of());
+    var deleted = new ClusterView.Run(RUN, ClusterView.RunState.DELETED, List.of());
     node.store.viewChanged(new ClusterView("cluster", 2, List.of(member("a")), List.of(deleted)));
     node.disk.changesLeft = Long.MAX_VALUE;
     node.ticks(10);

@@ -13,12 +13,8 @@ public record ClusterView(String cluster, long version, List<Member> members, Li
   /** A node, and where its store listens. */
   public record Member(String id, Address store) {}
 
-  /**
-   * A run, and the hosts that have yet to list their histories since it finished.
-   *
-   * @param spread into how many lanes it is split; 1 if it is not
-   */
-  public record Run(String name, RunState state, int spread, List<String> awaitedHosts) {}
+  /** A run, and the hosts that have yet to list their histories since it finished. */
+  public record Run(String name, RunState state, List<String> awaitedHosts) {}
 
   /** The stages of a run. Their order is part of the protocol. */
   public enum RunState {

@@ -75,8 +75,9 @@ public sealed interface Message {
   /** Says why the ledger did not commit a request, or has no such text if it did. */
   record Reply(long id, String problem) implements Message {}
 
-  /** A shipper's account of its spools. */
-  record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes) implements Message {}
+  /** A shipper's account of its spools, and why it cannot read some, or no text if it can. */
+  record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes, String problem)
+      implements Message {}
 
   /**
    * One stream on one store.

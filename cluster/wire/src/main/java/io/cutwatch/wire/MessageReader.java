@@ -68,7 +68,8 @@ public final class MessageReader {
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case REPLY -> new Message.Reply(in.number(), in.text());
-      case SPOOL_USE -> new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length());
+      case SPOOL_USE ->
+          new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length(), in.text());
     };
   }
 
@@ -99,10 +100,7 @@ public final class MessageReader {
 
   private ClusterView.Run run() {
     return new ClusterView.Run(
-        in.text(),
-        RUN_STATES[in.upTo(RUN_STATES.length - 1)],
-        in.upTo(Integer.MAX_VALUE),
-        in.list(in::text));
+        in.text(), RUN_STATES[in.upTo(RUN_STATES.length - 1)], in.list(in::text));
   }
 
   private RunFacts.Listed listed() {

@@ -55,7 +55,7 @@ public final class MessageWriter {
     } else {
       Message.SpoolUse m = (Message.SpoolUse) message;
       type(MessageType.SPOOL_USE).number(m.spools());
-      out.number(m.spoolBytes()).number(m.unconfirmedBytes());
+      out.number(m.spoolBytes()).number(m.unconfirmedBytes()).text(m.problem());
     }
   }
 
@@ -75,11 +75,7 @@ public final class MessageWriter {
     out.list(view.members(), m -> out.text(m.id()).text(m.store().host()).number(m.store().port()));
     out.list(
         view.runs(),
-        r ->
-            out.text(r.name())
-                .number(r.state().ordinal())
-                .number(r.spread())
-                .list(r.awaitedHosts(), out::text));
+        r -> out.text(r.name()).number(r.state().ordinal()).list(r.awaitedHosts(), out::text));
   }
 
   private void request(long id, HostRequest request) {

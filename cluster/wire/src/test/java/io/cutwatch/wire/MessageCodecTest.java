@@ -30,7 +30,7 @@ class MessageCodecTest {
                   "cluster",
                   9,
                   List.of(new ClusterView.Member("n1", new Address("[::1]", 7001))),
-                  List.of(new ClusterView.Run("a", RunState.FINISHED, 12, List.of("host"))))),
+                  List.of(new ClusterView.Run("a", RunState.FINISHED, List.of("host"))))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE)))),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
           new Message.FetchPages(List.of(new Message.Position(STREAM, 10, 0))),
@@ -53,7 +53,7 @@ class MessageCodecTest {
           new Message.Request(
               5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
           new Message.Reply(5, "no majority"),
-          new Message.SpoolUse(600, 1L << 33, 12));
+          new Message.SpoolUse(600, 1L << 33, 12, "no access"));
 
   @Test
   void everyMessageReadsBackAsWritten() {

@@ -39,8 +39,9 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    * An application host.
    *
    * @param spoolBytes what waits in its spools to be confirmed
+   * @param problem why its shipper cannot read some spools
    */
-  public record Host(String name, boolean connected, long spoolBytes) {}
+  public record Host(String name, boolean connected, long spoolBytes, @Nullable String problem) {}
 
   /**
    * A run that is being checked.

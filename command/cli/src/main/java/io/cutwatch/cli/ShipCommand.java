@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
     })
 final class ShipCommand implements Callable<Integer> {
   private static final Duration RETIRE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration DRAIN_STEP = Duration.ofMillis(200);
 
   @Option(
       names = "--spool",
@@ -43,7 +44,16 @@ final class ShipCommand implements Callable<Integer> {
       description = "This host's name, different for each shipper. Default: the machine's name.")
   @Nullable String host;
 
+  @Option(
+      names = "--drain",
+      paramLabel = "DURATION",
+      description =
+          "After SIGTERM, how long to wait for processes to end and their history to be stored. Default: 25s.")
+  Duration drain = Duration.ofSeconds(25);
+
   @Mixin ClusterOptions cluster;
+
+  private volatile int status = ExitStatus.OK;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -56,7 +66,7 @@ final class ShipCommand implements Callable<Integer> {
       Daemons.start("announcer", () -> announce(shipper, root, name));
       shipper.awaitTermination();
     }
-    return ExitStatus.OK;
+    return status;
   }
 
   private void announce(Shipper shipper, Path root, String name) {
@@ -73,10 +83,19 @@ final class ShipCommand implements Callable<Integer> {
     }
   }
 
-  private static void stop(Shipper shipper, String name) {
+  private void stop(Shipper shipper, String name) {
     try (shipper) {
-      if (!shipper.retire(RETIRE_TIMEOUT)) {
+      long deadlineNanos = System.nanoTime() + drain.toNanos();
+      boolean retired = false;
+      while (!retired && shipper.hasUnshipped() && System.nanoTime() < deadlineNanos) {
+        retired = shipper.retire(DRAIN_STEP);
+      }
+      if (!retired && shipper.hasUnshipped()) {
+        status = ExitStatus.INCOMPLETE;
         Terminal.tell("not all is shipped, so runs will wait for a shipper of host " + name);
+      } else if (!retired && !shipper.retire(RETIRE_TIMEOUT)) {
+        Terminal.tell(
+            "all is shipped, but runs will wait for a shipper of host " + name + " to say so");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -75,16 +75,18 @@ public final class StatusText {
     Table table = new Table("host", "shipper", "waiting in spools");
     hosts.stream()
         .sorted(
-            Comparator.comparing(Status.Host::connected)
+            Comparator.comparing((Status.Host host) -> host.connected() && host.problem() == null)
                 .thenComparing(Status.Host::spoolBytes, Comparator.reverseOrder()))
         .limit(MAX_ROWS)
-        .forEach(
-            host ->
-                table.add(
-                    host.name(),
-                    host.connected() ? "connected" : "DISCONNECTED",
-                    Units.bytes(host.spoolBytes())));
+        .forEach(host -> table.add(host.name(), shipper(host), Units.bytes(host.spoolBytes())));
     return table.text("") + more("", hosts.size());
+  }
+
+  private static String shipper(Status.Host host) {
+    if (!host.connected()) {
+      return "DISCONNECTED";
+    }
+    return host.problem() == null ? "connected" : "FAILING: " + host.problem();
   }
 
   private static String watches(List<Status.Watch> watches) {

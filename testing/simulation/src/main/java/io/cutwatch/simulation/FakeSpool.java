@@ -134,6 +134,19 @@ final class FakeSpool implements Spools.History {
   }
 
   @Override
+  public boolean isArchivable() {
+    return true;
+  }
+
+  /** No simulated process restarts after its end, so an archived spool is as good as deleted. */
+  @Override
+  public boolean archive() {
+    Promises.require(isEndedAndReleased(), "the shipper archived a spool that it had not shipped");
+    deleted = true;
+    return true;
+  }
+
+  @Override
   public void close() {}
 
   @Override

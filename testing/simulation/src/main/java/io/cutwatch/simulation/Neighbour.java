@@ -46,6 +46,6 @@ final class Neighbour {
   }
 
   ClusterView.Run inView() {
-    return new ClusterView.Run(RUN, state, 9, Collections.emptyList());
+    return new ClusterView.Run(RUN, state, Collections.emptyList());
   }
 }

@@ -154,6 +154,9 @@ final class Promises {
       if (spool.history.whole() && !spool.deleted) {
         return "the spool of " + spool.process() + " is still there";
       }
+      if (spool.deleted && !spool.isLost() && !hostRebooted && !isListed(spool)) {
+        return "the spool of " + spool.process() + " is gone, but the ledger lacks its length";
+      }
       if (spool.isLost() && !isListedAsLost(spool)) {
         return "the loss of " + spool.process() + " is not in the ledger";
       }
@@ -162,6 +165,12 @@ final class Promises {
       }
     }
     return missingCopy();
+  }
+
+  private boolean isListed(FakeSpool spool) {
+    return world.ledger.run().facts().listed().stream()
+        .anyMatch(
+            listed -> listed.history() == spool.history.id() && listed.length() == spool.length());
   }
 
   private boolean isListedAsLost(FakeSpool spool) {

@@ -37,7 +37,8 @@ final class SimulatedHost extends OneRunSpools {
             this,
             world.network.dialerOf(life),
             world.random::nextLong,
-            1_024 << world.random.nextInt(8));
+            1_024 << world.random.nextInt(8),
+            world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
     tick(new Dispatcher(name, seeds, onlyRun, environment));
   }

@@ -58,7 +58,9 @@ final class NameIndex {
     append(countFile(), new byte[1]);
   }
 
-  /** The histories that have a file, and whose name has the same hash as this one. */
+  /**
+   * The histories that have a file, archived or not, and whose name has the same hash as this one.
+   */
   List<SpoolEntry> namesakes(String process) throws IOException {
     long hash = Hash.of(0, process);
     if (!Files.exists(bucket(hash))) {
@@ -73,7 +75,9 @@ final class NameIndex {
         }
       }
     }
-    return found.stream().filter(entry -> Files.exists(entry.file())).toList();
+    return found.stream()
+        .filter(entry -> Files.exists(entry.file()) || Files.exists(Archive.fileOf(entry)))
+        .toList();
   }
 
   /** A row never crosses a disk block, so even a full disk takes all of it or none. */

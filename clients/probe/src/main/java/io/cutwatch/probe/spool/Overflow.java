@@ -25,6 +25,11 @@ final class Overflow {
     this.file = file;
   }
 
+  /** The file that has a byte. */
+  static long numberOf(long offset) {
+    return offset / FILE_BYTES;
+  }
+
   /**
    * Moves some of the full, unreleased blocks out of their slots, oldest first. Threads may do so
    * at once, and none waits for another: at worst, both write the same bytes to the same place.

@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** File chores. Whatever is created here can be read by its owner alone. */
 final class PrivateFiles {
@@ -34,6 +35,13 @@ final class PrivateFiles {
     } catch (FileAlreadyExistsException expected) {
       return false;
     }
+  }
+
+  static FileChannel openOrCreate(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   /** Makes a file appear whole or not at all. It is on disk when this returns. */
@@ -72,8 +80,9 @@ final class PrivateFiles {
     List<Path> found = new ArrayList<>();
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
-        String name = entry.getFileName().toString();
-        if (name.startsWith(prefix) && name.endsWith(suffix)) {
+        // Most entries fail the first test, which makes no object but the text.
+        if (entry.toString().endsWith(suffix)
+            && entry.getFileName().toString().startsWith(prefix)) {
           found.add(entry);
         }
       }

@@ -9,6 +9,7 @@ import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,13 +23,13 @@ final class ProbeOpener {
 
   private static final long POLL_NANOS = 1_000_000;
 
-  /** Stores keep together the histories whose ids differ only in so many low bits. */
+  /** The bits above these count the histories of the host, so that few groups have them all. */
   private static final int RANDOM_ID_BITS = 36;
 
-  /** Larger groups mean fewer frames from a host, and smaller ones a more even load on stores. */
+  /** The count rises by one for so many histories. A group is its top six bits. */
   private static final int GROUP_HISTORIES = 12;
 
-  private record Predecessor(SpoolEntry entry, SpoolFile file) {}
+  private record Predecessor(SpoolEntry entry, long openedMillis) {}
 
   private final SpoolRun run;
   private final String process;
@@ -49,14 +50,14 @@ final class ProbeOpener {
     NameIndex index = NameIndex.of(run);
     for (Predecessor predecessor : predecessorsNewestFirst(index)) {
       sealIfDead(predecessor.entry());
-      Probe probe = writeTo(predecessor.entry(), predecessor.file());
+      Probe probe = writeTo(predecessor.entry(), true);
       if (probe != null) {
         return probe;
       }
     }
     SpoolEntry entry = SpoolEntry.of(run, process, newId(index.count()));
     index.add(entry);
-    Probe probe = writeTo(entry, null);
+    Probe probe = writeTo(entry, false);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
     }
@@ -68,6 +69,11 @@ final class ProbeOpener {
     try (SpoolReader history = entry.open()) {
       if (history.state() == SpoolReader.State.DEAD) {
         history.seal();
+      }
+    } catch (IOException e) {
+      // One that is archived has ended.
+      if (Files.exists(entry.file())) {
+        throw e;
       }
     }
   }
@@ -83,27 +89,45 @@ final class ProbeOpener {
     List<Predecessor> found = new ArrayList<>();
     for (SpoolEntry entry : index.namesakes(process)) {
       try {
-        SpoolFile file = SpoolFile.open(entry);
+        SpoolFile file = openWhereverItIs(entry);
         if (file.isFromThisBoot() && file.kind() == kind && file.process().equals(process)) {
-          found.add(new Predecessor(entry, file));
+          found.add(new Predecessor(entry, file.openedMillis()));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);
       }
     }
-    found.sort(Comparator.comparingLong(predecessor -> -predecessor.file().openedMillis()));
+    found.sort(Comparator.comparingLong(predecessor -> -predecessor.openedMillis()));
     return found;
   }
 
-  /** Returns null if another probe has the history. With no file given, it is created. */
-  private @Nullable Probe writeTo(SpoolEntry entry, @Nullable SpoolFile existing)
-      throws IOException {
-    WriterLock lock = new WriterLock(entry);
+  private static SpoolFile openWhereverItIs(SpoolEntry entry) throws IOException {
+    try {
+      return SpoolFile.open(entry);
+    } catch (IOException e) {
+      // Second, so that a spool which is being archived is found in one place or the other.
+      if (Files.exists(entry.file())) {
+        throw e;
+      }
+      return SpoolFile.openArchived(entry);
+    }
+  }
+
+  /** Returns null if another probe has the history. Unless it exists, it is created. */
+  private @Nullable Probe writeTo(SpoolEntry entry, boolean exists) throws IOException {
+    WriterLock lock = acquire(entry);
+    if (lock == null) {
+      return null;
+    }
     Probe probe = null;
     try {
-      if (acquire(lock)) {
-        SpoolFile file = existing != null ? existing : SpoolFile.create(entry, process, kind);
-        probe = start(entry, file, lock);
+      if (!exists) {
+        probe = start(entry, SpoolFile.create(entry, process, kind), lock);
+      } else if (run.isFinished()) {
+        probe = tooLate();
+      } else {
+        Archive.restore(entry, kind);
+        probe = start(entry, SpoolFile.open(entry), lock);
       }
       return probe;
     } finally {
@@ -119,6 +143,7 @@ final class ProbeOpener {
     if (run.isFinished()) {
       return tooLate();
     }
+    file.markArchivable();
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {
@@ -133,15 +158,25 @@ final class ProbeOpener {
     return probe;
   }
 
-  private static boolean acquire(WriterLock lock) throws IOException {
-    long start = System.nanoTime();
-    while (!(lock.tryTakeTurn() && lock.tryShowAlive())) {
-      if (lock.isProbeAlive() || System.nanoTime() - start > PATIENCE_NANOS) {
-        return false;
+  /** Null if another probe has the history. */
+  private static @Nullable WriterLock acquire(SpoolEntry entry) throws IOException {
+    for (long start = System.nanoTime();
+        System.nanoTime() - start <= PATIENCE_NANOS;
+        LockSupport.parkNanos(POLL_NANOS)) {
+      WriterLock lock = new WriterLock(entry);
+      boolean taken = false;
+      try {
+        taken = lock.tryTakeTurn() && lock.isLinked() && lock.tryShowAlive();
+        if (taken || lock.isProbeAlive()) {
+          return taken ? lock : null;
+        }
+      } finally {
+        if (!taken) {
+          lock.close();
+        }
       }
-      LockSupport.parkNanos(POLL_NANOS);
     }
-    return true;
+    return null;
   }
 
   private Probe tooLate() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * A spool root: the directory in which a host's probes leave their histories for its shipper. It
@@ -65,6 +66,16 @@ public final class Spool {
 
   /** The runs that have a directory here. */
   public List<SpoolRun> runs() throws IOException {
+    List<IOException> failures = new ArrayList<>();
+    List<SpoolRun> runs = runs(failures::add);
+    if (!failures.isEmpty()) {
+      throw failures.get(0);
+    }
+    return runs;
+  }
+
+  /** As {@link #runs()}, but it goes on past a directory that it cannot read, as another user's. */
+  public List<SpoolRun> runs(Consumer<IOException> unreadable) throws IOException {
     List<SpoolRun> runs = new ArrayList<>();
     for (Path directory : PrivateFiles.list(root, "", RUN_SUFFIX)) {
       try {
@@ -72,6 +83,8 @@ public final class Spool {
         runs.add(new SpoolRun(new String(name, UTF_8), directory.toRealPath()));
       } catch (NoSuchFileException beingCreatedOrDeleted) {
         // It has no histories yet, or none any more.
+      } catch (IOException e) {
+        unreadable.accept(e);
       }
     }
     return runs;

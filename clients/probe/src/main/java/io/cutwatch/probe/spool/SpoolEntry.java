@@ -61,6 +61,14 @@ public record SpoolEntry(String run, long id, Path file) {
     return HexFormat.fromHexDigitsToLong(file.getFileName().toString(), 0, HASH_DIGITS);
   }
 
+  /** Removes all but the main file of a history that is released to its end, with no listing. */
+  void deleteRest(long length) throws IOException {
+    Files.deleteIfExists(socketFile());
+    Files.deleteIfExists(ownerFile());
+    Files.deleteIfExists(overflowFile(Overflow.numberOf(length)));
+    Files.deleteIfExists(lockFile());
+  }
+
   Path lockFile() {
     return file.resolveSibling(file.getFileName() + ".lock");
   }

@@ -33,6 +33,7 @@ import java.nio.file.StandardOpenOption;
  *
  * <pre>
  *    0  magic "cutspool"        8  version (4), kind (4)      16  id       24  opened, in ms
+ *   32  1 once a probe that knows the archive has had it
  *   64  commit: length * 2 + which state is current           72  spilled
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
@@ -47,6 +48,7 @@ import java.nio.file.StandardOpenOption;
 class SpoolFile {
   static final int BLOCK_BYTES = 8192;
   static final int SLOTS = 32;
+  static final int HEADER_BYTES = 4096;
 
   private static final long MAGIC = 0x6c6f6f7073747563L;
   private static final int VERSION = 1;
@@ -55,13 +57,14 @@ class SpoolFile {
   private static final int KIND_AT = 12;
   private static final int ID_AT = 16;
   private static final int OPENED_AT = 24;
+  private static final int ARCHIVABLE_AT = 32;
   private static final int SPILLED_AT = 72;
   private static final int RELEASED_AT = 192;
   private static final int LAST_SEEN_AT = 200;
   private static final int SLOT_TABLE_AT = 256;
   private static final int BOOT_AT = 512;
   private static final int PROCESS_AT = 1024;
-  private static final int SLOTS_AT = 4096;
+  private static final int SLOTS_AT = HEADER_BYTES;
   private static final int ENTRIES_AT = SLOTS_AT + SLOTS * BLOCK_BYTES;
   private static final int ENTRY_BYTES = 16;
   private static final long ENTRY_PRESENT = 1L << 48;
@@ -94,16 +97,20 @@ class SpoolFile {
   }
 
   static SpoolFile open(SpoolEntry entry) throws IOException {
-    return open(entry, size(StampKind.VECTOR));
+    return open(entry, entry.file(), size(StampKind.VECTOR));
+  }
+
+  /** Maps only the header of a file in the {@link Archive}. */
+  static SpoolFile openArchived(SpoolEntry entry) throws IOException {
+    return open(entry, Archive.fileOf(entry), HEADER_BYTES);
   }
 
   /** Maps only the header and the first few slots. The system maps in more than is ever read. */
   static SpoolFile openFront(SpoolEntry entry, int slots) throws IOException {
-    return open(entry, SLOTS_AT + slots * BLOCK_BYTES);
+    return open(entry, entry.file(), SLOTS_AT + slots * BLOCK_BYTES);
   }
 
-  private static SpoolFile open(SpoolEntry entry, int mappedBytes) throws IOException {
-    Path path = entry.file();
+  private static SpoolFile open(SpoolEntry entry, Path path, int mappedBytes) throws IOException {
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       long size = Math.min(channel.size(), size(StampKind.VECTOR));
@@ -117,7 +124,7 @@ class SpoolFile {
         throw new IOException(
             path + " has spool version " + file.map.getInt(VERSION_AT) + ", not " + VERSION);
       }
-      if (size != size(file.kind())
+      if ((size != size(file.kind()) && path.equals(entry.file()))
           || file.map.getLong(ID_AT) != entry.id()
           || !file.hasText(BOOT_AT)
           || !file.hasText(PROCESS_AT)) {
@@ -137,6 +144,15 @@ class SpoolFile {
 
   long openedMillis() {
     return map.getLong(OPENED_AT);
+  }
+
+  /** An older probe could not find it in the {@link Archive}, nor bear its being moved there. */
+  boolean isArchivable() {
+    return map.getLong(ARCHIVABLE_AT) == 1;
+  }
+
+  void markArchivable() {
+    release(ARCHIVABLE_AT, 1);
   }
 
   String process() {
@@ -321,7 +337,7 @@ class SpoolFile {
     content.putInt(at, bytes.length).put(at + Integer.BYTES, bytes);
   }
 
-  private static int size(StampKind kind) {
+  static int size(StampKind kind) {
     return ENTRIES_AT + (kind == StampKind.VECTOR ? PeerTable.CAPACITY * ENTRY_BYTES : 0);
   }
 }

@@ -8,6 +8,7 @@ import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.VarHandle;
+import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +157,36 @@ public final class SpoolReader implements AutoCloseable {
             .seal(new WallClock().getAsLong());
       }
       return file.state().ended;
+    }
+  }
+
+  /** Whether {@link #archive} may ever take it. */
+  public boolean isArchivable() {
+    return fromThisBoot && file.isArchivable();
+  }
+
+  /**
+   * Takes an ended and released history out of its run's directory, and returns whether it has.
+   * Then only {@link #close} may follow. The history comes back if its process restarts.
+   */
+  public boolean archive() throws IOException {
+    try (WriterLock turn = new WriterLock(entry)) {
+      if (!isArchivable() || !turn.tryTakeTurn() || !isEndedAndReleased()) {
+        return false;
+      }
+      Archive.put(entry, kind());
+      entry.deleteRest(length());
+      return true;
+    }
+  }
+
+  /** As {@link SpoolEntry#delete}, but without listing the directory if all is released. */
+  public void delete() throws IOException {
+    if (fromThisBoot && released == length()) {
+      Files.deleteIfExists(entry.file());
+      entry.deleteRest(length());
+    } else {
+      entry.delete();
     }
   }
 

@@ -28,7 +28,10 @@ public final class SpoolRun {
     return directory;
   }
 
-  /** The histories that are here now. This lists the directory and opens nothing. */
+  /**
+   * The histories that are here now, less those that are archived. This lists the directory and
+   * opens nothing.
+   */
   public List<SpoolEntry> histories() throws IOException {
     List<SpoolEntry> entries = new ArrayList<>();
     for (Path file : PrivateFiles.list(directory, "", SpoolEntry.SUFFIX)) {
@@ -51,8 +54,20 @@ public final class SpoolRun {
     return Files.exists(directory.resolve(FINISHED_FILE));
   }
 
+  /**
+   * Deletes some of the spools that {@link SpoolReader#archive} took, and returns whether all are
+   * gone.
+   */
+  public boolean deleteSomeArchived() throws IOException {
+    return Archive.deleteSome(directory);
+  }
+
   /** Removes the run's directory with all that is in it, the finish mark included. */
   public void delete() throws IOException {
+    boolean gone = false;
+    while (!gone) {
+      gone = deleteSomeArchived();
+    }
     for (Path file : PrivateFiles.list(directory, "", "")) {
       Files.deleteIfExists(file);
     }

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +32,17 @@ final class WriterLock implements AutoCloseable {
 
   private static final class SharedChannel {
     final FileChannel channel;
+    final @Nullable Object fileKey;
     int handles;
 
-    SharedChannel(FileChannel channel) {
-      this.channel = channel;
+    SharedChannel(Path path) throws IOException {
+      PrivateFiles.create(path);
+      fileKey = keyOf(path);
+      channel = PrivateFiles.openOrCreate(path);
+    }
+
+    boolean isAt(Path path) throws IOException {
+      return fileKey != null && fileKey.equals(keyOf(path));
     }
   }
 
@@ -52,11 +61,8 @@ final class WriterLock implements AutoCloseable {
     ownership = new Ownership(entry);
     synchronized (OPEN) {
       SharedChannel existing = OPEN.get(path);
-      if (existing == null) {
-        PrivateFiles.create(path);
-        existing =
-            new SharedChannel(
-                FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE));
+      if (existing == null || !existing.isAt(path)) {
+        existing = new SharedChannel(path);
         OPEN.put(path, existing);
       }
       shared = existing;
@@ -102,6 +108,21 @@ final class WriterLock implements AutoCloseable {
     }
   }
 
+  /**
+   * False if the shipper has removed the file since it was opened, so that its locks stop nobody.
+   */
+  boolean isLinked() throws IOException {
+    return shared.isAt(path);
+  }
+
+  private static @Nullable Object keyOf(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException removed) {
+      return null;
+    }
+  }
+
   boolean isProbeAlive() throws IOException {
     synchronized (OPEN) {
       try (FileLock test = tryLock(ALIVE_BYTE, true)) {
@@ -122,7 +143,7 @@ final class WriterLock implements AutoCloseable {
       closed = true;
       boolean last = --shared.handles == 0;
       if (last) {
-        OPEN.remove(path);
+        OPEN.remove(path, shared);
       }
       try {
         try {

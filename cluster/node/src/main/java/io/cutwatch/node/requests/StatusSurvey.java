@@ -99,10 +99,12 @@ final class StatusSurvey {
 
   private List<Status.Host> hosts() {
     Map<String, Status.Host> hosts = new TreeMap<>();
-    ledger.hosts().forEach(host -> hosts.put(host, new Status.Host(host, false, 0)));
+    ledger.hosts().forEach(host -> hosts.put(host, new Status.Host(host, false, 0, null)));
     for (Peer.Inventory inventory : inventories.values()) {
       for (StoreStatus.Host host : inventory.hosts()) {
-        hosts.put(host.host(), new Status.Host(host.host(), true, host.unconfirmedBytes()));
+        hosts.put(
+            host.host(),
+            new Status.Host(host.host(), true, host.unconfirmedBytes(), host.problem()));
       }
     }
     return List.copyOf(hosts.values());
