@@ -50,6 +50,30 @@ class ManyHoldersTest {
     assertThat(run.detections).singleElement().matches(found -> found.cut().size() == 11);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void interchangeableKeysAreNotTriedInEveryOrder(boolean oneProcess, boolean tooMany) {
+    int variables = oneProcess ? 21 : 16;
+    List<String> conjuncts = new ArrayList<>();
+    for (int i = 0; i < variables; i++) {
+      conjuncts.add("slot[$k" + i + "]@" + (oneProcess ? "p0" : "$p" + i));
+      for (int j = 0; j < i; j++) {
+        conjuncts.add("$k" + i + " != $k" + j);
+      }
+    }
+    var run = new ScriptedRun(String.join(" AND ", conjuncts));
+    List<ScriptedProbe> probes = new ArrayList<>();
+    for (int i = 0; i < (tooMany ? variables : variables - 1); i++) {
+      if (i == 0 || !oneProcess) {
+        probes.add(run.open("p" + i));
+      }
+      probes.get(probes.size() - 1).probe().keyedFlag("slot").set("" + i, true);
+    }
+    finish(run, probes);
+    assertThat(run.detections).hasSize(tooMany ? 1 : 0);
+    assertThat(run.conclusions).map(Conclusion::gaps).containsExactly(List.of());
+  }
+
   /** A server hands out the permits. Its clients' releases reach it before the next grant. */
   private static List<ScriptedProbe> semaphore(
       ScriptedRun run, int permits, int clients, int holds, boolean oneTooMany) {

@@ -20,6 +20,7 @@ final class WatchGenerator {
   private static final List<Long> WITHIN_MICROS = List.of(0L, 10L, 30L, 100L, 2_000L);
 
   private static final List<Long> FOR_MICROS = List.of(0L, 10L, 30L, 100L, 500L);
+  private static final List<String> OWN_KEYS = List.of("$i", "$j", "$k");
   private static final List<String> HOLDERS = List.of("$p", "$q", "$r", "$s", "$t");
 
   private final Random random;
@@ -51,7 +52,9 @@ final class WatchGenerator {
   Watch generateRefined(String name) {
     while (true) {
       Watch plain = generate(name);
-      Watch watch = refine(random.nextInt(3) == 0 ? plain.withTerms(semaphore()) : plain);
+      int form = random.nextInt(6);
+      Watch watch = refine(form < 2 ? plain.withTerms(semaphore()) : plain);
+      watch = form == 2 ? withOwnKeys(watch) : watch;
       if (watch.isValidFor(vocabulary.processes()) && bindings(watch) <= MAX_BINDINGS) {
         return watch;
       }
@@ -97,6 +100,29 @@ final class WatchGenerator {
             timed && random.nextInt(3) == 0 ? pick(random, FOR_MICROS) : null,
             timed && random.nextInt(3) == 0,
             watch.sinceMicros());
+  }
+
+  /** Three holders of keys of their own, on one process or three. The keys may have to differ. */
+  private Watch withOwnKeys(Watch watch) {
+    String flag = vocabulary.flag(random, true).name();
+    String only = random.nextBoolean() ? "$p" : pick(random, vocabulary.processes());
+    boolean spread = random.nextBoolean();
+    boolean differ = random.nextInt(3) > 0;
+    Watch.Term extra = term(false);
+    int use = random.nextInt(4);
+    List<Watch.Term> terms = new ArrayList<>(use == 0 ? List.of(extra) : List.of());
+    List<Watch.Constraint> constraints = new ArrayList<>();
+    for (int i = 0; i < OWN_KEYS.size(); i++) {
+      String process = spread ? HOLDERS.get(i) : only;
+      terms.add(new Watch.Term(false, false, flag, OWN_KEYS.get(i), process));
+      if (use == 1) {
+        terms.add(extra.on(process));
+      }
+      if (differ) {
+        constraints.add(new Watch.Constraint(OWN_KEYS.get(i), OWN_KEYS.get((i + 1) % 3)));
+      }
+    }
+    return watch.withTerms(terms).withConstraints(constraints);
   }
 
   /** The same part on three to five variables. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Timeline;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Values for some of a pattern's variables. Those given since a {@link #mark} can be undone. */
@@ -88,20 +89,15 @@ final class Binding {
     return bindText(variable, process.process());
   }
 
-  boolean canBind(int variable, Timeline process) {
-    int mark = mark();
-    boolean fits = bindProcess(variable, process);
-    undo(mark);
-    return fits;
+  /** Gives a value to each of the role's variables. False if they do not fit; then undo. */
+  boolean bind(Symmetry.Role role, Timeline process, Supplier<String> key) {
+    return (role.process() == NO_VARIABLE || bindProcess(role.process(), process))
+        && (role.key() == NO_VARIABLE || bindText(role.key(), key.get()));
   }
 
-  /** Of these process variables, as bits, those that have no value. */
-  long unbound(long variables) {
-    long unbound = 0;
-    for (long left = variables; left != 0; left &= left - 1) {
-      unbound |= processes[Long.numberOfTrailingZeros(left)] == null ? Long.lowestOneBit(left) : 0;
-    }
-    return unbound;
+  boolean isFree(Symmetry.Role role) {
+    return (role.process() == NO_VARIABLE || texts[role.process()] == null)
+        && (role.key() == NO_VARIABLE || texts[role.key()] == null);
   }
 
   @Nullable String text(int variable) {

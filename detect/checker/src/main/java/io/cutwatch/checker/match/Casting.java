@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match;
 
-import java.util.Set;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -12,6 +11,7 @@ import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**

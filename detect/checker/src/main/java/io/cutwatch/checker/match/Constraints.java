@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
-import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.ArrayList;
@@ -10,9 +9,9 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** What a condition's {@code !=} and IN ask of its variables, and which are interchangeable. */
+/** What a condition's {@code !=} and IN ask of its variables. */
 final class Constraints {
   private final BitSet processes = new BitSet();
   private final BitSet keys = new BitSet();
@@ -21,24 +20,16 @@ final class Constraints {
   /** For each variable, a bit for each that must differ from it. */
   private final long[] different;
 
-  /** For each variable, a bit for each that it could swap with, and its own. */
-  private final long[] peers;
-
   Constraints(Condition condition, List<String> variables) {
     different = new long[variables.size()];
-    peers = new long[variables.size()];
-    List<Set<Term>> parts = new ArrayList<>();
-    for (String name : variables) {
-      var variable = new Variable(name);
-      Set<Term> part =
-          condition.terms().stream()
-              .filter(term -> term.process().equals(variable))
-              .map(term -> new Term(term.negated(), term.flag(), term.key(), new Name("")))
-              .collect(Collectors.toSet());
-      processes.set(parts.size(), !part.isEmpty());
-      keys.set(parts.size(), condition.terms().stream().anyMatch(t -> variable.equals(t.key())));
-      parts.add(part);
-      globs.add(new HashSet<>());
+    variables.forEach(each -> globs.add(new HashSet<>()));
+    for (Term term : condition.terms()) {
+      if (term.process() instanceof Variable process) {
+        processes.set(variables.indexOf(process.name()));
+      }
+      if (term.key() instanceof Variable key) {
+        keys.set(variables.indexOf(key.name()));
+      }
     }
     for (Condition.Restriction each : condition.restrictions()) {
       globs.get(variables.indexOf(each.variable().name())).add(each.glob());
@@ -52,21 +43,14 @@ final class Constraints {
         different[other] |= 1L << one;
       }
     }
-    for (int one = 0; one < peers.length; one++) {
-      for (int other = 0; other < peers.length; other++) {
-        boolean alike =
-            !keys.get(one)
-                && !keys.get(other)
-                && different[one] == different[other]
-                && parts.get(one).equals(parts.get(other))
-                && globs.get(one).equals(globs.get(other));
-        peers[one] |= alike || one == other ? 1L << other : 0;
-      }
-    }
   }
 
   boolean isProcess(int variable) {
     return processes.get(variable);
+  }
+
+  boolean isKey(int variable) {
+    return keys.get(variable);
   }
 
   boolean admits(int variable, String text) {
@@ -78,7 +62,17 @@ final class Constraints {
     return different[variable];
   }
 
-  long peers(int variable) {
-    return peers[variable];
+  boolean differ(int one, int other) {
+    return (different[one] >> other & 1) != 0;
+  }
+
+  /** Whether they stay the same if each variable is replaced by its image. */
+  boolean areKeptBy(int[] image) {
+    return IntStream.range(0, image.length)
+        .allMatch(
+            one ->
+                globs.get(one).equals(globs.get(image[one]))
+                    && IntStream.range(0, one)
+                        .allMatch(other -> differ(one, other) == differ(image[one], image[other])));
   }
 }

@@ -1,8 +1,7 @@
 package io.cutwatch.checker.match;
 
-import static java.util.Objects.requireNonNull;
+import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 
-import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,54 +11,87 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives interchangeable variables each set of holders once, and only a set that could overlap.
+ * Gives interchangeable roles each set of tracks once, and only a set that could overlap.
  *
- * <p>It takes holders in one order, and goes on from a partial set only if the later holders that
- * may overlap it have a large enough {@link Antichain}. So where no set overlaps, one such search
- * is all the work. With no variables to bind, it only says whether there is a set.
+ * <p>It takes tracks in one order, and goes on from a partial set only if the later tracks that may
+ * overlap it have a large enough {@link Antichain}. So where no set overlaps, one such search is
+ * all the work. With no roles to bind, it only says whether there is a set.
  */
 final class HolderSets implements Choice {
-  /** The spans that may join the holders chosen so far. */
+  /** The spans that may join the tracks chosen so far. */
   private final class Level {
     final List<Span> spans;
     final int needed;
     final Deque<List<Span>> untried = new ArrayDeque<>();
     @Nullable Antichain bound;
-    @Nullable Timeline chosen;
+    long chosen;
 
     Level(List<Span> spans, int needed) {
       this.spans = spans;
       this.needed = needed;
-      Map<Integer, List<Span>> byHolder = new TreeMap<>();
-      for (Span span : spans) {
-        byHolder.computeIfAbsent(span.timeline.number(), first -> new ArrayList<>()).add(span);
-      }
       shard.effort().spend((long) Join.LOOKUP_EFFORT * spans.size());
-      if (byHolder.size() >= needed && Span.mostAtOnce(spans) >= needed) {
-        untried.addAll(byHolder.values());
+      if (spans.stream().mapToLong(HolderSets.this::processOf).distinct().count() >= needed
+          && spans.stream().mapToLong(HolderSets.this::keyOf).distinct().count() >= needed
+          && Span.mostAtOnce(spans) >= needed) {
+        Map<Long, List<Span>> byTrack = new TreeMap<>();
+        spans.forEach(
+            span -> byTrack.computeIfAbsent(span.track, first -> new ArrayList<>()).add(span));
+        untried.addAll(byTrack.values());
         bound = new Antichain(spans, needed, shard);
       }
     }
   }
 
   private final Shard shard;
+  private final KeyIndex index;
   private final Binding binding;
   private final Rivals rivals;
-  private final long variables;
+  private final List<Symmetry.Role> roles;
   private final int size;
   private final boolean wholePart;
+  private final boolean processesDiffer;
+  private final boolean keysDiffer;
   private final List<Level> levels = new ArrayList<>();
   private boolean begun;
 
-  /** {@code variables} has a bit for each to bind: {@code size} of them, or none. */
+  /** There are {@code size} roles, or none. */
   HolderSets(
-      Shard shard, Binding binding, Rivals rivals, long variables, int size, boolean wholePart) {
-    this.shard = shard;
+      Join.Context context,
+      Binding binding,
+      Rivals rivals,
+      List<Symmetry.Role> roles,
+      int size,
+      boolean wholePart) {
+    shard = context.watch().shard();
+    index = context.index();
     this.binding = binding;
     this.rivals = rivals;
-    this.variables = variables;
+    this.roles = roles;
     this.size = size;
     this.wholePart = wholePart;
+    processesDiffer = roles.isEmpty() || roles.get(0).process() != NO_VARIABLE;
+    keysDiffer = haveDifferentKeys(roles, context.pattern());
+  }
+
+  /** Whether no track could serve two of these peers. */
+  static boolean needOwnTracks(List<Symmetry.Role> roles, Pattern pattern) {
+    return roles.size() > 1
+        && (roles.get(0).process() != NO_VARIABLE || haveDifferentKeys(roles, pattern));
+  }
+
+  private static boolean haveDifferentKeys(List<Symmetry.Role> roles, Pattern pattern) {
+    return roles.size() > 1
+        && roles.get(0).key() != NO_VARIABLE
+        && pattern.constraints().differ(roles.get(0).key(), roles.get(1).key());
+  }
+
+  /** This and the next are equal for spans that cannot serve two roles. */
+  private long processOf(Span span) {
+    return processesDiffer ? span.timeline.number() : span.track;
+  }
+
+  private long keyOf(Span span) {
+    return keysDiffer ? index.tracks().group(span.track) : span.track;
   }
 
   @Override
@@ -82,7 +114,7 @@ final class HolderSets implements Choice {
       levels.remove(levels.size() - 1);
       return Step.BUSY;
     }
-    if (variables == 0) {
+    if (roles.isEmpty()) {
       levels.clear();
       return Step.CHOSEN;
     }
@@ -91,14 +123,15 @@ final class HolderSets implements Choice {
 
   private Step choose(Level level) {
     List<Span> own = level.untried.remove();
-    Timeline holder = own.get(0).timeline;
-    level.chosen = holder;
+    Span first = own.get(0);
+    level.chosen = first.track;
     if (level.needed == 1) {
       return bindAll() ? Step.CHOSEN : Step.BUSY;
     }
     List<Span> later =
         level.spans.stream()
-            .filter(span -> span.timeline.number() > holder.number())
+            .filter(span -> span.track > first.track)
+            .filter(span -> processOf(span) != processOf(first) && keyOf(span) != keyOf(first))
             .filter(span -> own.stream().anyMatch(o -> o.mayOverlap(span, shard.handoffs())))
             .toList();
     shard.effort().spend(level.spans.size());
@@ -107,12 +140,11 @@ final class HolderSets implements Choice {
   }
 
   private boolean bindAll() {
-    long left = variables;
-    for (Level level : levels) {
-      if (!binding.bindProcess(Long.numberOfTrailingZeros(left), requireNonNull(level.chosen))) {
+    for (int i = 0; i < roles.size(); i++) {
+      long track = levels.get(i).chosen;
+      if (!binding.bind(roles.get(i), index.tracks().timeline(track), () -> index.keyOf(track))) {
         return false;
       }
-      left &= left - 1;
     }
     return true;
   }

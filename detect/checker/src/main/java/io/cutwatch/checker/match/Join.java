@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.LongArrayList;
@@ -163,6 +164,9 @@ final class Join {
         continue;
       }
       Timeline process = binding.processOf(atom);
+      if ((process == null || key == null) && chooseForPeers(at, process, key)) {
+        return;
+      }
       if (process == null) {
         chooseProcess(at, key);
         return;
@@ -188,15 +192,53 @@ final class Join {
       push(
           new KeyChoice(index, binding, atom, run.opened().stream().filter(admitted).toList()), at);
     } else {
-      push(
-          holderSets(atom, new Rivals(context, atom, key, admitted), 0, pattern.count(atom)),
-          at + 1);
+      var rivals = Rivals.ofKey(context, atom.flag(), key, t -> admitted.test(tracks.timeline(t)));
+      push(holderSets(atom, rivals, List.of(), pattern.count(atom)), at + 1);
     }
   }
 
-  private Choice holderSets(Atom atom, Rivals rivals, long variables, int size) {
-    Shard shard = context.watch.shard();
-    return new HolderSets(shard, binding, rivals, variables, size, plan.isWholePart(atom));
+  private Choice holderSets(Atom atom, Rivals rivals, List<Symmetry.Role> roles, int size) {
+    return new HolderSets(context, binding, rivals, roles, size, plan.isWholePart(atom));
+  }
+
+  /** Binds what the atom lacks together with its peers, and returns true, if several are free. */
+  private boolean chooseForPeers(int at, @Nullable Timeline process, @Nullable String key) {
+    Atom atom = order[at];
+    var own =
+        new Symmetry.Role(
+            process == null ? atom.processVariable() : NO_VARIABLE,
+            key == null ? atom.keyVariable() : NO_VARIABLE);
+    List<Symmetry.Role> peers = plan.peersOf(own.variables());
+    // One of two is the trigger's, mostly, and nothing is gained for the rest.
+    if (peers.size() <= 2) {
+      return false;
+    }
+    List<Symmetry.Role> free =
+        peers.stream()
+            .filter(binding::isFree)
+            .map(
+                role ->
+                    new Symmetry.Role(
+                        process == null ? role.process() : NO_VARIABLE,
+                        key == null ? role.key() : NO_VARIABLE))
+            .toList();
+    if (!free.contains(own) || !HolderSets.needOwnTracks(free, pattern)) {
+      return false;
+    }
+    LongPredicate fits =
+        track -> {
+          int mark = binding.mark();
+          boolean bound = binding.bind(own, tracks.timeline(track), () -> index.keyOf(track));
+          binding.undo(mark);
+          return bound;
+        };
+    Rivals rivals =
+        key != null
+            ? Rivals.ofKey(context, atom.flag(), key, fits)
+            : Rivals.on(
+                context, atom.flag(), process == null ? run.opened() : List.of(process), fits);
+    push(holderSets(atom, rivals, free, free.size()), at + 1);
+    return true;
   }
 
   private void chooseProcess(int at, @Nullable String key) {
@@ -205,14 +247,8 @@ final class Join {
     String name = binding.text(variable);
     if (key == null || name != null || atom.flag() == Atom.EXISTS) {
       push(new ProcessChoice(variable, name == null ? run.opened() : run.named(name)), at);
-      return;
-    }
-    long peers = binding.unbound(plan.peers(variable));
-    if (Long.bitCount(peers) == 1) {
-      push(new RivalChoice(atom, key), at + 1);
     } else {
-      var rivals = new Rivals(context, atom, key, holder -> binding.canBind(variable, holder));
-      push(holderSets(atom, rivals, peers, Long.bitCount(peers)), at + 1);
+      push(new RivalChoice(atom, key), at + 1);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** For each trigger, the order in which to look up the others: those with least to choose first. */
 final class JoinPlan {
@@ -19,41 +20,55 @@ final class JoinPlan {
   private final List<Atom> triggers;
   private final Pattern pattern;
 
-  /** A bit for each of the watch's process variables that the triggers have. */
-  private final long processVariables;
+  /** A bit for each of the watch's variables that the triggers have. */
+  private final long variables;
+
+  private final Long2ObjectHashMap<List<Symmetry.Role>> peers = new Long2ObjectHashMap<>();
+
+  /** By term. */
+  private final BitSet redundant = new BitSet();
 
   JoinPlan(Pattern pattern, List<Atom> triggers) {
     this.pattern = pattern;
     this.triggers = triggers;
-    processVariables =
-        triggers.stream()
-            .filter(atom -> atom.processVariable() != NO_VARIABLE && !pattern.isLoose(atom))
-            .mapToLong(atom -> 1L << atom.processVariable())
-            .reduce(0, (a, b) -> a | b);
+    variables = triggers.stream().mapToLong(pattern::variablesOf).reduce(0, (a, b) -> a | b);
+    pattern.allAtoms().filter(this::hasEarlierPeer).forEach(atom -> redundant.set(atom.term()));
     byTerm =
         triggers.stream()
             .collect(Collectors.groupingBy(Atom::term, LinkedHashMap::new, Collectors.toList()));
   }
 
-  /** The variables that are interchangeable with this one, and itself, as bits. */
-  long peers(int variable) {
-    return pattern.constraints().peers(variable) & processVariables;
+  /** As {@link Symmetry#peersOf}, but only the roles of these triggers. */
+  List<Symmetry.Role> peersOf(long some) {
+    List<Symmetry.Role> own = peers.get(some);
+    if (own == null) {
+      own =
+          pattern.symmetry().peersOf(some).stream()
+              .filter(role -> (role.variables() & ~variables) == 0)
+              .toList();
+      peers.put(some, own);
+    }
+    return own;
   }
 
-  /** How many processes a match needs to hold the trigger's key, as it and its peers. */
-  int holdersNeeded(Atom trigger) {
-    int variable = trigger.processVariable();
-    return variable == NO_VARIABLE || pattern.isLoose(trigger)
-        ? pattern.count(trigger)
-        : Long.bitCount(peers(variable));
+  private boolean hasEarlierPeer(Atom atom) {
+    long movable = pattern.symmetry().movable(pattern.variablesOf(atom));
+    List<Symmetry.Role> roles = peersOf(movable);
+    return roles.stream().skip(1).anyMatch(role -> (role.variables() & movable) != 0);
   }
 
   /** False if a newcomer would give the same instances as an interchangeable trigger. */
   boolean standsForItsPeers(Atom trigger) {
-    int variable = trigger.processVariable();
-    return variable == NO_VARIABLE
-        || pattern.isLoose(trigger)
-        || Long.numberOfTrailingZeros(peers(variable)) == variable;
+    return !redundant.get(trigger.term());
+  }
+
+  /** How many processes a match needs to hold the trigger's key, as it and its peers. */
+  int holdersNeeded(Atom trigger) {
+    if (pattern.isLoose(trigger)) {
+      return pattern.count(trigger);
+    }
+    List<Symmetry.Role> roles = peersOf(Symmetry.bit(trigger.processVariable()));
+    return roles.isEmpty() || roles.get(0).key() != NO_VARIABLE ? 1 : roles.size();
   }
 
   /** Whether no other term can be on the same process as this atom. */
@@ -65,6 +80,7 @@ final class JoinPlan {
             other ->
                 pattern.isLoose(atom)
                     || pattern.isLoose(other)
+                    || atom.process() != null
                     || other.process() != null
                     || other.processVariable() == atom.processVariable());
   }

@@ -38,6 +38,7 @@ final class Pattern {
   private final List<Atom> looseAtoms = new ArrayList<>();
   private final List<Atom> triggers = new ArrayList<>();
   private final Constraints constraints;
+  private final Symmetry symmetry;
   private final @Nullable Atom anyStart;
 
   /** An empty cast leaves every name open. */
@@ -52,6 +53,7 @@ final class Pattern {
             .distinct()
             .toList();
     constraints = new Constraints(condition, variables);
+    symmetry = new Symmetry(condition, variables, constraints);
     for (int i = 0; i < terms.size(); i++) {
       expand(i, terms.get(i), cast, flags);
     }
@@ -122,6 +124,16 @@ final class Pattern {
 
   Constraints constraints() {
     return constraints;
+  }
+
+  Symmetry symmetry() {
+    return symmetry;
+  }
+
+  /** The watch's own variables that the atom has, as bits. */
+  long variablesOf(Atom atom) {
+    return Symmetry.bit(atom.keyVariable())
+        | (isLoose(atom) ? 0 : Symmetry.bit(atom.processVariable()));
   }
 
   boolean isProcess(int variable) {

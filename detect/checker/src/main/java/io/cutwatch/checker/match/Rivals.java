@@ -1,15 +1,17 @@
 package io.cutwatch.checker.match;
 
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.LongArrayList;
 
-/** Gathers the intervals in which other holders of a key may overlap the newcomer. */
+/** Gathers the intervals in which holders of a flag may overlap the newcomer. */
 final class Rivals {
   /** A holder's older intervals count as one, so that a rise costs no more as they add up. */
   private static final int MAX_SPANS_PER_TRACK = 16;
@@ -21,37 +23,52 @@ final class Rivals {
   private final ToLongFunction<Timeline> indexedThrough;
   private final LongArrayList unseen = new LongArrayList();
   private final LongArrayList holders = new LongArrayList();
+  private final LongPredicate wanted;
+  private final Shelves shelves;
 
-  Rivals(Join.Context context, Atom atom, String key, Predicate<Timeline> wanted) {
+  private Rivals(Join.Context context, int flag, List<Timeline> processes, LongPredicate wanted) {
     watch = context.watch();
     index = context.index();
     indexedThrough = context.indexedThrough();
     tracks = index.tracks();
     newcomer = index.newcomer();
-    index.forEachRival(
-        atom.flag(),
-        key,
-        new BitSet(),
-        track -> {
-          if (wanted.test(tracks.timeline(track))) {
-            unseen.addLong(track);
-          }
-        });
+    this.wanted = wanted;
+    shelves = new Shelves(index, flag, processes);
   }
 
-  /** Returns false if the effort ran out before all holders were looked at. */
+  /** Among the wanted tracks of one key. */
+  static Rivals ofKey(Join.Context context, int flag, String key, LongPredicate wanted) {
+    var rivals = new Rivals(context, flag, List.of(), wanted);
+    context.index().forEachRival(flag, key, new BitSet(), rivals.unseen::addLong);
+    return rivals;
+  }
+
+  /** Among the wanted tracks of any key on these processes. */
+  static Rivals on(Join.Context context, int flag, List<Timeline> processes, LongPredicate wanted) {
+    return new Rivals(context, flag, processes, wanted);
+  }
+
+  /** Returns false if the effort ran out before all tracks were looked at. */
   boolean advance() {
     Effort effort = watch.shard().effort();
-    while (!unseen.isEmpty() && !effort.exhausted()) {
+    while (!isDone() && !effort.exhausted()) {
       effort.spend(Join.LOOKUP_EFFORT);
-      long track = unseen.removeAt(unseen.size() - 1);
-      if (newcomer.mayOverlap(track)) {
+      boolean shelved = unseen.isEmpty();
+      long track = shelved ? shelves.next() : unseen.removeAt(unseen.size() - 1);
+      if (track == NULL || !wanted.test(track)) {
+        continue;
+      }
+      if (shelved || newcomer.mayOverlap(track)) {
         holders.addLong(track);
       } else {
         index.succession().visitedInVain(track);
       }
     }
-    return unseen.isEmpty();
+    return isDone();
+  }
+
+  private boolean isDone() {
+    return unseen.isEmpty() && !shelves.hasNext();
   }
 
   int holders() {
@@ -84,7 +101,7 @@ final class Rivals {
       long wall = limits.wallAt(holder, start);
       long deadline = limits.deadline(holder, end, through, wholePart && from == to);
       if (deadline >= Math.max(wall, newcomer.wall())) {
-        spans.add(new Span(spans.size(), holder, start, end, wall, deadline));
+        spans.add(new Span(spans.size(), track, holder, start, end, wall, deadline));
       }
     }
   }

@@ -5,6 +5,7 @@ import static io.cutwatch.checker.match.Atom.NO_VARIABLE;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -14,6 +15,7 @@ import java.util.Objects;
 final class Share {
   private final WatchContext watch;
   private final int variable;
+  private final List<Symmetry.Role> peers;
 
   /** The flags whose key is always that variable. */
   private final BitSet sharedOut = new BitSet();
@@ -27,6 +29,7 @@ final class Share {
             .filter(key -> key != NO_VARIABLE)
             .findFirst()
             .orElse(NO_VARIABLE);
+    peers = pattern.symmetry().peersOf(Symmetry.bit(variable));
     if (variable != NO_VARIABLE) {
       pattern.allAtoms().forEach(atom -> sharedOut.set(atom.flag()));
       pattern
@@ -51,7 +54,17 @@ final class Share {
   boolean owns(Instance instance, Binding binding) {
     return variable == NO_VARIABLE
         ? watch.owns(instance.idHigh())
-        : owns(Key.of(Objects.requireNonNull(binding.text(variable))));
+        : owns(Key.of(leastKey(binding)));
+  }
+
+  /** Interchangeable variables are bound in one order only, and not the same on every checker. */
+  private String leastKey(Binding binding) {
+    String least = Objects.requireNonNull(binding.text(variable));
+    for (Symmetry.Role peer : peers) {
+      String key = Objects.requireNonNull(binding.text(peer.key()));
+      least = key.compareTo(least) < 0 ? key : least;
+    }
+    return least;
   }
 
   private boolean owns(Key key) {

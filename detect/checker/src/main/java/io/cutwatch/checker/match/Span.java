@@ -19,6 +19,9 @@ final class Span {
   /** Answers are kept for so many spans of one search, which takes 4 MiB at most. */
   private static final int MAX_REMEMBERED = 4096;
 
+  /** That of its flag, or NULL if it was worked out from several. */
+  final long track;
+
   final Timeline timeline;
   final long start;
   final long end;
@@ -33,8 +36,16 @@ final class Span {
   /** Two bits for each other span: whether it was asked about, and whether it precedes this. */
   private @Nullable BitSet answers;
 
-  Span(int number, Timeline timeline, long start, long end, long startWall, long deadline) {
+  Span(
+      int number,
+      long track,
+      Timeline timeline,
+      long start,
+      long end,
+      long startWall,
+      long deadline) {
     this.number = number;
+    this.track = track;
     this.timeline = timeline;
     this.start = start;
     this.end = end;

@@ -1,14 +1,14 @@
 package io.cutwatch.checker.match;
 
-import java.util.function.LongToIntFunction;
-import java.util.function.LongPredicate;
-import io.cutwatch.checker.causality.Handoffs;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 
 /**
  * Spares a newcomer from comparing itself with every earlier holder of a key.

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.causality.Cone;
@@ -87,7 +88,7 @@ final class Supplies {
     long end = head.isOpen() ? Span.OPEN : head.end();
     long deadline = limits.deadline(process, end, head.through(), !shared.get(process.number()));
     return new Span(
-        number, process, head.start(), end, limits.wallAt(process, head.start()), deadline);
+        number, NULL, process, head.start(), end, limits.wallAt(process, head.start()), deadline);
   }
 
   /** The local parts that these intervals make, each with its head. */
