@@ -113,6 +113,11 @@ class TraceTest {
         .hasMessageContaining("(w:1) uses WITHIN");
     assertThatThrownBy(() -> check(trace, "f@a AND NOT g@b WITHIN 1s"))
         .hasMessageContaining("a line of b");
+    assertThatThrownBy(() -> check(trace, "AT LEAST 2 f@* WHILE ALIVE"))
+        .hasMessageContaining("uses WHILE ALIVE");
+    assertThatThrownBy(() -> check(trace, "ALL NOT g@* FOR 1s"))
+        .hasMessageContaining("uses FOR, so the first line of b");
+    assertThatCode(() -> check(trace, "f@$x AND $x IN a FOR 1s")).doesNotThrowAnyException();
   }
 
   @Test

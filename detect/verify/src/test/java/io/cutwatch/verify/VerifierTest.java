@@ -85,6 +85,50 @@ class VerifierTest {
   }
 
   @Test
+  void countsAndConstraintsAreHeldTo() {
+    kind = StampKind.DIRECT;
+    set("a", true);
+    set("b", true);
+    CutEntry a = openEntry("a", 1, 1, 2, Map.of("a", 1L));
+    CutEntry b = openEntry("b", 1, 1, 2, Map.of("b", 1L));
+    assertThat(verify("AT LEAST 2 up@*", a, b)).isEqualTo(VERIFIED);
+    assertThat(verify("AT LEAST 1 up@* AND up@a", a, b)).isEqualTo(VERIFIED);
+    assertThat(verify("AT LEAST 3 up@*", a, b)).isEqualTo(REFUTED);
+    assertThat(verify("AT LEAST 2 up@a*", a, b)).isEqualTo(REFUTED);
+    assertThat(verify("AT LEAST 2 NOT up@*", a, b)).isEqualTo(REFUTED);
+    Detection onA = detection(Map.of("p", "a"), a);
+    assertThat(verify(watch("up@$p AND $p IN a*"), onA)).isEqualTo(VERIFIED);
+    assertThat(verify(watch("up@$p AND $p IN b*"), onA)).isEqualTo(REFUTED);
+
+    probe("c").probe().keyedFlag("vote").set("1", true);
+    var once = detection(Map.of("x", "1", "y", "1"), openEntry("c", 1, 1, 2, Map.of("c", 1L)));
+    assertThat(verify(watch("vote[$x]@c AND vote[$y]@c"), once)).isEqualTo(VERIFIED);
+    assertThat(verify(watch("vote[$x]@c AND vote[$y]@c AND $x != $y"), once)).isEqualTo(REFUTED);
+  }
+
+  @Test
+  void wallTimesAreHeldToForAndWhileAlive() {
+    kind = StampKind.DIRECT;
+    set("a", true);
+    probe("a").restart();
+    set("c", true, false);
+    probe("b").setWall(50);
+    set("b", true);
+    CutEntry b =
+        new CutEntry(
+            "b", history("b"), 1, 1, 2, Map.of("b", 1L), false, true, false, 50L, 50L, null, 0);
+    probe("b").setWall(80);
+    probe("b").markAlive();
+    assertThat(verify("up@b FOR 30us", b)).isEqualTo(VERIFIED);
+    assertThat(verify("up@b FOR 31us", b)).isEqualTo(REFUTED);
+    CutEntry died = entry("a", 1, 1, 2, Map.of("a", 1L));
+    CutEntry lowered = entry("c", 1, 1, 2, Map.of("c", 1L));
+    assertThat(verify(BOTH_UP, died, b)).isEqualTo(VERIFIED);
+    assertThat(verify(BOTH_UP + " WHILE ALIVE", died, b)).isEqualTo(REFUTED);
+    assertThat(verify("up@b AND up@c WHILE ALIVE", b, lowered)).isEqualTo(VERIFIED);
+  }
+
+  @Test
   void wallTimesAreHeldToWithinAndSince() {
     kind = StampKind.VECTOR;
     set("a", true, false);

@@ -192,7 +192,7 @@ class DamageTest {
       return cut.stream().allMatch(history -> history.bytes().length > 0)
           && match.cut().values().stream()
               .noneMatch(interval -> recording.followsFault(interval.startStep()))
-          && (cutIsWhole || (watch.withinMicros() == null && watch.sinceMicros() == null));
+          && (cutIsWhole || watch.equals(watch.withLimits(null, null, false, null)));
     }
   }
 }
