@@ -105,8 +105,7 @@ public final class Checker {
    *
    * @throws RuntimeException if the snapshot is unusable; start afresh then
    */
-  public static Checker restore(
-      byte[] state, Base base, Resources resources, Findings findings) {
+  public static Checker restore(byte[] state, Base base, Resources resources, Findings findings) {
     Loader in = new Loader(state);
     Checker checker = new Checker(base, resources, in, findings);
     checker.load(in);

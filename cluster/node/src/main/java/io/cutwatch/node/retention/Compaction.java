@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,10 @@ final class Compaction {
   /**
    * Makes none if too little would be gained.
    *
+   * @param turn held while it reads history, so that many runs do not fill the heap together
    * @return what held the cut back; null if some share could not say what it needs
    */
-  @Nullable List<Needs.Hold> make() {
+  @Nullable List<Needs.Hold> make(Lock turn) {
     Map<String, Long> watchIds = new HashMap<>();
     List<Needs> needs = new ArrayList<>();
     List<Needs.Hold> holds = new ArrayList<>();
@@ -75,7 +77,12 @@ final class Compaction {
       }
     }
     if (whole) {
-      holds.addAll(make(watchIds, needs));
+      turn.lock();
+      try {
+        holds.addAll(make(watchIds, needs));
+      } finally {
+        turn.unlock();
+      }
     }
     return holds.stream().distinct().toList();
   }

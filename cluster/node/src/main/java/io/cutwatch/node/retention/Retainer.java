@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Looks after the runs that have a retention. */
 public final class Retainer implements Agent, AutoCloseable {
@@ -35,6 +37,7 @@ public final class Retainer implements Agent, AutoCloseable {
 
   private final Parts parts;
   private final Map<String, RunRetainer> runs = new ConcurrentHashMap<>();
+  private final Lock turn = new ReentrantLock(true);
   private volatile boolean closed;
 
   public Retainer(Parts parts) {
@@ -65,7 +68,8 @@ public final class Retainer implements Agent, AutoCloseable {
           runs.computeIfAbsent(
               run.name(),
               name ->
-                  new RunRetainer(parts, task -> parts.background().execute(() -> attempt(task))));
+                  new RunRetainer(
+                      parts, task -> parts.background().execute(() -> attempt(task)), turn));
       attempt(() -> own.review(run, Objects.requireNonNull(run.retention()), nowMicros));
     }
   }

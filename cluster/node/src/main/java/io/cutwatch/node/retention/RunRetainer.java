@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
 
 /**
  * What one node does about one run's retention. The run's first checker acts at once, and the other
@@ -35,6 +36,7 @@ final class RunRetainer {
 
   private final Retainer.Parts parts;
   private final Executor background;
+  private final Lock turn;
 
   /** Of the time between bases, how much longer it waits than the first checker would. */
   private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
@@ -49,7 +51,8 @@ final class RunRetainer {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
 
-  RunRetainer(Retainer.Parts parts, Executor background) {
+  RunRetainer(Retainer.Parts parts, Executor background, Lock turn) {
+    this.turn = turn;
     this.parts = parts;
     this.background = background;
   }
@@ -114,7 +117,7 @@ final class RunRetainer {
 
   private void make(Run run, Retention retention, long nowMicros) {
     try {
-      List<Needs.Hold> holds = new Compaction(parts, run, retention, nowMicros).make();
+      List<Needs.Hold> holds = new Compaction(parts, run, retention, nowMicros).make(turn);
       if (holds == null) {
         notBeforeMicros = Math.min(notBeforeMicros, nowMicros + ASK_AGAIN_MICROS);
       } else {

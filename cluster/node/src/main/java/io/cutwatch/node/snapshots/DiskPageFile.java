@@ -90,7 +90,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   @Override
   public synchronized void sync() {
     try {
-      for (FileChannel channel : unsynced) {
+      for (FileChannel channel : Set.copyOf(unsynced)) {
         unsynced.remove(channel);
         force(channel);
       }

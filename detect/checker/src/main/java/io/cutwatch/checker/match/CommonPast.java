@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
  * one full search, all of them are shown to follow one point, on the <em>pivot</em>.
  */
 final class CommonPast {
+  private static final int MAX_TURNS = 256;
   private static final int MAX_EVENTS_PASSED = 10_000;
 
   private final WatchContext watch;
@@ -66,9 +67,14 @@ final class CommonPast {
     }
     past.clear();
     past.add(pivot, point);
-    past.complete();
+    // Completing the cone would decode every history back to a summary, to gain a few records.
+    int turns = 0;
+    while (turns < MAX_TURNS && past.explore(found -> {})) {
+      turns++;
+    }
     long startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
     for (Timeline party : parties) {
+      past.reaches(party, watch.origin().floor(party) + 1);
       long dead = Math.max(past.reached(party), lastTooEarly(party, startWall));
       spare.keepFor(slowest, party, beforeNextChange(party, dead));
     }

@@ -1,5 +1,7 @@
 package io.cutwatch.benchmarks.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.BaseMaker;
@@ -118,7 +120,7 @@ public final class LongRun implements Findings {
     if (offset < base.base().cutoff(id).offset()) {
       throw new AssertionError("a read of trimmed history");
     }
-    histories.get(id).read(offset, into, 0, length);
+    requireNonNull(histories.get(id)).read(offset, into, 0, length);
   }
 
   private void ship() {
@@ -155,7 +157,7 @@ public final class LongRun implements Findings {
     }
     byte[] bytes = new byte[starts[count]];
     for (int i = 0; i < count; i++) {
-      histories.get(ids[i]).read(offsets[i], bytes, starts[i], lengths[i]);
+      requireNonNull(histories.get(ids[i])).read(offsets[i], bytes, starts[i], lengths[i]);
     }
     shipments++;
     return new Pieces(count, ids, offsets, starts, lengths, new long[count], bytes);
