@@ -118,7 +118,7 @@ final class EarlyElection {
           .thenAccept(
               stands -> {
                 if (stands) {
-                  LOG.info(
+                  LOG.warn(
                       "The ledger's leader {} is silent, so {} stands",
                       check.leader.address(),
                       candidate.address());
