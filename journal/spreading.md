@@ -109,3 +109,8 @@ rise the last message that its process had received, which saves the first hop o
   That held for the single checker too.
 - **A run of over 1,500 processes should be spread at once.** Wherever one checker keeps up, it has the
   lower delay and takes well under half the CPU. So only a checker that is really out of CPU gives way.
+
+## From lanes to shares
+
+Once a checker used all of its node's cores, a run needed more nodes only when those were too few. So spreading under way went, with its gauges and the hand-over from the old split, and so did the wide
+lanes. The spread now follows at the start from the roster and the cores. Its rule, one core for each 1,000 processes, is an estimate: twelve nodes of 2 cores have not been measured against three.

@@ -79,6 +79,7 @@ final class RunChecker implements Agent {
   private volatile State state = State.OPENING;
   private volatile boolean stopping;
   private volatile boolean first = true;
+  private volatile int rosterSize;
   private volatile long levelNanos;
   private volatile @Nullable String problem;
   private volatile List<WatchProgress> lastProgress = List.of();
@@ -118,6 +119,8 @@ final class RunChecker implements Agent {
   /** {@code isFirst} says whether this node is the first of those that do the job. */
   void runIsNow(Run latest, boolean isFirst) {
     first = isFirst;
+    List<String> roster = latest.facts().roster();
+    rosterSize = roster == null ? 0 : roster.size();
     if (inbox.runIsNow(latest)) {
       wake.run();
     }
@@ -269,6 +272,7 @@ final class RunChecker implements Agent {
     if (before != null) {
       return Math.max(MemoryAccount.LEAST_BYTES, before.memory.bytes() / SUCCESSOR_DIVISOR);
     }
+    processes = Math.max(processes, rosterSize);
     memory.ask(processes);
     return memory.bytes();
   }
