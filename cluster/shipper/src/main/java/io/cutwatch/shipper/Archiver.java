@@ -14,12 +14,13 @@ final class Archiver {
   /** A history, and the length with which the ledger has it. */
   private record Listed(Shipment shipment, long length) {}
 
-  /** Each takes a few system calls, for which live histories must not wait long. */
-  private static final int MAX_PER_TICK = 4;
+  /** A batch is spread over so many ticks, however large, so that the pace follows the endings. */
+  private static final int TICKS_PER_BATCH = 16;
 
   private final RunShipping run;
   private final int endedKept;
   private final Queue<Listed> listed = new ArrayDeque<>();
+  private int perTick;
   private boolean listing;
 
   Archiver(RunShipping run, int endedKept) {
@@ -48,13 +49,14 @@ final class Archiver {
           () -> {
             listing = false;
             listed.addAll(batch);
+            perTick = 1 + batch.size() / TICKS_PER_BATCH;
           });
     }
   }
 
   /** Archives a few of those that are listed. */
   void step() throws IOException {
-    for (int count = 0; count < MAX_PER_TICK && !listed.isEmpty(); count++) {
+    for (int count = 0; count < perTick && !listed.isEmpty(); count++) {
       Listed next = listed.remove();
       Shipment shipment = next.shipment();
       if (shipment.length == next.length() && shipment.isArchivable() && shipment.spool.archive()) {

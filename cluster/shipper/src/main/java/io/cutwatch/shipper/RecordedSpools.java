@@ -12,7 +12,7 @@ final class RecordedSpools extends OneRunSpools {
   private final Map<Long, RecordedHistory> histories;
   private List<Long> ids;
   private long startNanos;
-  private long elapsedMicros;
+
   private boolean started;
 
   RecordedSpools(String run, List<RecordedHistory> recorded) {
@@ -29,10 +29,10 @@ final class RecordedSpools extends OneRunSpools {
 
   @Override
   public List<Long> histories(boolean fresh) {
-    // A shipper asks once a tick, so all the lengths of a tick are of one moment.
+
     startNanos = started ? startNanos : System.nanoTime();
     started = true;
-    elapsedMicros = (System.nanoTime() - startNanos) / 1_000;
+
     return ids;
   }
 
@@ -63,7 +63,10 @@ final class RecordedSpools extends OneRunSpools {
     @Override
     public long length() {
       if (length < history.bytes().length) {
-        length = Math.min(history.bytes().length, history.lengthAfter().applyAsLong(elapsedMicros));
+        length =
+            Math.min(
+                history.bytes().length,
+                history.lengthAfter().applyAsLong((System.nanoTime() - startNanos) / 1_000));
       }
       return length;
     }

@@ -19,6 +19,9 @@ final class RunShipping {
 
   private static final int MAX_HISTORIES_PER_REQUEST = 1_000;
 
+  /** A backlog of ended processes is opened so many at a time, since each takes a file handle. */
+  private static final int MAX_ENDED_OPEN = 2_000;
+
   private final String name;
   private final Spools.Run spools;
   private final Dispatcher dispatcher;
@@ -58,9 +61,13 @@ final class RunShipping {
       return;
     }
     IOException failure = null;
+    long ended = shipments.values().stream().filter(Shipment::awaitsArchive).count();
     for (long id : ids) {
+      if (ended >= MAX_ENDED_OPEN && !fresh) {
+        return;
+      }
       try {
-        open(id);
+        ended += !shipments.containsKey(id) && open(id).awaitsArchive() ? 1 : 0;
       } catch (IOException e) {
         failure = e;
       }
@@ -71,10 +78,7 @@ final class RunShipping {
     opened = ids;
   }
 
-  private void open(long id) throws IOException {
-    if (shipments.containsKey(id)) {
-      return;
-    }
+  private Shipment open(long id) throws IOException {
     Spools.History spool = spools.open(id);
     Shipment shipment;
     try {
@@ -91,6 +95,7 @@ final class RunShipping {
       dispatcher.requests.add(
           new HostRequest.ReportLoss(name, new RunFacts.Loss(id, spool.process(), REBOOT)));
     }
+    return shipment;
   }
 
   /** Does the next step of letting ended processes go. It is for a run that has not finished. */

@@ -23,6 +23,7 @@ final class Shipment {
 
   private State state;
   private boolean lost;
+  private boolean foundEnded;
   private long confirmed;
   private long measured;
   private long paged;
@@ -36,6 +37,7 @@ final class Shipment {
     this.id = id;
     this.spool = spool;
     state = spool.state();
+    foundEnded = state == State.ENDED || state == State.DEAD;
     released = spool.released();
     confirmed = released;
     paged = released;
@@ -85,6 +87,7 @@ final class Shipment {
     long after = spool.length();
     boolean settled = after == before || found == State.ALIVE;
     state = settled ? found : State.CHANGING;
+    foundEnded = found == State.ENDED;
     advance(after, found == State.ALIVE ? wallMicros : 0);
   }
 
@@ -154,6 +157,11 @@ final class Shipment {
   /** Whether its spool may be put away until its process restarts. */
   boolean isArchivable() {
     return state == State.ENDED && released >= length && spool.isArchivable();
+  }
+
+  /** Whether its process seems to have ended, so that it will be archived once it is shipped. */
+  boolean awaitsArchive() {
+    return foundEnded && spool.isArchivable();
   }
 
   /** Whether a process is just now opening or closing it. */

@@ -1,81 +1,112 @@
 package io.cutwatch.store;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Which confirmed bytes of each history can be had. Bytes may come in any order, and a history's
  * length ends at its first hole. Trimmed bytes count as present. Thread-safe.
+ *
+ * <p>A mirror updates every history at every tick, with cold caches. So a history is a row of one
+ * array, and has an object only while it has a hole.
  */
 final class Coverage {
-  /** One history. Use it only while holding the lock of its coverage. */
-  static final class History {
-    final Ranges ranges = new Ranges();
-    long length;
-
-    /** The latest sighting that holds for that length. */
-    long aliveMicros;
-
-    private long changedAt;
-
-    void add(long from, long to, long seenAliveMicros) {
-      ranges.add(from, to);
-      length = ranges.firstMissing(0);
-      if (to <= length) {
-        aliveMicros = Math.max(aliveMicros, seenAliveMicros);
-      }
-    }
-
-    void clear() {
-      ranges.clear();
-      length = 0;
-      aliveMicros = 0;
-    }
-  }
-
-  /** The state of one history at one moment. */
+  /**
+   * The state of one history at one moment. Its sighting is the latest that holds for its length.
+   */
   record Length(long history, long length, long aliveMicros) {}
 
-  private final Long2ObjectHashMap<History> histories = new Long2ObjectHashMap<>();
+  private static final int HISTORY = 0;
+  private static final int LENGTH = 1;
+  private static final int ALIVE_MICROS = 2;
+  private static final int CHANGED_AT = 3;
+  private static final int COLUMNS = 4;
+
+  private final Long2LongHashMap rowOf = new Long2LongHashMap(-1);
+  private final Map<Long, Ranges> afterHoles = new HashMap<>();
+  private long[] rows = new long[COLUMNS];
+  private int end;
   private long version;
 
-  /** Finds or makes a history, which counts as a change of it. The caller holds the lock. */
-  History edit(long history) {
-    History found = histories.get(history);
-    if (found == null) {
-      found = new History();
-      histories.put(history, found);
+  /** Finds or makes a history's row. It and the methods that take a row need the lock held. */
+  int row(long history) {
+    int row = (int) rowOf.get(history);
+    if (row < 0) {
+      row = end;
+      end += COLUMNS;
+      rows = end > rows.length ? Arrays.copyOf(rows, 2 * rows.length) : rows;
+      rows[row + HISTORY] = history;
+      rowOf.put(history, row);
     }
-    found.changedAt = ++version;
-    return found;
+    return row;
+  }
+
+  long lengthAt(int row) {
+    return rows[row + LENGTH];
+  }
+
+  Length at(int row) {
+    return new Length(rows[row + HISTORY], rows[row + LENGTH], rows[row + ALIVE_MICROS]);
+  }
+
+  void addAt(int row, long from, long to, long aliveMicros) {
+    rows[row + CHANGED_AT] = ++version;
+    if (from > rows[row + LENGTH]) {
+      if (to > from) {
+        afterHoles.computeIfAbsent(rows[row + HISTORY], history -> new Ranges()).add(from, to);
+      }
+      return;
+    }
+    long length = Math.max(rows[row + LENGTH], to);
+    Ranges later = afterHoles.isEmpty() ? null : afterHoles.get(rows[row + HISTORY]);
+    if (later != null) {
+      length = later.firstMissing(length);
+      if (later.end() <= length) {
+        afterHoles.remove(rows[row + HISTORY]);
+      }
+    }
+    rows[row + LENGTH] = length;
+    rows[row + ALIVE_MICROS] = Math.max(rows[row + ALIVE_MICROS], aliveMicros);
+  }
+
+  void clearAt(int row) {
+    afterHoles.remove(rows[row + HISTORY]);
+    rows[row + LENGTH] = 0;
+    rows[row + ALIVE_MICROS] = 0;
+    rows[row + CHANGED_AT] = ++version;
   }
 
   synchronized void add(long history, long from, long to, long aliveMicros) {
-    edit(history).add(from, to, aliveMicros);
+    addAt(row(history), from, to, aliveMicros);
   }
 
   synchronized void clear() {
-    histories.forEachLong((history, found) -> found.clear());
-
-    version++;
-    histories.forEachLong((history, found) -> found.changedAt = version);
+    for (int row = 0; row < end; row += COLUMNS) {
+      clearAt(row);
+    }
   }
 
+  /** The first offset from this one on that cannot be had. */
   synchronized long firstMissing(long history, long from) {
-    History found = histories.get(history);
-    return found == null ? from : found.ranges.firstMissing(from);
+    int row = (int) rowOf.get(history);
+    long offset = Math.max(from, row < 0 ? 0 : rows[row + LENGTH]);
+    Ranges later = afterHoles.get(history);
+    return later == null ? offset : later.firstMissing(offset);
   }
 
-  synchronized long nextStart(long history, long after) {
-    History found = histories.get(history);
-    return found == null ? Long.MAX_VALUE : found.ranges.nextStart(after);
+  /** Where the hole with this offset ends, or {@link Long#MAX_VALUE}. */
+  synchronized long nextStart(long history, long missing) {
+    Ranges later = afterHoles.get(history);
+    return later == null ? Long.MAX_VALUE : later.nextStart(missing);
   }
 
   synchronized int size() {
-    return histories.size();
+    return end / COLUMNS;
   }
 
   /** Rises with every change. */
@@ -86,27 +117,17 @@ final class Coverage {
   /** The histories that have changed since it had this version. With 0, all. */
   synchronized List<Length> changedSince(long earlier) {
     List<Length> changed = new ArrayList<>();
-    if (version > earlier) {
-      histories.forEachLong(
-          (history, found) -> {
-            if (found.changedAt > earlier) {
-              changed.add(new Length(history, found.length, found.aliveMicros));
-            }
-          });
+    for (int row = 0; row < end && version > earlier; row += COLUMNS) {
+      if (rows[row + CHANGED_AT] > earlier) {
+        changed.add(at(row));
+      }
     }
     return changed;
   }
 
   /** Those with bytes after a hole. */
   synchronized Set<Long> withHoles() {
-    Set<Long> holed = new HashSet<>();
-    histories.forEachLong(
-        (history, found) -> {
-          if (found.ranges.end() > found.length) {
-            holed.add(history);
-          }
-        });
-    return holed;
+    return Set.copyOf(afterHoles.keySet());
   }
 
   void report(String run, GrowthListener into) {

@@ -37,13 +37,13 @@ final class Mirror {
     int count = 0;
     synchronized (coverage) {
       for (int i = 0; i < all.count(); i++) {
-        Coverage.History history = coverage.edit(all.histories()[i]);
+        int row = coverage.row(all.histories()[i]);
         long offset = all.offsets()[i];
         long end = offset + all.lengths()[i];
-        boolean fits = offset <= history.length && end >= history.length && end > 0;
-        history.add(offset, end, all.aliveMicros()[i]);
-        if (fits && history.length > end) {
-          joined.add(new Coverage.Length(all.histories()[i], history.length, history.aliveMicros));
+        boolean fits = offset <= coverage.lengthAt(row) && end >= coverage.lengthAt(row) && end > 0;
+        coverage.addAt(row, offset, end, all.aliveMicros()[i]);
+        if (fits && coverage.lengthAt(row) > end) {
+          joined.add(coverage.at(row));
         }
         if (fits) {
           move(all, i, count++);
@@ -79,28 +79,25 @@ final class Mirror {
 
   /** Some store can serve so much of a history. */
   void raise(long id, long length, long aliveMicros) {
-    long nowLength;
-    long nowAliveMicros;
+    Coverage.Length before;
+    Coverage.Length after;
     synchronized (coverage) {
-      Coverage.History history = coverage.edit(id);
-      if (length <= history.length && aliveMicros <= history.aliveMicros) {
-        return;
-      }
-      history.add(0, length, aliveMicros);
-      nowLength = history.length;
-      nowAliveMicros = history.aliveMicros;
+      int row = coverage.row(id);
+      before = coverage.at(row);
+      coverage.addAt(row, 0, length, aliveMicros);
+      after = coverage.at(row);
     }
-    if (nowLength > 0) {
-      listener.historyGrew(run, id, nowLength, nowAliveMicros);
+    if (after.length() > 0 && !after.equals(before)) {
+      listener.historyGrew(run, id, after.length(), after.aliveMicros());
     }
   }
 
   /** No store could serve a history as far as was said. It now goes only so far. */
   void lower(long id, long length) {
     synchronized (coverage) {
-      Coverage.History history = coverage.edit(id);
-      history.clear();
-      history.add(0, length, 0);
+      int row = coverage.row(id);
+      coverage.clearAt(row);
+      coverage.addAt(row, 0, length, 0);
     }
   }
 

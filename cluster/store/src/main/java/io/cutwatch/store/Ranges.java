@@ -59,8 +59,4 @@ final class Ranges {
       into.add(history, bounds[i], bounds[i + 1], 0);
     }
   }
-
-  void clear() {
-    size = 0;
-  }
 }
