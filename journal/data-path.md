@@ -1,5 +1,7 @@
 # The data path: who confirms, and how a store lays out its disk
 
+This is store format 1. [Pages and streams](pages.md) replaced it.
+
 The problem: take 600 small streams, a few KB/s each, to two synced disks in about 10 ms, for well
 under 0.7 core, with no leader and no pause when a node fails.
 
