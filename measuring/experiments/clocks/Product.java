@@ -29,7 +29,7 @@ final class Product implements Way {
     run = new RunIndex(Base.START, histories::read, pages.newScratch(), MEMORY_BYTES / 2);
     handoffs = new Handoffs(run, new Effort(pages));
     cones = handoffs.cones();
-    starts = new Starts(cones);
+    starts = new Starts(handoffs);
     cut = new int[histories.count()];
     for (int process = 0; process < cut.length; process++) {
       run.timeline(process + 1);
@@ -46,7 +46,7 @@ final class Product implements Way {
     }
     run.review(0);
     if (starts.isCluttered()) {
-      starts.clear(false, cut.length);
+      starts.clear(cut.length);
       for (int process = 0; process < cut.length; process++) {
         addToCut(process, cut[process]);
       }

@@ -26,7 +26,8 @@ final class BidirectionalSearch {
   static final long GAVE_UP = 0;
 
   private static final int FIRST_TURN_RECORDS = 8;
-  private static final int MAX_TURN_RECORDS = 48;
+  private static final int MAX_TURN_RECORDS = 96;
+  private static final int RECORDS_PER_NEW_PROCESS = 16;
   private static final int TURN_EFFORT = 30;
   private static final long MAX_SPAN = 1L << 40;
 
@@ -36,8 +37,11 @@ final class BidirectionalSearch {
   private final RunIndex run;
   private final Frontier frontier;
   private final Effort effort;
-  private final Agenda backward = new Agenda();
-  private final Agenda forward = new Agenda();
+
+  // The points from which each side has yet to search, by room. A mark says that a turn stopped
+  // there.
+  private final PointHeap backward = new PointHeap();
+  private final PointHeap forward = new PointHeap();
 
   /**
    * For each timeline and side, {@link #base} plus the <em>room</em> of the best point found: its
@@ -53,10 +57,16 @@ final class BidirectionalSearch {
   /** For each timeline on the forward side, the entry of its hearers at which to go on. */
   private long[] nextHearers = {};
 
+  /** For each timeline on the backward side, the time at which to go on. */
+  private long[] nextTimes = {};
+
   private long base;
   private long earliest;
   private long latest;
   private int maxTurns;
+
+  /** No hearer has been missed so far. */
+  private boolean forwardIsWhole;
 
   BidirectionalSearch(RunIndex run, Effort effort) {
     this.run = run;
@@ -68,23 +78,26 @@ final class BidirectionalSearch {
    * A time of the target, at least {@code least}, that is in the past of the point; or else {@link
    * #NONE} or {@link #GAVE_UP}.
    */
-  long find(Timeline from, long time, Timeline target, long least) {
+  long find(Timeline from, long time, Timeline target, long least, int mostTurns) {
     begin(Math.max(least, time - MAX_SPAN), time);
     long span = latest - earliest;
+    forwardIsWhole = earliest == least;
     marks[2 * from.number() + BACK] = base + span;
     marks[2 * target.number() + FORTH] = base + span;
     origins[target.number()] = 0;
     backward.add(span, false, from.number());
     forward.add(span, false, target.number());
-    for (int turn = 0; turn < maxTurns; turn++) {
-      int records = Math.min(MAX_TURN_RECORDS, FIRST_TURN_RECORDS << Math.min(turn, 3));
+    for (int turn = 0; turn < Math.min(mostTurns, maxTurns); turn++) {
+      int records = Math.min(MAX_TURN_RECORDS, FIRST_TURN_RECORDS << Math.min(2 * turn, 4));
       effort.spend(2L * (TURN_EFFORT + records));
-      if (!backward.advance(marks, BACK, base)) {
+      if (!hasNext(backward, BACK)) {
         return earliest == least ? NONE : GAVE_UP;
       }
       long found = stepBack(records);
-      if (found == 0 && forward.advance(marks, FORTH, base)) {
+      if (found == 0 && hasNext(forward, FORTH)) {
         found = stepForth(records);
+      } else if (found == 0 && forwardIsWhole) {
+        return NONE;
       }
       if (found > 0) {
         return found;
@@ -98,8 +111,9 @@ final class BidirectionalSearch {
     if (timelines > origins.length) {
       origins = new long[timelines + timelines / 4];
       nextHearers = new long[origins.length];
+      nextTimes = new long[origins.length];
       marks = new long[2 * origins.length];
-      maxTurns = 32 + 2 * (int) Math.sqrt(timelines);
+      maxTurns = 24 + (int) Math.sqrt(timelines);
     }
     base += latest - earliest + 1;
     if (base > Long.MAX_VALUE / 4) {
@@ -112,15 +126,43 @@ final class BidirectionalSearch {
     forward.clear();
   }
 
+  /** Drops the points that a better one on their process has replaced. */
+  private boolean hasNext(PointHeap points, int side) {
+    while (!points.isEmpty()
+        && !points.isTopMarked()
+        && marks[2 * points.topTimeline() + side] != base + points.topRank()) {
+      points.removeTop();
+    }
+    return !points.isEmpty();
+  }
+
+  /**
+   * Going on in one history is far cheaper than starting on another, so it keeps its rank while it
+   * brings new processes. After that it loses it fast, or a busy pair would take every turn.
+   */
+  private static long rankToGoOn(long rank, long room, int newProcesses, int records) {
+    return RECORDS_PER_NEW_PROCESS * newProcesses >= records ? rank : Math.min(rank, room) / 2;
+  }
+
   /** Returns the time that was sought if the sides have met, or else 0. */
   private long stepBack(int records) {
-    int timeline = backward.timeline();
-    long time = Math.min(earliest + backward.room(), frontier.known(timeline));
+    int timeline = backward.topTimeline();
+    long rank = backward.topRank();
+    long time =
+        backward.isTopMarked()
+            ? nextTimes[timeline]
+            : Math.min(earliest + rank, frontier.known(timeline));
+    backward.removeTop();
     if (time <= earliest) {
       return 0;
     }
-    ReceiveWindow receives = run.numbered(timeline).receivesBy(time);
+    ReceiveWindow receives = frontier.receives(timeline);
     long next = receives.lastBy(time);
+    if (next <= receives.first()) {
+      receives = run.numbered(timeline).receivesBy(time);
+      next = receives.lastBy(time);
+    }
+    int newProcesses = 0;
     for (long stop = Math.max(receives.first(), next - records); next > stop; next--) {
       long heard = receives.heard(next);
       int sender = Heard.timeline(heard);
@@ -129,40 +171,47 @@ final class BidirectionalSearch {
         if (meets(room, marks[2 * sender + FORTH])) {
           return origins[sender] == 0 ? Heard.time(heard) : origins[sender];
         }
+        newProcesses += marks[2 * sender + BACK] < base ? 1 : 0;
         marks[2 * sender + BACK] = base + room;
         backward.add(room, false, sender);
       }
     }
+    nextTimes[timeline] = receives.time(next);
     if (receives.time(next) > earliest) {
-      backward.add(receives.time(next) - earliest, true, timeline);
+      long room = receives.time(next) - earliest;
+      backward.add(rankToGoOn(rank, room, newProcesses, records), true, timeline);
     }
     return 0;
   }
 
   private long stepForth(int records) {
-    int timeline = forward.timeline();
+    int timeline = forward.topTimeline();
+    long rank = forward.topRank();
     long time = latest - (marks[2 * timeline + FORTH] - base);
     Hearers hearers = frontier.hearers(timeline);
-    long next = forward.isResumed() ? nextHearers[timeline] : hearers.firstFrom(time);
-    boolean inTime = false;
+    long next = forward.isTopMarked() ? nextHearers[timeline] : hearers.firstFrom(time);
+    forward.removeTop();
+    int newProcesses = 0;
+    forwardIsWhole &= hearers.isWholeFrom(time);
     for (long stop = Math.min(hearers.end(), next + records); next < stop; next++) {
       long sentAt = hearers.sentAt(next);
       long room = latest - hearers.receivedAt(next);
       int receiver = hearers.receiver(next);
-      inTime |= room >= 0;
       if (base + room > marks[2 * receiver + FORTH] && (room | (sentAt - time)) >= 0) {
         long origin = origins[timeline] == 0 ? sentAt : origins[timeline];
         if (meets(room, marks[2 * receiver + BACK])) {
           return origin;
         }
+        newProcesses += marks[2 * receiver + FORTH] < base ? 1 : 0;
         origins[receiver] = origin;
         marks[2 * receiver + FORTH] = base + room;
         forward.add(room, false, receiver);
       }
     }
-    if (next < hearers.end() && (inTime || hearers.latestAt(next) < latest)) {
+    if (next < hearers.end()) {
       nextHearers[timeline] = next;
-      forward.add(Math.max(0, latest - hearers.latestAt(next)), true, timeline);
+      long room = Math.max(0, latest - hearers.latestAt(next));
+      forward.add(rankToGoOn(rank, room, newProcesses, records), true, timeline);
     }
     return 0;
   }
@@ -170,72 +219,5 @@ final class BidirectionalSearch {
   /** Whether a point with this room and the other side's best point on its process are in order. */
   private boolean meets(long room, long otherMark) {
     return otherMark >= base && room + (otherMark - base) >= latest - earliest;
-  }
-
-  /** The points from which one side has yet to search: a heap, with the most room on top. */
-  private static final class Agenda {
-    private static final int TIMELINE_BITS = Long.numberOfTrailingZeros(Heard.MAX_TIMELINES);
-    private static final long RESUMED = 1L << TIMELINE_BITS;
-
-    private long[] heap = new long[64];
-    private int size;
-    private long current;
-
-    void clear() {
-      size = 0;
-    }
-
-    /** {@code resumed}: an earlier turn stopped here. */
-    void add(long room, boolean resumed, int timeline) {
-      if (size == heap.length) {
-        heap = Arrays.copyOf(heap, 2 * size);
-      }
-      raise(size++, room << (TIMELINE_BITS + 1) | (resumed ? RESUMED : 0) | timeline);
-    }
-
-    /** Takes the best point that no better one on its process has replaced, if there is any. */
-    boolean advance(long[] marks, int side, long base) {
-      while (size > 0) {
-        removeTop();
-        if (isResumed() || marks[2 * timeline() + side] == base + room()) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    int timeline() {
-      return (int) (current & (RESUMED - 1));
-    }
-
-    long room() {
-      return current >>> (TIMELINE_BITS + 1);
-    }
-
-    boolean isResumed() {
-      return (current & RESUMED) != 0;
-    }
-
-    private void removeTop() {
-      current = heap[0];
-      int last = --size;
-      int hole = 0;
-      for (int child = 1; child < last; child = 2 * hole + 1) {
-        child += (int) ((heap[child] - heap[child + 1]) >>> (Long.SIZE - 1));
-        heap[hole] = heap[child];
-        hole = child;
-      }
-      if (hole < last) {
-        raise(hole, heap[last]);
-      }
-    }
-
-    private void raise(int from, long entry) {
-      int hole = from;
-      for (; hole > 0 && heap[(hole - 1) >> 1] < entry; hole = (hole - 1) >> 1) {
-        heap[hole] = heap[(hole - 1) >> 1];
-      }
-      heap[hole] = entry;
-    }
   }
 }

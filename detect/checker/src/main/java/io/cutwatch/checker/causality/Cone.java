@@ -185,7 +185,7 @@ public final class Cone {
   }
 
   /** Whatever a missing record refers to is older than the record. */
-  private Answer missingAbove(long time) {
+  Answer missingAbove(long time) {
     Answer answer = droppedBefore > time ? Answer.LOST : Answer.NO;
     for (int i = 0; i < dangling.size() && answer != Answer.LOST; i++) {
       Timeline timeline = dangling.get(i);
@@ -204,8 +204,18 @@ public final class Cone {
 
   /** The latest time of the timeline that has been found in the cone so far. */
   public long reached(Timeline timeline) {
+    return reached(timeline.number());
+  }
+
+  long reached(int timeline) {
     refresh();
-    return reached[timeline.number()];
+    return reached[timeline];
+  }
+
+  /** Every receive in the cone after this time has been scanned, as far as it has been read. */
+  long scannedAbove() {
+    refresh();
+    return unscanned.topNewest();
   }
 
   /** Finds all of the cone that can be found, and returns the timelines that it touches. */

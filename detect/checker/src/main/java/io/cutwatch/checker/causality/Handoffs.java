@@ -1,7 +1,6 @@
 package io.cutwatch.checker.causality;
 
 import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
-import static io.cutwatch.checker.causality.BidirectionalSearch.NONE;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
@@ -17,22 +16,20 @@ import io.cutwatch.checker.index.Timeline;
  * a {@link BidirectionalSearch} finds the chain.
  */
 public final class Handoffs {
+  private static final int QUICK_TURNS = 12;
   private static final int ANSWER_BITS = 14;
 
   private final BidirectionalSearch search;
   private final Cones cones;
+  private final ClockEntries clockEntries;
   private final Frontier frontier;
-
-  /**
-   * The last point that needed its whole cone. Going on with that is cheaper than starting again.
-   */
-  private long searched = -1;
 
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
   public Handoffs(RunIndex run, Effort effort) {
     search = new BidirectionalSearch(run, effort);
+    clockEntries = new ClockEntries(run, effort);
     frontier = run.frontier();
     cones = new Cones(run, effort);
   }
@@ -42,30 +39,40 @@ public final class Handoffs {
     return cones;
   }
 
+  public ClockEntries clockEntries() {
+    return clockEntries;
+  }
+
   /** Whether the records read so far put the target's time in the past of the point. */
   public boolean follows(Timeline from, long time, Timeline target, long least) {
+    return ask(from, time, target, least, Integer.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #follows}, but false unless that is quick to show. A no costs far more than a yes.
+   */
+  public boolean plainlyFollows(Timeline from, long time, Timeline target, long least) {
+    return ask(from, time, target, least, QUICK_TURNS);
+  }
+
+  private boolean ask(Timeline from, long time, Timeline target, long least, int turns) {
     if (from == target || least >= time) {
       return from == target && least <= time;
     }
     if (least == 0 || wasShownEarlier(from, time, target, least)) {
       return true;
     }
-    long point = Heard.of(from.number(), time);
-    boolean fromBothEnds = from.isDirect() && point != searched;
-    long found = fromBothEnds ? search.find(from, time, target, least) : GAVE_UP;
-    if (found == NONE) {
-      return false;
-    }
-    if (found == GAVE_UP) {
-      searched = point;
+    long found = from.isDirect() ? search.find(from, time, target, least, turns) : GAVE_UP;
+    if (found == GAVE_UP && (turns > QUICK_TURNS || !from.isDirect())) {
       Cone past = cones.of(from, time);
-      if (!past.reaches(target, least)) {
-        return false;
+      if (clockEntries.reaches(past, time, target, least)) {
+        found = Math.max(least, past.reached(target));
       }
-      found = past.reached(target);
     }
-    learn(from, time, target, found);
-    return true;
+    if (found > 0) {
+      learn(from, time, target, found);
+    }
+    return found > 0;
   }
 
   /** Loads what a question will need into the processor's cache. The result means nothing. */

@@ -9,26 +9,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether an end precedes any of some starts, one for each process, which only move forward.
  *
- * <p>For a long elimination they share one growing cone, so that no record is scanned twice. For a
- * brief one each has its own from {@link Cones}, which has often been searched already.
+ * <p>Many starts share one growing cone, so that no record is scanned twice. A few are each asked
+ * about as {@link Handoffs}, which costs far less than a cone that has to reach every process.
  */
 public final class Starts {
   private static final int MAX_SEPARATE = Cones.KEPT - 2;
 
   private final Cone joined;
   private final Cones cones;
+  private final Handoffs handoffs;
   private final List<Timeline> timelines = new ArrayList<>();
   private final long[] times = new long[MAX_SEPARATE];
   private boolean separate;
   private @Nullable Timeline awaited;
 
-  public Starts(Cones cones) {
-    this.cones = cones;
+  public Starts(Handoffs handoffs) {
+    this.handoffs = handoffs;
+    cones = handoffs.cones();
     joined = cones.create();
   }
 
-  public void clear(boolean brief, int processes) {
-    separate = brief && processes <= MAX_SEPARATE;
+  public void clear(int processes) {
+    separate = processes <= MAX_SEPARATE;
     joined.clear();
     timelines.clear();
   }
@@ -49,22 +51,37 @@ public final class Starts {
     times[timelines.indexOf(timeline)] = time;
   }
 
+  /** Whether there are so few that each question is a search of its own. */
+  public boolean areFew() {
+    return separate;
+  }
+
+  /** As {@link Handoffs#plainlyFollows}, for few starts. */
+  public boolean plainlyFollow(Timeline timeline, long end) {
+    for (int i = 0; i < timelines.size(); i++) {
+      if (times[i] > end && handoffs.plainlyFollows(timelines.get(i), times[i], timeline, end)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** As {@link Cone#reaches}. */
   public boolean follow(Timeline timeline, long end) {
     for (int i = 0; i < timelines.size(); i++) {
-      if (times[i] > end && cones.of(timelines.get(i), times[i]).reaches(timeline, end)) {
+      if (times[i] > end && handoffs.follows(timelines.get(i), times[i], timeline, end)) {
         return true;
       }
     }
     return !separate && joined.reaches(timeline, end);
   }
 
-  /** As {@link Cone#reached}, for a long elimination. */
+  /** As {@link Cone#reached}, for many starts. */
   public long reached(Timeline timeline) {
     return joined.reached(timeline);
   }
 
-  /** As {@link Cone#explore}, for a long elimination. */
+  /** As {@link Cone#explore}, for many starts. */
   public boolean explore(LongConsumer found) {
     return joined.explore(found);
   }

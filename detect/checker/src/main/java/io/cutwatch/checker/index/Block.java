@@ -56,6 +56,8 @@ final class Block {
     record.resume(direct, extent.time(), extent.position(), extent.wall());
     record.feed(bytes, 0, bytes.length);
     decode(record, declared);
+    receives.measureDensity();
+    events.measureDensity();
   }
 
   private void decode(HistoryDecoder record, Declarations declared) {

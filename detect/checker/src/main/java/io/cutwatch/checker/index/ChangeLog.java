@@ -1,20 +1,20 @@
 package io.cutwatch.checker.index;
 
 /**
- * Where the latest events of one kind are, in the order in which they were read. A share follows
- * the logs of its own flags and keys, so it never visits a history for the sake of others.
+ * The latest events of one kind, in the order in which they were read. A share follows the logs of
+ * its own flags and keys, so it never visits a history for the sake of others.
  *
  * <pre>
- * entry:  the key's {@link Key#route route}; timeline and position
+ * entry:  timeline and position; type and time; wall time; the key's number
  * </pre>
  */
 public final class ChangeLog {
-  private static final int WIDTH = 2;
+  static final int WIDTH = 4;
 
   /** It has room for so many of the largest steps. */
-  private static final int STEPS_KEPT = 8;
+  private static final int STEPS_KEPT = 4;
 
-  private static final int MAX_ENTRIES = 1 << 18;
+  private static final int MAX_ENTRIES = 1 << 16;
 
   private long[] words = new long[16 * WIDTH];
   private long first;
@@ -22,7 +22,7 @@ public final class ChangeLog {
   private long step;
   private long endAtStep;
 
-  void add(long stepNumber, int route, long place) {
+  void add(long stepNumber, long[] entry, int at) {
     if (step != stepNumber) {
       step = stepNumber;
       endAtStep = end;
@@ -31,9 +31,15 @@ public final class ChangeLog {
     if (STEPS_KEPT * (end - endAtStep) > capacity && capacity < MAX_ENTRIES) {
       grow();
     }
-    words[slot(end)] = route;
-    words[slot(end++) + 1] = place;
+    write(words, slot(end++), entry[at], entry[at + 1], entry[at + 2], entry[at + 3]);
     first = Math.max(first, end - words.length / WIDTH);
+  }
+
+  static void write(long[] into, int at, long place, long typeAndTime, long wall, long key) {
+    into[at] = place;
+    into[at + 1] = typeAndTime;
+    into[at + 2] = wall;
+    into[at + 3] = key;
   }
 
   private void grow() {
@@ -59,15 +65,29 @@ public final class ChangeLog {
     return end;
   }
 
-  public int keyRoute(long entry) {
-    return (int) words[slot(entry)];
-  }
-
   public int timeline(long entry) {
-    return Heard.timeline(words[slot(entry) + 1]);
+    return Heard.timeline(words[slot(entry)]);
   }
 
   public long position(long entry) {
+    return Heard.time(words[slot(entry)]);
+  }
+
+  /** RAISE, LOWER, or that of a record which changes no flag. */
+  public int type(long entry) {
+    return Heard.timeline(words[slot(entry) + 1]);
+  }
+
+  public long time(long entry) {
     return Heard.time(words[slot(entry) + 1]);
+  }
+
+  public long wall(long entry) {
+    return words[slot(entry) + 2];
+  }
+
+  /** Of a keyed flag: {@link Key#number}. */
+  public long keyNumber(long entry) {
+    return words[slot(entry) + 3];
   }
 }

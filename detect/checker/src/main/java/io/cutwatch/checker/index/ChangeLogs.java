@@ -32,14 +32,14 @@ public final class ChangeLogs {
     steps++;
   }
 
-  /** Adds events, each as two words: its key's route and its flag, then where it is. */
+  /** Adds events, each as its key's route and its flag in one word, then a log's entry. */
   void add(long[] events, int words) {
-    for (int i = 0; i < words; i += 2) {
+    for (int i = 0; i < words; i += 1 + ChangeLog.WIDTH) {
       int route = (int) (events[i] >>> Integer.SIZE);
       long index = (long) BUCKETS * (int) events[i] + route % BUCKETS;
       ChangeLog log = index < logs.length ? logs[(int) index] : null;
       if (log != null) {
-        log.add(steps, route, events[i + 1]);
+        log.add(steps, events, i + 1);
       }
     }
   }

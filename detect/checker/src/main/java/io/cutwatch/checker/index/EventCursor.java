@@ -88,6 +88,11 @@ public final class EventCursor {
     return window.time(entry);
   }
 
+  public long position() {
+    long entry = entry();
+    return window.position(entry);
+  }
+
   public long wall() {
     long entry = entry();
     return window.wall(entry);

@@ -34,6 +34,7 @@ final class EventWindow extends Window {
 
   private final WindowBudget budget;
   private @Nullable KeyTexts texts;
+  private long lastTime;
 
   /** It is to hold every event after this point. */
   EventWindow(WindowBudget budget, long time, long position, long wall) {
@@ -82,11 +83,17 @@ final class EventWindow extends Window {
 
   private void put(long time, long position, long wall, long kind, long detail) {
     int slot = slot(end++);
+    lastTime = time;
     words[slot + TIME] = time;
     words[slot + POSITION] = position;
     words[slot + WALL] = wall;
     words[slot + KIND] = kind;
     words[slot + DETAIL] = detail;
+  }
+
+  @Override
+  long highest() {
+    return lastTime;
   }
 
   private int slot(long index) {
@@ -95,7 +102,7 @@ final class EventWindow extends Window {
 
   /** The last entry by this time, or {@code first() - 1}. */
   long lastBy(long time) {
-    return lastAtMost(TIME, time);
+    return lastAtMost(time);
   }
 
   /** The first entry beyond this position, which must be in the window. */
@@ -104,7 +111,7 @@ final class EventWindow extends Window {
     long counted = end - (position(end - 1) - position);
     boolean right =
         counted > first() && position(counted - 1) == position && position(counted) > position;
-    return right ? counted : lastAtMost(POSITION, position) + 1;
+    return right ? counted : lastAtMost(POSITION, position, end - 1) + 1;
   }
 
   long time(long index) {
@@ -131,9 +138,20 @@ final class EventWindow extends Window {
     return (int) (words[slot(index) + KIND] >>> Integer.SIZE);
   }
 
-  /** The latest event's first word for the {@link ChangeLogs}. */
-  long latestRouteAndFlag() {
-    return (long) route(end - 1) << Integer.SIZE | flag(end - 1);
+  /**
+   * Copies the latest event as an entry of a {@link ChangeLog}, with its flag and route before it.
+   */
+  void copyLatest(int timeline, long[] into, int at) {
+    int slot = slot(end - 1);
+    boolean text = (words[slot + KIND] & TEXT_KEY) != 0;
+    into[at] = (long) route(end - 1) << Integer.SIZE | flag(end - 1);
+    ChangeLog.write(
+        into,
+        at + 1,
+        Heard.of(timeline, words[slot + POSITION]),
+        Heard.of(type(end - 1), words[slot + TIME]),
+        words[slot + WALL],
+        text ? HistoryDecoder.TEXT_KEY : words[slot + DETAIL]);
   }
 
   boolean hasNote(long index) {

@@ -12,6 +12,7 @@ public final class Frontier {
   private final WindowBudget budget;
   private long[] known = {};
   private Hearers[] hearers = {};
+  private ReceiveWindow[] receives = {};
 
   /** No record before this time refers to the history's unread part. */
   private long[] firstDangling = {};
@@ -23,14 +24,25 @@ public final class Frontier {
     this.budget = budget;
   }
 
-  void add(int timeline) {
+  void add(int timeline, ReceiveWindow window) {
     if (timeline == known.length) {
       int length = 2 * timeline + 2;
       known = Arrays.copyOf(known, length);
       hearers = Arrays.copyOf(hearers, length);
+      receives = Arrays.copyOf(receives, length);
       firstDangling = Arrays.copyOf(firstDangling, length);
     }
     hearers[timeline] = new Hearers(budget);
+    setReceives(timeline, window);
+  }
+
+  void setReceives(int timeline, ReceiveWindow window) {
+    receives[timeline] = window;
+  }
+
+  /** Its latest receives, with no cache miss on the timeline. They may not reach far back. */
+  public ReceiveWindow receives(int timeline) {
+    return receives[timeline];
   }
 
   void readThrough(int timeline, long time) {
@@ -39,20 +51,23 @@ public final class Frontier {
 
   /**
    * Takes in receives: for each a {@link Heard} word of its receiver, then one of its sender. Call
-   * {@link #readThrough} first for all that was read with them, so that few seem to dangle.
+   * {@link #readThrough} first for all that was read with them, so that few seem to dangle. Threads
+   * may call this at once, for different senders.
    */
   void heard(long[] pairs, int words) {
     for (int i = 0; i < words; i += 2) {
       int sender = Heard.timeline(pairs[i + 1]);
       long sentAt = Heard.time(pairs[i + 1]);
       hearers[sender].add(sentAt, pairs[i]);
-      if (sentAt > known[sender]) {
+      if (sentAt > known[sender]
+          && (firstDangling[sender] == NOT_BEHIND
+              || Heard.time(pairs[i]) < firstDangling[sender])) {
         dangle(sender, Heard.time(pairs[i]));
       }
     }
   }
 
-  private void dangle(int sender, long at) {
+  private synchronized void dangle(int sender, long at) {
     if (firstDangling[sender] == NOT_BEHIND) {
       behind.addInt(sender);
       firstDangling[sender] = at;
@@ -101,6 +116,18 @@ public final class Frontier {
 
   public boolean isBehind(int timeline) {
     return lastHeard(timeline) > known(timeline);
+  }
+
+  /**
+   * Of the histories whose unread part was heard of after this time, how far all have been read.
+   */
+  public long leastKnownOfThoseHeardAfter(long time) {
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < behind.size(); i++) {
+      int timeline = behind.getInt(i);
+      least = known[timeline] < least && lastHeard(timeline) >= time ? known[timeline] : least;
+    }
+    return least;
   }
 
   IntArrayList behind() {

@@ -2,8 +2,8 @@ package io.cutwatch.checker.index;
 
 /**
  * Who has lately heard from one process, in the order in which that was read. Sending leaves no
- * record, so only this lets a search go forwards in time. It may lack any entry, and so can show
- * that one point follows another, but never that it does not.
+ * record, so only this lets a search go forwards in time. It is not saved, and leaves out a message
+ * that was on its way for very long.
  *
  * <pre>
  * entry:  the latest time that anyone had heard so far;
@@ -15,6 +15,7 @@ public final class Hearers extends Window {
   private static final int FIELD_BITS = 23;
   private static final long FIELD = (1L << FIELD_BITS) - 1;
 
+  private long lastOmitted;
   private long lastHeard;
   private long lastHearer;
 
@@ -36,6 +37,8 @@ public final class Hearers extends Window {
       int slot = WIDTH * ((int) end++ & mask);
       words[slot] = lastHeard;
       words[slot + 1] = Heard.of(Heard.timeline(hearer), lag << FIELD_BITS | age);
+    } else {
+      lastOmitted = Math.max(lastOmitted, sentAt);
     }
   }
 
@@ -45,6 +48,7 @@ public final class Hearers extends Window {
   }
 
   void restore(long heard, long hearer) {
+    lastOmitted = heard;
     lastHeard = heard;
     lastHearer = hearer;
   }
@@ -59,9 +63,24 @@ public final class Hearers extends Window {
     return lastHearer;
   }
 
+  /** Whether it has every receive of this time or later that has been read. */
+  public boolean isWholeFrom(long time) {
+    return time > Math.max(lastOmitted, latestAt(first()));
+  }
+
+  /** Loads the place of the next entry into the processor's cache. The result means nothing. */
+  long touch() {
+    return latestAt(end);
+  }
+
+  @Override
+  long highest() {
+    return lastHeard;
+  }
+
   /** The first entry that can have this time of the process or a later one, or {@link #end}. */
   public long firstFrom(long time) {
-    return Math.max(first(), lastAtMost(0, time - 1)) + 1;
+    return Math.max(first(), lastAtMost(time - 1)) + 1;
   }
 
   /** The latest time heard by this entry or an earlier one. */

@@ -35,6 +35,7 @@ final class Intake {
   private long memoryBytes;
   private final Watermark watermark;
   private final List<Skimmer> skimmers = new ArrayList<>();
+  private final List<Scatterer> scatterers = new ArrayList<>();
   private final Queue<Skimmer.Page> pages = new ArrayDeque<>();
   private final List<Timeline> backlog = new ArrayList<>();
   private final List<Timeline> newlyBehind = new ArrayList<>();
@@ -146,7 +147,7 @@ final class Intake {
 
     slightlyBehind.forEach(timeline -> fromStore.clear(timeline.number()));
     backlog.removeIf(this::leaveIfLevel);
-    publish(chosen);
+    publish(chosen, tasks);
     adjustSpan(chosen.stream().mapToLong(skimmer -> skimmer.bytesRead).sum() - bytes, stepBytes);
   }
 
@@ -171,12 +172,18 @@ final class Intake {
     return level;
   }
 
-  private void publish(List<Skimmer> chosen) {
+  private void publish(List<Skimmer> chosen, TaskRunner tasks) {
     run.changes().beginStep();
     chosen.forEach(Skimmer::publishProgress);
+    int parts = Integer.highestOneBit(chosen.size());
+    while (scatterers.size() < parts) {
+      scatterers.add(new Scatterer(run.frontier(), scatterers.size()));
+    }
+    scatterers.forEach(scatterer -> scatterer.assign(chosen, parts));
+    tasks.runAll(scatterers.subList(0, parts));
     long words = 0;
     for (Skimmer skimmer : chosen) {
-      int receives = skimmer.publish();
+      int receives = skimmer.receiveCount();
       records += receives + skimmer.eventsRead;
       words += (long) (ReceiveWindow.WIDTH + Hearers.WIDTH) * receives;
       words += EventWindow.WIDTH * skimmer.eventsRead;

@@ -9,6 +9,12 @@ final class KeyTexts extends Window {
     end = 1;
   }
 
+  /** Its words are in no order, and are never searched. */
+  @Override
+  long highest() {
+    return 0;
+  }
+
   /** Returns where it is. */
   long add(Key key) {
     reserve(key.wordCount());

@@ -4,18 +4,27 @@ package io.cutwatch.checker.index;
 public final class ReceiveWindow extends Window {
   static final int WIDTH = 2;
 
+  private long lastTime;
+
   /** It is to hold every receive after this time. */
   ReceiveWindow(WindowBudget budget, long afterTime) {
     super(WIDTH, budget);
     words[0] = afterTime;
+    lastTime = afterTime;
     end = 1;
   }
 
   /** Call {@link #reserve} first. */
   void add(long time, long heard) {
     int slot = WIDTH * ((int) end++ & mask);
+    lastTime = time;
     words[slot] = time;
     words[slot + 1] = heard;
+  }
+
+  @Override
+  long highest() {
+    return lastTime;
   }
 
   /** The least own time that has this receive in its past. */
@@ -29,7 +38,7 @@ public final class ReceiveWindow extends Window {
 
   /** The last receive by this time. At most {@link #first} if the window has none. */
   public long lastBy(long time) {
-    return lastAtMost(0, time);
+    return lastAtMost(time);
   }
 
   /** The window has every receive after this time, as far as it reaches. */

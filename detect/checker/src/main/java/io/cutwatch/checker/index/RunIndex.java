@@ -168,7 +168,7 @@ public final class RunIndex {
       timeline = new Timeline(this, history, timelines.size());
       timelines.add(timeline);
       fresh.put(history, timeline);
-      frontier.add(timeline.number());
+      frontier.add(timeline.number(), timeline.recentReceives());
     }
     return timeline;
   }
@@ -206,6 +206,11 @@ public final class RunIndex {
 
   synchronized void noteHole(long time) {
     firstHole = Math.min(firstHole, time);
+  }
+
+  /** Whether any history has dropped records. */
+  public boolean hasHoles() {
+    return firstHole != Breaks.NEVER;
   }
 
   public RunFacts facts() {

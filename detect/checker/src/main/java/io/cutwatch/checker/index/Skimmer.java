@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Decodes one step's new bytes of some histories into their windows. No two skimmers have the same
- * history, so they can run at once. What concerns the senders waits for {@link #publish}.
+ * history, so they can run at once. What concerns the senders waits for the {@link Scatterer}s.
  */
 final class Skimmer implements Runnable {
   /** Between two looks at the time and the block's size. */
@@ -80,6 +80,8 @@ final class Skimmer implements Runnable {
 
   void assign(Work next) {
     work = next;
+    count = 0;
+    unresolved = 0;
     bytesRead = 0;
     eventsRead = 0;
     missed.clear();
@@ -222,11 +224,11 @@ final class Skimmer implements Runnable {
   }
 
   private void logChange(Timeline timeline) {
-    if (changeWords == changes.length) {
-      changes = Arrays.copyOf(changes, 2 * changeWords);
+    if (changeWords + 1 + ChangeLog.WIDTH > changes.length) {
+      changes = Arrays.copyOf(changes, 2 * changes.length);
     }
-    changes[changeWords++] = timeline.recentEvents().latestRouteAndFlag();
-    changes[changeWords++] = Heard.of(timeline.number(), record.position());
+    timeline.recentEvents().copyLatest(timeline.number(), changes, changeWords);
+    changeWords += 1 + ChangeLog.WIDTH;
     eventsRead++;
   }
 
@@ -265,7 +267,7 @@ final class Skimmer implements Runnable {
     }
   }
 
-  /** Call for every skimmer before {@link #publish}, on one thread. */
+  /** Call for every skimmer, on one thread, before any {@link Scatterer} runs. */
   void publishProgress() {
     Frontier frontier = run.frontier();
     for (Timeline timeline : grown) {
@@ -276,12 +278,14 @@ final class Skimmer implements Runnable {
     changeWords = 0;
   }
 
-  /** Tells the senders who heard from them, and returns how many receives there were. */
-  int publish() {
-    int receives = count;
-    run.frontier().heard(pairs, 2 * count);
-    count = 0;
-    unresolved = 0;
-    return receives;
+  /**
+   * This step's receives: for each a {@link Heard} word of its receiver, then one of its sender.
+   */
+  long[] receives() {
+    return pairs;
+  }
+
+  int receiveCount() {
+    return count;
   }
 }

@@ -495,6 +495,7 @@ public final class Timeline {
     run.frontier().load(in, number);
     run.frontier().readThrough(number, known);
     receives = new ReceiveWindow(run.budget(), lastReceive);
+    run.frontier().setReceives(number, receives);
     events = new EventWindow(run.budget(), known, position, opened ? wall : NO_WALL);
   }
 }

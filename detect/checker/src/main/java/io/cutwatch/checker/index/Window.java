@@ -11,6 +11,7 @@ public abstract class Window {
   static final int MIN_ENTRIES = 4;
 
   private static final int LINE_WORDS = 8;
+  private static final int DENSITY_ENTRIES = 1024;
 
   private final int width;
   private final WindowBudget budget;
@@ -18,6 +19,7 @@ public abstract class Window {
   int mask = MIN_ENTRIES - 1;
   long end;
   private long oldestKept;
+  private float density;
 
   /** While {@link #end} is below this, an entry can be added with no question asked. */
   private long freeUntil;
@@ -83,6 +85,7 @@ public abstract class Window {
       capacity *= 2;
     }
     resize(capacity);
+    measureDensity();
     freeUntil = capacity <= limit / 2 ? first() + capacity : Long.MAX_VALUE;
   }
 
@@ -110,25 +113,31 @@ public abstract class Window {
     mask = capacity - 1;
   }
 
+  /** At least the first word of the last entry. A subclass has it in a field, to save a miss. */
+  abstract long highest();
+
+  /** Notes how many entries have lately come for each step of the first word. */
+  final void measureDensity() {
+    long first = Math.max(first(), end - DENSITY_ENTRIES);
+    density = (float) (end - first) / (highest() - words[((int) first & mask) * width] + 1);
+  }
+
   /**
-   * The last entry with at most {@code bound} in a word that never falls, or {@code first() - 1}.
-   * Entries are spread about evenly, so it starts with a guess, which saves most cache misses.
+   * The last entry with at most {@code bound} in its first word, or {@code first() - 1}. Entries
+   * are spread about evenly, so it starts with a guess, which saves most cache misses.
    */
-  final long lastAtMost(int word, long bound) {
-    long low = first();
-    long high = end - 1;
-    long highest = words[((int) high & mask) * width + word];
-    if (highest <= bound) {
-      return high;
-    }
-    long lowest = words[((int) low & mask) * width + word];
-    if (lowest > bound) {
-      return low - 1;
-    }
-    long probe = guess(low, lowest, high, highest, bound);
-    for (long stride = 2; high - low > 1; stride *= 3) {
+  final long lastAtMost(long bound) {
+    return bound >= highest() ? end - 1 : lastAtMost(0, bound, guess(bound));
+  }
+
+  /** The same for any word that never falls, starting from an entry that is in the window. */
+  final long lastAtMost(int word, long bound, long guess) {
+    long low = first() - 1;
+    long high = end;
+    long probe = guess;
+    for (long stride = 2; high - low > 1; stride = Math.min(3 * stride, mask)) {
       if (probe <= low || probe >= high) {
-        probe = stride == 2 ? Math.max(low + 1, Math.min(high - 1, probe)) : (low + high) >>> 1;
+        probe = (low + high) >> 1;
       }
       if (words[((int) probe & mask) * width + word] <= bound) {
         low = probe;
@@ -137,25 +146,17 @@ public abstract class Window {
         high = probe;
         probe -= stride;
       }
-      stride = Math.min(stride, mask);
     }
     return low;
   }
 
-  private static long guess(long low, long lowest, long high, long highest, long bound) {
-    return high - (long) ((float) (highest - bound) / (highest - lowest) * (high - low));
+  private long guess(long bound) {
+    return Math.max(first(), end - 1 - (long) ((highest() - bound) * density));
   }
 
-  /** Loads what {@link #lastAtMost} will try first for the first word. The result means nothing. */
+  /** Loads what {@link #lastAtMost(long)} will try first. The result means nothing. */
   final long touchNear(long bound) {
-    long lowest = words[((int) first() & mask) * width];
-    long highest = words[((int) (end - 1) & mask) * width];
-    if (bound >= highest || bound < lowest) {
-      return 0;
-    }
-    long probe = guess(first(), lowest, end - 1, highest, bound);
-    return words[((int) (probe - 3) & mask) * width]
-        + words[((int) (probe + 1) & mask) * width]
-        + words[((int) (probe + 5) & mask) * width];
+    long probe = Math.min(end - 1, guess(bound));
+    return words[((int) (probe - 2) & mask) * width] + words[((int) (probe + 2) & mask) * width];
   }
 }

@@ -25,6 +25,8 @@ final class Elimination {
     STARVED,
     /** The heads might match, but history that is yet to arrive could say otherwise. */
     UNDECIDED,
+    /** The heads might match, but the caller would rather find out later. */
+    POSTPONED,
     /** The allowed effort was spent. */
     INTERRUPTED
   }
@@ -49,6 +51,7 @@ final class Elimination {
   private long latestStartWall = HistoryFormat.NO_WALL;
   private long latestStart;
   private @Nullable Timeline latestStarter;
+  private boolean resumed;
   private boolean paused;
   private boolean changed;
   private @Nullable Intervals starved;
@@ -59,20 +62,20 @@ final class Elimination {
     this.watch = watch;
     effort = watch.shard().effort();
     limits = watch.limits();
-    starts = new Starts(watch.handoffs().cones());
+    starts = new Starts(watch.handoffs());
     hidden = new HiddenCauses(watch.run(), watch.handoffs().cones());
   }
 
   /** Drops what it can from parts that it has not seen before, until one has no interval left. */
   Outcome decide(List<? extends Intervals> parts) {
-    starts.clear(true, parts.size());
+    starts.clear(parts.size());
     latestStartWall = HistoryFormat.NO_WALL;
-    return eliminate(parts, 0);
+    return eliminate(parts, 0, true);
   }
 
   /** Null if these very heads match. Each part must have one, and may lose it. */
   @Nullable Doubt judge(List<? extends Intervals> parts) {
-    starts.clear(true, parts.size());
+    starts.clear(parts.size());
     latestStartWall = HistoryFormat.NO_WALL;
     doubt = null;
     parts.forEach(this::findHead);
@@ -89,22 +92,33 @@ final class Elimination {
    * Goes on with the same parts as last time, and what it had found out about their past.
    *
    * @param keepUpThrough heads that had ended by then are dropped even if some part has none
+   * @param hurry whether to try to prove a match even if the causes of its starts are yet to come
    */
-  Outcome resume(List<? extends Intervals> parts, long keepUpThrough) {
-    if (starts.isCluttered()) {
-      starts.clear(false, parts.size());
+  Outcome resume(List<? extends Intervals> parts, long keepUpThrough, boolean hurry) {
+    if (!resumed || starts.isCluttered()) {
+      resumed = true;
+      starts.clear(parts.size());
     }
-    return eliminate(parts, keepUpThrough);
+    return eliminate(parts, keepUpThrough, hurry);
   }
 
-  private Outcome eliminate(List<? extends Intervals> parts, long keepUpThrough) {
+  private Outcome eliminate(List<? extends Intervals> parts, long keepUpThrough, boolean hurry) {
     while (true) {
       starved = null;
       changed = false;
       paused = false;
       parts.forEach(this::findHead);
       latestStartWall = limits.orOpening(latestStartWall, parts);
-      dropEnded(parts, keepUpThrough);
+      // Mostly some head plainly goes, which spares a long search for one that stays.
+      boolean quickly = starts.areFew();
+      dropEnded(parts, keepUpThrough, quickly);
+      boolean stuck = !changed && starved == null && !paused;
+      if (stuck && !hurry && !parts.stream().allMatch(this::isReady)) {
+        return Outcome.POSTPONED;
+      }
+      if (quickly && (stuck || keepUpThrough == Long.MAX_VALUE)) {
+        dropEnded(parts, keepUpThrough, false);
+      }
       if (paused || (changed && effort.exhausted())) {
         return Outcome.INTERRUPTED;
       }
@@ -120,13 +134,17 @@ final class Elimination {
     }
   }
 
+  private boolean isReady(Intervals head) {
+    return watch.run().watermark().isReady(head.timeline(), head.start());
+  }
+
   Starts starts() {
     return starts;
   }
 
   /** Frees memory. The next {@link #resume} adds the other starts again. */
   void keepOnlyLatestStart(int parts) {
-    starts.clear(false, parts);
+    starts.clear(parts);
     if (latestStarter != null) {
       starts.add(latestStarter, latestStart);
     }
@@ -173,7 +191,7 @@ final class Elimination {
    * Oldest end first: that one is the likeliest to go, and a yes costs far less than a no. After a
    * no, new starts wait for the next pass, since each would make the next no search again.
    */
-  private void dropEnded(List<? extends Intervals> parts, long keepUpThrough) {
+  private void dropEnded(List<? extends Intervals> parts, long keepUpThrough, boolean quickly) {
     closed.clear();
     for (Intervals part : parts) {
       if (part.findHead() && !part.isOpen()) {
@@ -185,7 +203,7 @@ final class Elimination {
       if (starved != null && part.end() > keepUpThrough) {
         return;
       }
-      if (isRuledOut(part)) {
+      if (quickly ? isPlainlyRuledOut(part) : isRuledOut(part)) {
         effort.spend(DROP_EFFORT);
         part.drop();
         changed = true;
@@ -196,6 +214,11 @@ final class Elimination {
         anyKept = true;
       }
     }
+  }
+
+  private boolean isPlainlyRuledOut(Intervals part) {
+    return limits.excludesClosed(part, latestStartWall)
+        || starts.plainlyFollow(part.timeline(), part.end());
   }
 
   private boolean isRuledOut(Intervals part) {
@@ -303,8 +326,8 @@ final class Elimination {
   }
 
   private boolean mayEndBeforeStarts(Intervals open, List<? extends Intervals> parts) {
-    Starts others = new Starts(watch.handoffs().cones());
-    others.clear(true, parts.size());
+    Starts others = new Starts(watch.handoffs());
+    others.clear(parts.size());
     hidden.clear();
     for (Intervals part : parts) {
       long start = part.findHead() ? part.start() : part.through();

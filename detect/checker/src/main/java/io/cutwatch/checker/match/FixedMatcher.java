@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
 final class FixedMatcher implements Matcher {
+  /** A search that ends undecided is not hurried again for a hundred times as long as it took. */
+  private static final long REST_NANOS_PER_EFFORT = 500;
+
+  private static final long MAX_REST_NANOS = 200_000_000;
+
   private final WatchContext watch;
   private final RunIndex run;
   private final Instance instance;
@@ -28,6 +33,8 @@ final class FixedMatcher implements Matcher {
   private boolean done;
   private Outcome outcome = Outcome.INTERRUPTED;
   private long checkedVersion = -1;
+  private long undecidedNanos;
+  private long restNanos = Long.MIN_VALUE;
 
   FixedMatcher(WatchContext watch, Pattern pattern) {
     this.watch = watch;
@@ -56,7 +63,7 @@ final class FixedMatcher implements Matcher {
     proof = null;
     checkedVersion = run.version();
     keepUp.tick(nowNanos, elimination.latestStart());
-    outcome = isStarvedAtOnce() && !keepUp.isDue() ? Outcome.STARVED : eliminate();
+    outcome = isStarvedAtOnce() && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
     if (watch.endedBefore(parts)) {
       done = true;
       return false;
@@ -90,11 +97,19 @@ final class FixedMatcher implements Matcher {
     return starved != null;
   }
 
-  private Outcome eliminate() {
+  private Outcome eliminate(long nowNanos) {
     if (watch.shard().effort().exhausted()) {
       return Outcome.INTERRUPTED;
     }
-    Outcome reached = elimination.resume(parts, keepUp.through());
+    long effortBefore = watch.shard().effort().total();
+    boolean rested = nowNanos - undecidedNanos >= restNanos;
+    boolean hurry = run.facts().finished() || (run.watermark().isOverdue() && rested);
+    Outcome reached = elimination.resume(parts, keepUp.through(), hurry);
+    if (reached == Outcome.UNDECIDED) {
+      undecidedNanos = nowNanos;
+      long spent = watch.shard().effort().total() - effortBefore;
+      restNanos = Math.min(MAX_REST_NANOS, REST_NANOS_PER_EFFORT * spent);
+    }
     starved = elimination.starved();
     if (chase != null) {
       chase.lostTrack();
@@ -108,14 +123,17 @@ final class FixedMatcher implements Matcher {
   @Override
   public boolean isSettled() {
     return done
-        || (proof == null && checkedVersion == run.version() && outcome != Outcome.INTERRUPTED);
+        || (proof == null
+            && checkedVersion == run.version()
+            && outcome != Outcome.INTERRUPTED
+            && outcome != Outcome.POSTPONED);
   }
 
   @Override
   public boolean need(Spare spare) {
     if (!done) {
       // Dropping is put off while a part has no interval. The next step looks at the outcome.
-      elimination.resume(parts, Long.MAX_VALUE);
+      elimination.resume(parts, Long.MAX_VALUE, true);
       starved = elimination.starved();
       if (chase != null) {
         chase.lostTrack();
@@ -144,6 +162,9 @@ final class FixedMatcher implements Matcher {
     Timeline awaited = elimination.awaited();
     if (!done && outcome == Outcome.STARVED && starved != null) {
       return "its part on " + starved.timeline().process() + " to hold";
+    }
+    if (!done && outcome == Outcome.POSTPONED) {
+      return "more history";
     }
     return !done && outcome == Outcome.UNDECIDED && awaited != null
         ? "more history from " + awaited.describe()

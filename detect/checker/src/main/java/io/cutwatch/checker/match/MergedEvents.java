@@ -11,10 +11,12 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,24 +27,8 @@ final class MergedEvents {
   /** A feed rests on an event of no interest after skipping this many, to let others work. */
   private static final int MAX_SKIPS = 1024;
 
-  /** The events of one process, from when it first raised one of the flags. */
-  private static final class Feed {
-    final int number;
-    final Timeline timeline;
-    final EventCursor cursor;
-    long nextTime;
-    long rank;
-    boolean queued;
-
-    /** The position of its first event of interest in the logs that are being followed. */
-    long firstLogged = Long.MAX_VALUE;
-
-    Feed(int number, FirstRaise first) {
-      this.number = number;
-      timeline = first.timeline();
-      cursor = EventCursor.after(timeline, first.time() - 1);
-    }
-  }
+  /** Beyond so many changes for each stride of the run, they wait in their histories. */
+  private static final int MAX_HELD = 8_192;
 
   private static final class Subscription {
     final int flag;
@@ -69,6 +55,7 @@ final class MergedEvents {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<Feed> logged = new ArrayList<>();
   private long followedVersion = -1;
+  private int held;
   private int firstRaisesSeen;
 
   MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
@@ -91,12 +78,13 @@ final class MergedEvents {
 
   /** Notices what has been read since the last call. */
   void poll(Watermark watermark) {
+    // First, since a scan that ends would have the changes that it passed come from the logs too.
+    followLogs();
     if (!early.isEmpty()) {
       for (int waiting : early.removeAll()) {
         queue(feeds.get(waiting), watermark);
       }
     }
-    followLogs();
   }
 
   /** Afterwards, a feed that is not queued has no event of interest that has been read. */
@@ -106,33 +94,68 @@ final class MergedEvents {
     }
     boolean missed = followedVersion < 0;
     followedVersion = run.changes().version();
+    int oldFeeds = feeds.size();
     addFeeds(run.firstRaises().size());
+    long coming = 0;
     for (Subscription subscription : subscriptions) {
       missed |= subscription.next < subscription.log.first();
-      follow(subscription);
+      coming += subscription.log.end() - subscription.next;
     }
-    for (Feed feed : missed ? feeds : logged) {
-      feed.cursor.skipThrough(missed ? 0 : feed.firstLogged - 1);
-      feed.firstLogged = Long.MAX_VALUE;
-      if (!feed.queued && seek(feed)) {
-        queue(feed, run.watermark());
-      }
+    if (missed) {
+      feeds.forEach(feed -> feed.scanFrom(0));
+    } else if (held + coming > (long) MAX_HELD * run.stride()) {
+      scanFromFirstLogged();
+    } else {
+      subscriptions.forEach(this::takeLogged);
     }
+    subscriptions.forEach(subscription -> subscription.next = subscription.log.end());
+    (missed ? feeds : logged).forEach(this::wake);
+    feeds.subList(oldFeeds, feeds.size()).forEach(this::wake);
     logged.clear();
   }
 
-  private void follow(Subscription subscription) {
+  private void takeLogged(Subscription subscription) {
     ChangeLog log = subscription.log;
-    for (long entry = Math.max(subscription.next, log.first()); entry < log.end(); entry++) {
+    for (long entry = subscription.next; entry < log.end(); entry++) {
       Feed feed = feedOf(log.timeline(entry));
-      if (feed != null && !feed.queued && share.needs(subscription.flag, log.keyRoute(entry))) {
-        if (feed.firstLogged == Long.MAX_VALUE) {
+      if (feed != null
+          && !feed.scanning
+          && log.type(entry) != HistoryFormat.DAMAGE
+          && log.type(entry) != HistoryFormat.RESUME) {
+        Change change = Change.logged(feed.timeline, subscription.flag, log, entry);
+        if (share.needs(change.flag(), change.key().route())) {
+          feed.add(change);
+          held++;
           logged.add(feed);
         }
-        feed.firstLogged = Math.min(feed.firstLogged, log.position(entry));
       }
     }
-    subscription.next = log.end();
+  }
+
+  private void scanFromFirstLogged() {
+    Long2LongHashMap firstLogged = new Long2LongHashMap(Long.MAX_VALUE);
+    for (Subscription subscription : subscriptions) {
+      ChangeLog log = subscription.log;
+      for (long entry = subscription.next; entry < log.end(); entry++) {
+        int timeline = log.timeline(entry);
+        firstLogged.put(timeline, Math.min(firstLogged.get(timeline), log.position(entry)));
+      }
+    }
+    firstLogged.forEachLong(
+        (timeline, position) -> {
+          Feed feed = feedOf((int) timeline);
+          if (feed != null && !feed.scanning) {
+            feed.scanFrom(position);
+            logged.add(feed);
+          }
+        });
+  }
+
+  private void wake(Feed feed) {
+    feed.sort();
+    if (!feed.queued) {
+      queue(feed, run.watermark());
+    }
   }
 
   private @Nullable Feed feedOf(int timeline) {
@@ -164,16 +187,35 @@ final class MergedEvents {
   /** Passes the oldest event, a ready one if there is any. Null if it is of no interest. */
   @Nullable Change take(Watermark watermark) {
     Feed feed = feeds.get((ready.isEmpty() ? early : ready).removeTop());
-    EventCursor cursor = feed.cursor;
-    Change change = isOfInterest(cursor) ? Change.at(feed.timeline, cursor) : null;
-    cursor.skip();
-    if (seek(feed)) {
-      queue(feed, watermark);
+    Change change = feed.head();
+    if (change != null) {
+      feed.removeHead();
+      held--;
+    } else {
+      change = isOfInterest(feed.cursor) ? Change.at(feed.timeline, feed.cursor) : null;
+      feed.cursor.skip();
     }
+    queue(feed, watermark);
     return change;
   }
 
-  /** Moves on to an event of interest, and returns whether the feed has an event. */
+  /** Puts the feed into a heap, if it has an event. */
+  private void queue(Feed feed, Watermark watermark) {
+    Change head = feed.head();
+    feed.queued = head != null || (feed.scanning && seek(feed));
+    if (feed.queued) {
+      long time = head != null ? head.time() : feed.cursor.time();
+      long rank = !byWall ? time : head != null ? head.wall() : feed.cursor.wall();
+      // A backlog is read in Lamport order, so only its end settles the wall clock's.
+      boolean isReady =
+          (byWall && run.facts().finished())
+              ? watermark.isAllReady()
+              : watermark.isReady(feed.timeline, time);
+      (isReady ? ready : early).add(feed.number, rank);
+    }
+  }
+
+  /** Moves on to an event of interest, and returns whether the scan has an event. */
   private boolean seek(Feed feed) {
     EventCursor cursor = feed.cursor;
     int skips = 0;
@@ -181,21 +223,8 @@ final class MergedEvents {
       cursor.skip();
     }
     effort.spend(skips);
-    feed.queued = cursor.hasNext();
-    if (feed.queued) {
-      feed.nextTime = cursor.time();
-      feed.rank = byWall ? cursor.wall() : feed.nextTime;
-    }
-    return feed.queued;
-  }
-
-  private void queue(Feed feed, Watermark watermark) {
-    // A backlog is read in Lamport order, so only its end settles the wall clock's.
-    boolean isReady =
-        (byWall && run.facts().finished())
-            ? watermark.isAllReady()
-            : watermark.isReady(feed.timeline, feed.nextTime);
-    (isReady ? ready : early).add(feed.number, feed.rank);
+    feed.scanning = cursor.hasNext();
+    return feed.scanning;
   }
 
   private boolean isOfInterest(EventCursor event) {
@@ -208,7 +237,7 @@ final class MergedEvents {
   long through(Timeline timeline) {
     followLogs();
     Feed feed = feedOf(timeline.number());
-    return feed == null || !feed.queued ? timeline.known() : feed.cursor.through();
+    return feed == null ? timeline.known() : feed.through();
   }
 
   boolean isDrained() {
@@ -218,15 +247,14 @@ final class MergedEvents {
   long eventsBehind() {
     return feeds.stream()
         .filter(feed -> feed.queued)
-        .mapToLong(feed -> feed.timeline.eventsAfter(feed.nextTime - 1))
+        .mapToLong(feed -> feed.timeline.eventsAfter(feed.through()))
         .sum();
   }
 
   void save(Saver out) {
     followLogs();
-    feeds.stream().filter(feed -> !feed.queued).forEach(feed -> feed.cursor.skipAll());
     out.put(firstRaisesSeen);
-    feeds.forEach(feed -> feed.cursor.save(out));
+    feeds.forEach(feed -> feed.rest().save(out));
   }
 
   void load(Loader in) {

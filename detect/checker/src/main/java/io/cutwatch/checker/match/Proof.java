@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.ClockEntries;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.Effort;
@@ -28,6 +29,7 @@ public final class Proof {
 
   private final Effort effort;
   private final Cones cones;
+  private final ClockEntries entries;
   private final List<? extends Intervals> heads;
   private final List<Member> members = new ArrayList<>();
   private final List<CutEntry> cut = new ArrayList<>();
@@ -35,6 +37,7 @@ public final class Proof {
 
   Proof(Shard shard, List<? extends Intervals> heads) {
     cones = shard.handoffs().cones();
+    entries = shard.handoffs().clockEntries();
     effort = shard.effort();
     this.heads = heads;
     List<Intervals> sorted = new ArrayList<>(heads);
@@ -153,13 +156,23 @@ public final class Proof {
       if (starts.size() == 1 && starts.get(0).head == member.head) {
         position = member.head.timeline().positionAt(member.head.start());
       } else {
-        position = tainted ? upperBound(member) : lastPositionIn(past, member);
+        position = tainted ? upperBound(member) : entryOf(starts, past, member);
       }
       if (position > 0) {
         clock.put(member.label, position);
       }
     }
     return clock;
+  }
+
+  private long entryOf(List<Member> starts, Cone past, Member member) {
+    // In a wide cut, one cone has to reach nearly everyone anyway.
+    long quick =
+        members.size() > Cones.KEPT
+            ? ClockEntries.UNKNOWN
+            : entries.find(
+                past, starts.get(0).head.start(), member.head.timeline(), member.until - 1);
+    return quick == ClockEntries.UNKNOWN ? lastPositionIn(past, member) : quick;
   }
 
   private long lastPositionIn(Cone past, Member member) {

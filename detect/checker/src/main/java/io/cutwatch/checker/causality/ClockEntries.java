@@ -1,0 +1,165 @@
+package io.cutwatch.checker.causality;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.Hearers;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import java.util.function.LongConsumer;
+
+/**
+ * Works out one entry of a recent point's vector clock, from both ends. It goes back through the
+ * other process's events, and grows the future of each until that meets the point's {@link Cone}.
+ *
+ * <p>Once the future is whole below some time and the cone above it, any chain would have been met
+ * on the process where it crosses that time. Two cones of half the depth are far smaller than one
+ * of the whole, which in a large run has nearly every process.
+ */
+public final class ClockEntries {
+  /** The cone alone must say: the entry is old, or records that it needs are missing. */
+  public static final long UNKNOWN = -1;
+
+  private static final int MAX_EVENTS = 1_000;
+  private static final int TURN_EFFORT = 50;
+  private static final long MAX_SPAN = 1L << 40;
+
+  private final RunIndex run;
+  private final Frontier frontier;
+  private final Effort effort;
+  private final PointHeap unexpanded = new PointHeap();
+  private final LongConsumer meeting = this::meet;
+
+  /** For each timeline, {@link #base} plus how long before the point the future reaches it. */
+  private long[] marks = {};
+
+  private long base = 1;
+  private long point;
+  private long forwardEffort;
+  private long backwardEffort;
+  private boolean met;
+
+  ClockEntries(RunIndex run, Effort effort) {
+    this.run = run;
+    this.effort = effort;
+    frontier = run.frontier();
+  }
+
+  /**
+   * How many of the target's events are in the past of a point, or {@link #UNKNOWN}.
+   *
+   * @param past the point's cone
+   * @param atMost no more are, as is known already
+   */
+  public long find(Cone past, long time, Timeline target, long atMost) {
+    if (!target.isDirect() || run.hasHoles() || time == 0) {
+      return UNKNOWN;
+    }
+    begin(time);
+    long events = Math.min(atMost, target.positionAt(time - 1));
+    long wholeAbove = Long.MAX_VALUE;
+    long wholeFor = Long.MAX_VALUE;
+    for (int left = MAX_EVENTS; left > 0 && events > 0; left--, events--) {
+      long event = target.timeAfter(events - 1);
+      // A base's prelude leaves events out.
+      if (time - event > MAX_SPAN || target.positionAt(event) != events) {
+        return UNKNOWN;
+      }
+      if (event < wholeFor) {
+        wholeFor = event - (time - event);
+        wholeAbove = frontier.leastKnownOfThoseHeardAfter(wholeFor);
+      }
+      reach(past, target.number(), event);
+      close(past, event, wholeAbove);
+      if (met || past.missingAbove(event) != Answer.NO) {
+        return met ? events : UNKNOWN;
+      }
+    }
+    return events == 0 ? 0 : UNKNOWN;
+  }
+
+  /** As {@link Cone#reaches}, for the cone of one point at this time. */
+  boolean reaches(Cone past, long time, Timeline target, long least) {
+    if (!target.isDirect()
+        || time - least > MAX_SPAN
+        || !frontier.hearers(target.number()).isWholeFrom(least)) {
+      return past.reaches(target, least);
+    }
+    begin(time);
+    reach(past, target.number(), least);
+    close(past, least, Long.MAX_VALUE);
+    return met;
+  }
+
+  private void begin(long time) {
+    if (marks.length < run.all().size() || base > Long.MAX_VALUE / 2) {
+      marks = new long[run.all().size() + run.all().size() / 4];
+      base = 1;
+    }
+    base += MAX_SPAN + 1;
+    point = time;
+    unexpanded.clear();
+    forwardEffort = 0;
+    backwardEffort = 0;
+    met = false;
+  }
+
+  /**
+   * Grows the cheaper side until they have met, or cannot.
+   *
+   * @param unreadFrom the cone must be scanned down to here to come across any unread record
+   */
+  private void close(Cone past, long event, long unreadFrom) {
+    while (!met) {
+      while (!unexpanded.isEmpty()
+          && marks[unexpanded.topTimeline()] != base + unexpanded.topRank()) {
+        unexpanded.removeTop();
+      }
+      long expandedBelow = unexpanded.isEmpty() ? Long.MAX_VALUE : point - unexpanded.topRank();
+      long scannedAbove = past.scannedAbove();
+      boolean crossed = expandedBelow > scannedAbove;
+      if (scannedAbove <= event || (crossed && scannedAbove <= unreadFrom)) {
+        return;
+      }
+      if (crossed || !expandIfCheaper(past, expandedBelow)) {
+        long before = effort.total();
+        past.explore(meeting);
+        backwardEffort += effort.total() - before;
+      }
+    }
+  }
+
+  private boolean expandIfCheaper(Cone past, long time) {
+    Hearers hearers = frontier.hearers(unexpanded.topTimeline());
+    if (forwardEffort > backwardEffort || !hearers.isWholeFrom(time)) {
+      return false;
+    }
+    // A late message is read long after those sent with it, so no entry can be left out.
+    long from = hearers.firstFrom(time);
+    long cost = TURN_EFFORT + (hearers.end() - from) / 2;
+    if (forwardEffort + cost > 2 * backwardEffort) {
+      return false;
+    }
+    unexpanded.removeTop();
+    forwardEffort += cost;
+    effort.spend(cost);
+    for (long next = from; next < hearers.end(); next++) {
+      if (hearers.receivedAt(next) <= point && hearers.sentAt(next) >= time) {
+        reach(past, hearers.receiver(next), hearers.receivedAt(next));
+      }
+    }
+    return true;
+  }
+
+  private void reach(Cone past, int timeline, long time) {
+    if (base + point - time > marks[timeline]) {
+      marks[timeline] = base + point - time;
+      unexpanded.add(point - time, false, timeline);
+      met |= past.reached(timeline) >= time;
+    }
+  }
+
+  private void meet(long reached) {
+    met |= marks[Heard.timeline(reached)] >= base + point - Heard.time(reached);
+  }
+}
