@@ -60,8 +60,9 @@ The price is a slower second try after a split vote.
 | about 150 | timeouts | 396, 493 ms | 484, 642 ms |
 | about 150 | early election, rehearsed | 147, 334 ms | 163, 341 ms |
 
-Before the rehearsal, `soak --transport memory --scale 0.2 --faults nodes --seconds 100` had a p99 of 215 ms over 14 faults, at a load average of 60 to 90.
-So the target of 150 ms is not shown. A minute of that soak with no faults had no early election, at a load average of 155.
+On the idle machine, `soak --transport memory --scale 0.2 --faults nodes --seconds 40 --pairs 0` has seven faults a run. Their p99 went from 434, 422 and 304 ms
+to 77, 79 and 103 ms, and the worst from 650 to 175 ms. The checker changed between those commits too, and the whole soak took 9% more CPU.
+Before the rehearsal, at a load average of 60 to 90, that p99 was 215 ms. A minute of that soak with no faults had no early election, at a load average of 155.
 
 **Wrong guess.** A killed leader should be replaced sooner than a paused one, since its port refuses at once. On a busy machine it took 209 ms against 169.
 Those trials had just restarted their nodes, which loaded the classes of the new messages during the election. A node now sends each once as it starts.
