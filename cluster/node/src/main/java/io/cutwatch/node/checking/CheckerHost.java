@@ -166,16 +166,19 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
       stopSuccessor(job);
       return;
     }
+    boolean newer = wanted > current.resumption.baseNumber();
+    boolean atOnce = (newer && !current.caughtUp.isDone()) || current.resumption.hasLostBase(run);
     if (successor == null) {
-      if (stays || ending.keySet().stream().anyMatch(each -> each.job.equals(job))) {
+      // Freeing state can wait, and a second checker would slow one that is behind still more.
+      boolean later = newer && !atOnce && current.health().behind();
+      if (stays || later || ending.keySet().stream().anyMatch(each -> each.job.equals(job))) {
         return;
       }
       successor = new RunChecker(job, wanted, setting, current);
       successor.caughtUp.thenRun(wake);
       checkers.addSuccessor(successor);
     }
-    boolean outrun = !current.caughtUp.isDone() && wanted > current.resumption.baseNumber();
-    if (successor.caughtUp.isDone() || outrun || current.resumption.hasLostBase(run)) {
+    if (atOnce || successor.caughtUp.isDone()) {
       checkers.promote(successor);
       awaitEnd(current, current.retire(successor));
     }
