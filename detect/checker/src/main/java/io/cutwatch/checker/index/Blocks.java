@@ -26,15 +26,15 @@ final class Blocks {
   private static final int START_WORDS = 4;
 
   private final RunIndex run;
-  private final Timeline timeline;
+  private final IndexedRecords records;
   private long starts = NULL;
 
   /** The block that was last asked for. Threads race to set it, and any block will do. */
   private @Nullable Block recent;
 
-  Blocks(RunIndex run, Timeline timeline) {
+  Blocks(RunIndex run, IndexedRecords records) {
     this.run = run;
-    this.timeline = timeline;
+    this.records = records;
   }
 
   private Lists lists() {
@@ -76,10 +76,9 @@ final class Blocks {
     if (block == null) {
       byte[] bytes = new byte[Math.toIntExact(extent.endOffset() - extent.offset())];
       if (bytes.length > 0) {
-        run.source().read(timeline.history(), extent.offset(), bytes, bytes.length);
+        run.source().read(records.history(), extent.offset(), bytes, bytes.length);
       }
-      block =
-          run.cache().add(new Block(this, extent, bytes, timeline.isDirect(), timeline.declared));
+      block = run.cache().add(new Block(this, extent, bytes, records.isDirect(), records.declared));
     }
     recent = block;
     return block;
@@ -97,9 +96,9 @@ final class Blocks {
           scratch.get(entry + TIME),
           scratch.get(entry + POSITION),
           scratch.get(entry + WALL),
-          next == NULL ? timeline.supply().readBytes() : scratch.get(next + OFFSET),
-          next == NULL ? timeline.known() : scratch.get(next + TIME),
-          next == NULL ? timeline.position() : scratch.get(next + POSITION));
+          next == NULL ? records.supply().readBytes() : scratch.get(next + OFFSET),
+          next == NULL ? records.known() : scratch.get(next + TIME),
+          next == NULL ? records.position() : scratch.get(next + POSITION));
     }
   }
 
