@@ -1,5 +1,7 @@
 # Trimming history
 
+[Successors and layered counts](resuming.md) have since replaced the restarts and the count tables below.
+
 ## The problem
 
 The standard load writes 4.3 MB a second to each node's store, and about half as much again to a checker's scratch file.
