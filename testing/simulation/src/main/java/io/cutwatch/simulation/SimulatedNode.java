@@ -148,7 +148,9 @@ final class SimulatedNode {
   void losePower() {
     life.end();
     disk = disk.afterPowerLoss();
-    workspaces.values().forEach(each -> each.pages = each.pages.afterPowerLoss(world.random));
+    for (SimulatedResumption.Workspace each : workspaces.values()) {
+      each.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
+    }
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */

@@ -14,9 +14,12 @@ import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.SnapshotWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,29 +28,37 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedResumption implements Resumption {
   /** What a checker leaves on its node's disk. */
   static final class Workspace implements PageFile {
-    FakeFile pages = new FakeFile();
+    final Map<Integer, FakeFile> parts = new TreeMap<>();
     @Nullable Manifest manifest;
 
     @Override
     public void read(long offset, ByteBuffer into) {
-      into.put(pages.visible, Math.toIntExact(offset), into.remaining());
+      into.put(partAt(offset).visible, inPart(offset), into.remaining());
     }
 
     @Override
     public void write(long offset, ByteBuffer from) {
       byte[] bytes = new byte[from.remaining()];
       from.get(bytes);
-      pages.write(Math.toIntExact(offset), bytes);
+      partAt(offset).write(inPart(offset), bytes);
     }
 
     @Override
     public void sync() {
-      pages.sync();
+      parts.values().forEach(FakeFile::sync);
     }
 
     @Override
-    public void keepOnly(IntPredicate parts) {
-      // No simulated run outgrows part 0, or Math.toIntExact would throw.
+    public void keepOnly(IntPredicate kept) {
+      parts.keySet().removeIf(part -> !kept.test(part));
+    }
+
+    private FakeFile partAt(long offset) {
+      return parts.computeIfAbsent(PageFile.partOf(offset), part -> new FakeFile());
+    }
+
+    private static int inPart(long offset) {
+      return Math.toIntExact(offset - PageFile.startOf(PageFile.partOf(offset)));
     }
   }
 
@@ -55,6 +66,9 @@ final class SimulatedResumption implements Resumption {
 
   private record Draft(BooleanSupplier findingsCommitted, Runnable commit) {}
 
+  private static final long SAMPLE_MILLIS = 20;
+
+  private final Queue<Map<Long, Long>> samples = new ArrayDeque<>();
   private final World world;
   private final SimulatedNode node;
   private final long number;
@@ -66,6 +80,7 @@ final class SimulatedResumption implements Resumption {
   private @Nullable NeedsSurvey survey;
   private @Nullable Draft draft;
   private boolean lastBegun;
+  private long sampledMillis;
 
   SimulatedResumption(
       World world, SimulatedNode node, long number, Histories histories, Runnable wake) {
@@ -146,7 +161,7 @@ final class SimulatedResumption implements Resumption {
       world.ledger.commit(node, draft.commit());
       draft = null;
     }
-    if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengths)) {
+    if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengthsGiven)) {
       survey = current.checker().survey(Long.MIN_VALUE);
     }
     Needs needs = survey == null ? null : survey.step();
@@ -158,6 +173,21 @@ final class SimulatedResumption implements Resumption {
               supplies.outbox().mark(),
               world.trimming.make(run, base, supplies.source(), lengths(), needs));
     }
+  }
+
+  /**
+   * Lengths that the checker has been given, even if it trails: the store had them two steps ago,
+   * and those steps were far enough apart for each to have begun a round.
+   */
+  private Map<Long, Long> lengthsGiven() {
+    if (world.time.millis() - sampledMillis >= SAMPLE_MILLIS) {
+      sampledMillis = world.time.millis();
+      samples.add(lengths());
+    }
+    while (samples.size() > 3) {
+      samples.remove();
+    }
+    return samples.size() == 3 ? samples.element() : Map.of();
   }
 
   private Map<Long, Long> lengths() {
@@ -220,6 +250,7 @@ final class SimulatedResumption implements Resumption {
     open = null;
     survey = null;
     draft = null;
+    samples.clear();
     lastBegun = false;
   }
 
