@@ -31,8 +31,8 @@ public final class Race {
     Histories histories = new Histories(directory, recording.processes());
     IntBuffer questions = Histories.map(directory.resolve(args[1])).asIntBuffer();
     long heapBefore = heapBytes();
-    Path file = directory.resolve("scratch");
-    try (DiskPageFile scratch = new DiskPageFile(file)) {
+    DiskPageFile scratch = new DiskPageFile(directory.resolve("scratch"));
+    try {
       Race race = new Race(Long.parseLong(args[3]) * 1_000_000_000);
       try {
         Way way = way(args[2], histories, scratch);
