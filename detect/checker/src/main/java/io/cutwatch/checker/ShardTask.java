@@ -30,8 +30,12 @@ final class ShardTask implements Runnable {
     long levelAtRecords;
     long effortSinceLevel;
 
-    Turn(WatchChecker share) {
+    /** It began far behind, and has yet to catch up. */
+    boolean late;
+
+    Turn(WatchChecker share, boolean late) {
       this.share = share;
+      this.late = late;
     }
   }
 
@@ -58,7 +62,7 @@ final class ShardTask implements Runnable {
   }
 
   void add(WatchChecker share) {
-    turns.add(new Turn(share));
+    turns.add(new Turn(share, run.recordsRead() > MAX_RECORDS_BEHIND));
   }
 
   void remove(WatchChecker share) {
@@ -99,6 +103,7 @@ final class ShardTask implements Runnable {
     if (!turn.busy) {
       turn.levelAtRecords = run.recordsRead();
       turn.effortSinceLevel = 0;
+      turn.late = false;
     }
   }
 
@@ -108,7 +113,8 @@ final class ShardTask implements Runnable {
    */
   private boolean isWorthWaitingFor(Turn turn, int stride) {
     long behind = run.recordsRead() - turn.levelAtRecords;
-    return behind > MAX_RECORDS_BEHIND * stride
+    return !turn.late
+        && behind > MAX_RECORDS_BEHIND * stride
         && behind < 8 * MAX_RECORDS_BEHIND * stride
         && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * behind;
   }

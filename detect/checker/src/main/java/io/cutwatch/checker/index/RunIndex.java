@@ -85,6 +85,8 @@ public final class RunIndex {
   /** Call once, after any snapshot has been loaded. */
   public void takePreludes() {
     base.cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
+    // Shards ask for these, maybe before the prelude that names one is read, and must add none.
+    base.untraced().keySet().forEach(this::timeline);
   }
 
   /** Takes in some of what has come. */
