@@ -30,3 +30,13 @@ print_peak_memory() {
     grep VmHWM "/proc/$(cat "$pid")/status"
   done
 }
+
+# The CPU time of all nodes so far, by the thread's name without its numbers. Ended threads are left out.
+print_cpu() {
+  for pid in "$work"/cluster/*.pid; do
+    cat "/proc/$(cat "$pid")"/task/*/stat 2>/dev/null || true
+  done | awk -F'[()]' -v hertz="$(getconf CLK_TCK)" '
+    { gsub(/[-# ]*[0-9]+$/, "", $2); split($3, field, " "); seconds[$2] += (field[12] + field[13]) / hertz }
+    END { for (name in seconds) if (seconds[name] >= 0.1) printf "%7.2f s of CPU: %s\n", seconds[name], name }' |
+    sort -rn
+}

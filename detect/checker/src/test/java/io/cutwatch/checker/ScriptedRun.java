@@ -21,8 +21,7 @@ final class ScriptedRun implements Findings {
   final List<Detection> detections = new ArrayList<>();
   final List<Conclusion> conclusions = new ArrayList<>();
   final MemoryPageFile scratch = new MemoryPageFile();
-  Checker checker =
-      Checker.at(Base.START, new Checker.Resources(this::read, scratch, MEMORY_BYTES), this);
+  Checker checker;
 
   private final List<String> names = new ArrayList<>();
   private final Map<Long, byte[]> stored = new HashMap<>();
@@ -30,6 +29,11 @@ final class ScriptedRun implements Findings {
   private long nowNanos;
 
   ScriptedRun(String... conditions) {
+    this(MEMORY_BYTES, conditions);
+  }
+
+  ScriptedRun(long memoryBytes, String... conditions) {
+    checker = Checker.at(Base.START, new Checker.Resources(this::read, scratch, memoryBytes), this);
     for (String condition : conditions) {
       checker.addWatch(new WatchSpec(condition, condition, null));
     }

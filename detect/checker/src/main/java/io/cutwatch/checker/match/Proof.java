@@ -2,12 +2,14 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.ClockEntries;
+import io.cutwatch.checker.causality.ClockSweep;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
+import io.cutwatch.model.ArrayClock;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WallOverlap;
@@ -33,7 +35,11 @@ public final class Proof {
   private final List<? extends Intervals> heads;
   private final List<Member> members = new ArrayList<>();
   private final List<CutEntry> cut = new ArrayList<>();
+  private final ArrayClock.Axes axes = new ArrayClock.Axes();
   private boolean bound;
+
+  /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
+  private final @Nullable ClockSweep sweep;
 
   Proof(Shard shard, List<? extends Intervals> heads) {
     cones = shard.handoffs().cones();
@@ -51,6 +57,21 @@ public final class Proof {
       long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
       members.add(new Member(sorted.get(i), label, until));
     }
+    boolean wide = members.size() > Cones.KEPT && members.size() <= MAX_FULL_CLOCKS;
+    sweep = wide ? startSweep(shard.run()) : null;
+  }
+
+  /** A tainted start has only bounds, and with vector stamps its own history has its clock. */
+  private ClockSweep startSweep(RunIndex run) {
+    var begun = new ClockSweep(run, effort, members.stream().map(m -> m.head.timeline()).toList());
+    for (int i = 0; i < members.size(); i++) {
+      Intervals head = members.get(i).head;
+      axes.add(members.get(i).label);
+      if (head.timeline().isDirect() && !head.timeline().breaks().isTainted(head.start())) {
+        begun.addStart(i, head.start());
+      }
+    }
+    return begun;
   }
 
   private static boolean hasName(List<Intervals> heads, int index, String name) {
@@ -97,10 +118,33 @@ public final class Proof {
   }
 
   private void addClocks() {
+    if (sweep != null && !sweep.advance()) {
+      return;
+    }
     for (int left = CLOCKS_AT_ONCE; left > 0 && hasClocksLeft(); left--) {
       Member member = members.get(cut.size());
-      cut.add(entry(member, clockOf(List.of(member), pastOf(member))));
+      Map<String, Long> clock =
+          sweep != null && sweep.hasClock(cut.size())
+              ? sweptClock(sweep, cut.size())
+              : clockOf(List.of(member), pastOf(member));
+      cut.add(entry(member, clock));
     }
+  }
+
+  /** Sets {@link #bound}. */
+  private Map<String, Long> sweptClock(ClockSweep swept, int start) {
+    effort.spend(members.size());
+    bound = false;
+    long[] clock = new long[members.size()];
+    for (int i = 0; i < clock.length; i++) {
+      clock[i] = swept.position(start, i);
+      if (swept.mayBeLater(start, i) && clock[i] != members.get(i).until - 1) {
+        clock[i] = upperBound(members.get(i));
+      }
+    }
+    Intervals head = members.get(start).head;
+    clock[start] = head.timeline().positionAt(head.start());
+    return ArrayClock.of(axes, clock);
   }
 
   private Cone pastOf(Member member) {

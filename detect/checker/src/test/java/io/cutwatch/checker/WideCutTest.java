@@ -1,0 +1,90 @@
+package io.cutwatch.checker;
+
+import static io.cutwatch.checker.ScriptedRun.send;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The clocks of a wide cut cost a few units of effort for each entry, however long the run. */
+class WideCutTest {
+  private static final int PROCESSES = 200;
+  private static final int ENTRIES = PROCESSES * PROCESSES;
+
+  private final ScriptedRun run = new ScriptedRun(64 << 20);
+  private final Random random = new Random(1);
+  private final ScriptedProbe[] probes =
+      IntStream.range(0, PROCESSES)
+          .mapToObj(i -> run.open("w-%03d".formatted(i)))
+          .toArray(ScriptedProbe[]::new);
+
+  @Test
+  void theStartsShareOneSweep() {
+    talk(0, PROCESSES, 200_000);
+    assertThat(cutWithin(6 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+  }
+
+  @Test
+  void aProcessThatFellSilentLongAgoIsFoundByItsWitness() {
+    talk(0, PROCESSES, 10_000);
+    talk(10, PROCESSES, 200_000);
+    assertThat(cutWithin(6 * ENTRIES)).allMatch(entry -> entry.clock().containsKey("w-000"));
+  }
+
+  @Test
+  void groupsThatNeverTalkAreNotSweptBackToTheirBeginning() {
+    for (int first = 0; first < PROCESSES; first += 10) {
+      talk(first, first + 10, 40_000);
+    }
+    assertThat(cutWithin(15 * ENTRIES)).allMatch(entry -> entry.clock().size() == 10);
+  }
+
+  @Test
+  void whatLiesBetweenDistantStartsIsSkipped() {
+    talk(0, PROCESSES, 10_000);
+    probes[0].probe().flag("up").set(true);
+    talk(0, PROCESSES, 400_000);
+    assertThat(cutWithin(6 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+  }
+
+  @Test
+  void startsThatAreAllFarApartEachCostOneShortSweep() {
+    talk(0, PROCESSES, 10_000);
+    for (ScriptedProbe probe : probes) {
+      talk(0, PROCESSES, 10_000);
+      probe.probe().flag("up").set(true);
+    }
+    assertThat(cutWithin(80 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+  }
+
+  private void talk(int from, int to, int messages) {
+    for (int i = 0; i < messages; i++) {
+      ScriptedProbe sender = probes[random.nextInt(from, to)];
+      if (i % 4 == 0) {
+        sender.probe().flag("busy").set(random.nextBoolean());
+      }
+      send(sender, probes[random.nextInt(from, to)]);
+    }
+  }
+
+  private List<CutEntry> cutWithin(long effort) {
+    for (ScriptedProbe probe : probes) {
+      probe.probe().flag("up").set(true);
+    }
+    run.finish(List.of(), probes);
+    run.ship(probes);
+    run.settle();
+    long before = run.checker.effort();
+    run.checker.addWatch(new WatchSpec("all", "ALL up@*", null));
+    run.settle();
+    assertThat(run.checker.effort() - before).isLessThan(effort);
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.detections.get(0).cut()).hasSize(PROCESSES).noneMatch(CutEntry::clockIsBound);
+    return run.detections.get(0).cut();
+  }
+}
