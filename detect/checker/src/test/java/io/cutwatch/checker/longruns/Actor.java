@@ -18,7 +18,8 @@ final class Actor {
   record Stamp(int sender, long time, long[] clock) {}
 
   /**
-   * @param flag as a watch names it, such as {@code lock[7]}; null for a restart
+   * @param flag as a watch names it, such as {@code lock[7]}; null for a restart or an edge of a
+   *     gap
    * @param clock has no entry for the process itself
    */
   record Event(long time, long[] clock, String flag, boolean raised, String note) {}
@@ -119,11 +120,32 @@ final class Actor {
     add(new Event(++time, clock, flag + "[" + text + "]", raised, note));
   }
 
-  void restart() {
+  /** As a full spool makes it do, it takes in these stamps with no record. */
+  void acceptInGap(List<Stamp> stamps) {
+    split(HistoryFormat.GAP);
+    int recorded = length;
+    int declared = peerCount;
+    stamps.forEach(this::accept);
     writeClock();
-    head(HistoryFormat.RESTART, 0);
+    length = recorded;
+    peerCount = declared;
+    peers.clear();
+    writtenClock = new long[clock.length];
+    head(HistoryFormat.SKIP, 0);
+    varint(time);
+    varint(events.size());
+    split(HistoryFormat.RESUME);
+  }
+
+  private void split(int type) {
+    writeClock();
+    head(type, 0);
     varint(1);
     add(new Event(++time, clock, null, false, null));
+  }
+
+  void restart() {
+    split(HistoryFormat.RESTART);
     peers.clear();
     flags.clear();
   }

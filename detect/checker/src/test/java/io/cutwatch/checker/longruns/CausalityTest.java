@@ -34,17 +34,33 @@ class CausalityTest {
   private ScratchFile file;
   private RunIndex run;
   private Handoffs handoffs;
+  private boolean hasGaps;
   private int provedNoes;
 
   static LongStream seeds() {
     return Seeds.first(12);
   }
 
+  static LongStream fewSeeds() {
+    return Seeds.first(6);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void answersAgreeWithVectorClocks(long seed) {
+    check(seed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void droppedRecordsGiveNoWrongAnswer(long seed) {
+    check(seed, 40);
+  }
+
+  private void check(long seed, int gaps) {
+    hasGaps = gaps > 0;
     random = new SplittableRandom(~seed);
-    var traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, 50);
+    var traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, 50, gaps);
     actors = traffic.actors;
     shipping = new Shipping(actors, seed, Seeds.mode(seed), 5, pick(random, 0, 3, 30));
     int oneRestoreIn = pick(random, 10, 50, 1_000);
@@ -119,13 +135,13 @@ class CausalityTest {
       case 1 ->
           assertThat(handoffs.follows(from, time, target, least))
               .as(question)
-              .isIn(truth && pastIsRead, truth);
+              .isIn(truth && pastIsRead && !hasGaps, truth);
       case 2 -> {
         Answer exact = truth ? Answer.YES : Answer.NO;
         Answer answer = handoffs.cones().of(from, time).contains(target, least);
         assertThat(answer)
             .as("by its cone, " + question)
-            .isIn(exact, pastIsRead ? exact : Answer.LATE);
+            .isIn(exact, pastIsRead ? exact : Answer.LATE, hasGaps ? Answer.LOST : exact);
         provedNoes += answer == Answer.NO ? 1 : 0;
       }
       default -> {

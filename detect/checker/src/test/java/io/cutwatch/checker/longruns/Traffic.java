@@ -47,6 +47,11 @@ final class Traffic {
   private int serial;
 
   Traffic(long seed, StampKind kind, int processes, int steps, int tickCount) {
+    this(seed, kind, processes, steps, tickCount, 0);
+  }
+
+  /** About so many times, a process drops the records of a few receives. */
+  Traffic(long seed, StampKind kind, int processes, int steps, int tickCount, int gaps) {
     this.steps = steps;
     random = new SplittableRandom(seed);
     actors = IntStream.range(0, processes).mapToObj(i -> new Actor(i, kind, processes)).toList();
@@ -64,6 +69,9 @@ final class Traffic {
     }
     for (; now < steps; now++) {
       step();
+      if (gaps > 0 && oneIn(steps / gaps)) {
+        anyone().acceptInGap(List.of(anyone().stamp(), anyone().stamp()));
+      }
       if (now % (steps / tickCount) == 0) {
         tick();
       }
@@ -79,6 +87,10 @@ final class Traffic {
 
   private boolean oneIn(int odds) {
     return random.nextInt(odds) == 0;
+  }
+
+  private Actor anyone() {
+    return actors.get(random.nextInt(actors.size()));
   }
 
   private void tick() {
