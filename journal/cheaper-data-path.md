@@ -4,7 +4,7 @@
 may have. And each history chose its stores alone, so a host sent a frame to nearly every node at each tick.
 
 Figures are single runs on a quiet 32-core virtual machine, unless marked "shared". CPU is from
-`experiments/data-path/threads.py`.
+`measuring/experiments/data-path/threads.py`.
 
 ## Doing less
 
@@ -91,7 +91,7 @@ like any other.
 
 ## The result
 
-`experiments/data-path/threads.py 40 20 ./cutwatch soak --seconds 50 --pairs 0 --seed 4`, three runs of
+`measuring/experiments/data-path/threads.py 40 20 ./cutwatch soak --seconds 50 --pairs 0 --seed 4`, three runs of
 each commit in turn. CPU is that of the stores' threads and the whole shipper. The delay also reflects changes to the checker.
 
 | commit | three stores, cores | shipper, cores | both | p50, ms | shipper, MiB |

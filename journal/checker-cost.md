@@ -65,7 +65,7 @@ Both suspects of [the flood](many-detections.md) were removed together, so their
   are written between steps, or just before they change again. Another thread syncs, every 8 MiB.
 - Any backlog held back all events for up to 500 ms. Now it holds back only those that refer to it.
 
-With `benchmarks/flood 1000000` the other watch's p99 was then 64, 114 and 234 ms, against 150 and 286 ms
+With `measuring/benchmarks/flood 1000000` the other watch's p99 was then 64, 114 and 234 ms, against 150 and 286 ms
 before. The load average was 45 to 160 and the runs did not alternate cleanly, so that is a weak comparison.
 
 A match of `ALL` over 600 processes takes about 0.4 s, to work out 600 clocks. Other watches now get a turn

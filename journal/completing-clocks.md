@@ -16,7 +16,7 @@ end precedes a start. That must be exact, in bounded memory, and ahead of the li
 
 ## The race
 
-`experiments/clocks/run` at cba8a3d. Each shape is 10 simulated seconds of 600 processes (13 to 16
+`measuring/experiments/clocks/run` at cba8a3d. Each shape is 10 simulated seconds of 600 processes (13 to 16
 million messages), except *wide*: 0.6 s of 10,000 (16 million). Every way got the same questions,
 shipment by shipment, and **no way gave a wrong answer**. The lock answers are known from the
 simulation; those of the `ALL` watch are *cut*'s.

@@ -36,7 +36,7 @@ bad blocks would then destroy the good bytes that each needs from the other.
 
 ## Measurements
 
-From `experiments/data-path`, on a 32-core VM that other work kept at a load average of 30 to 290. They
+From `measuring/experiments/data-path`, on a 32-core VM that other work kept at a load average of 30 to 290. They
 are single runs, so the CPU figures are rough and probably high. The age is that of the oldest byte of
 a batch when a store can serve it; the mean byte is about 5 ms younger.
 

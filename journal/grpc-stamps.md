@@ -27,7 +27,7 @@ held until its half-close and stamped once.
 
 ## Cost
 
-Measured with `adapters/benchmark grpc` on a shared, overloaded machine (µs, three runs each):
+Measured with `clients/adapters/benchmark grpc` on a shared, overloaded machine (µs, three runs each):
 
 | | without | `vector` | `direct` |
 | --- | --- | --- | --- |

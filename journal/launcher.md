@@ -21,7 +21,7 @@ under a running node. A fresh clone built in 27 s with a warm Maven cache.
 
 ## JVM flags for `check`
 
-Traces from `benchmarks/make-trace.py`, with `benchmarks/check-watches.yaml`, at commit 411c0be. Two
+Traces from `measuring/benchmarks/make-trace.py`, with `measuring/benchmarks/check-watches.yaml`, at commit 411c0be. Two
 cores (`taskset`) of a 32-core AMD EPYC whose load average was 50 to 220, so the wall times are high
 and noisy. Variants ran alternately, five times for the tiny trace and three for the others. Each cell
 is the median wall time (the worst), then the median CPU time, in seconds.

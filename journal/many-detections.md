@@ -48,7 +48,7 @@ one waits until it is applied and streamed. 64 KiB is a compromise that these ru
 | `check --json`, 179,700 detections, alternately | 17.8, 20.7, 16.8 s | 8.7, 10.5, 9.5 s |
 | `check --json`, about a million | 93 s | 48 s |
 
-The checks are `busy@$a AND busy@$b` on `benchmarks/make-trace.py 600 150000` and `1415 100000`. In the
+The checks are `busy@$a AND busy@$b` on `measuring/benchmarks/make-trace.py 600 150000` and `1415 100000`. In the
 first, the checker now has twice the samples of the ledger and the report together.
 
 ## What is left

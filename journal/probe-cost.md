@@ -28,7 +28,7 @@ A receive touched 14 objects. The quick compiler inlines nothing over 35 bytes, 
 ## Options
 
 Each row adds to the one before. The share is of the service thread's samples, from one run each. The times are medians from
-`benchmarks/run cold`, as the range of four runs, each made alongside the first row's.
+`measuring/benchmarks/run cold`, as the range of four runs, each made alongside the first row's.
 
 | option | share | 25 cold receives, against the first row | kept |
 | --- | --- | --- | --- |
@@ -59,7 +59,7 @@ Wrong guesses:
 
 After those changes `soak` still gave 0.8 to 1.7 cores, and runs that follow each other differ by too much to say why. Two measurements did.
 
-**Copies of the service at the same time** (`experiments/side-by-side`, scale 0.1, one run on a shared machine). Each figure is the difference
+**Copies of the service at the same time** (`measuring/experiments/side-by-side`, scale 0.1, one run on a shared machine). Each figure is the difference
 from a copy with no library, in cores at scale 1, with the compiler thread's CPU in brackets. The last row has the changes of the next section.
 
 | copy | 8 to 13 s | 13 to 28 s | 28 to 68 s | 68 to 128 s |
@@ -227,7 +227,7 @@ the optimizing compiler's division. Timed in turns in one JVM, old and new chang
 
 `Probe.open` listed the run's directory twice: to find a predecessor, and to count histories for the id's group. Both now read an index, of 256 files chosen by the name's hash.
 On a tmpfs and a loaded machine, the old code fell from 107 opens a second to 18 by the 5,000th. The new rose from 440 to 1,260 by the 30,000th, as it was compiled
-(`benchmarks/run open`). With three threads, and ended files emptied to save memory, it made 1,140 a second at 100,000. On a disk, two syncs bound it.
+(`measuring/benchmarks/run open`). With three threads, and ended files emptied to save memory, it made 1,140 a second at 100,000. On a disk, two syncs bound it.
 
 A file for each name would take a disk block each, and could not be deleted safely while a namesake opens. One file would grow by 16 bytes for every process, all read at each open.
 Ids derived from names would repeat once an ended history is deleted.

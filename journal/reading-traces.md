@@ -14,7 +14,7 @@ profile's samples, playing 24% and checking 28%.
 
 The ids were four objects each, and growing the arrays left copies behind. Both now live in pieces of
 `long`s, and the reader checks for repeated fields itself, where Jackson made a set for each line. Old and new
-in turn, on a shared machine, with `benchmarks/make-trace.py 150 N` and `check-watches.yaml`:
+in turn, on a shared machine, with `measuring/benchmarks/make-trace.py 150 N` and `check-watches.yaml`:
 
 | messages | old | new | resident, old and new |
 | --- | --- | --- | --- |

@@ -8,7 +8,7 @@
 | option | outcome |
 | --- | --- |
 | **Mirrored lanes:** share out watches and keys, each share still reading everything | Chosen, at the second attempt. It was first dismissed unbuilt, because reading does not shrink and each mirror adds traffic. Both are true, but reading was only a sixth of an overloaded checker's time |
-| **Asking lanes:** index where the history is stored, and match elsewhere by asking | Built first, and in the product for a while. No node reads everything, but it lost at every size that was run. Now in `experiments/asking-lanes` |
+| **Asking lanes:** index where the history is stored, and match elsewhere by asking | Built first, and in the product for a while. No node reads everything, but it lost at every size that was run. Now in `measuring/experiments/asking-lanes` |
 | Garg and Chase's token | Built and raced: [token](token.md). It serves only watches without variables |
 | A share reads only the histories that it names, and those that its searches enter | Not built. A search that ends in "no" enters nearly all of them, and an `ALL` names them all |
 | Shard by Lamport time | Not built. Matching is serial across the slices, and a paused process writes into old ones |

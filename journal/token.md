@@ -6,7 +6,7 @@ every history of a large run.
 | way | what it does |
 | --- | --- |
 | single | the product's checker, reading every history |
-| token | Garg and Chase's, in `experiments/token`. Each checker reads one shard. The token has three Lamport times for each process. Its holder moves its own processes to their next intervals and scans their receives until nothing changes, then passes it on |
+| token | Garg and Chase's, in `measuring/experiments/token`. Each checker reads one shard. The token has three Lamport times for each process. Its holder moves its own processes to their next intervals and scans their receives until nothing changes, then passes it on |
 | lane | an [asking lane](spreading.md), which was then the product's way for a spread run. One lane holds the cut, and in rounds asks the shards' indexers to scan for it, side by side |
 
 **Choice: the token is not in the product**, though it reports a match far sooner. At the time the asking lane won, as follows. It
@@ -29,12 +29,12 @@ Every token that ever existed is a lower bound on the earliest match, and so is 
 join of all it has seen, and sends that out when no token has come for a while. Only a token with the highest count of hops
 that a checker has seen travels on, so duplicates die out. No election or agreement is needed, and a timeout decides no answer.
 
-`experiments/token/run test` holds it to the product's answers on 1,000 seeded runs with 2 to 16 checkers, 696 of them with
+`measuring/experiments/token/run test` holds it to the product's answers on 1,000 seeded runs with 2 to 16 checkers, 696 of them with
 a match. Tokens are reordered, and there are 11,149 losses, duplications and restarts with no state. All agree.
 
 ## The race
 
-`experiments/token/run PROCESSES` at 70ad5d3. Each process talks to 30 others, for 4 simulated seconds, or 2 at 10,000 processes.
+`measuring/experiments/token/run PROCESSES` at 70ad5d3. Each process talks to 30 others, for 4 simulated seconds, or 2 at 10,000 processes.
 As in the standard load, `idle` is down for 10 ms in every 100 and `flushing` for 50, and neither is ever up on all. Both are
 checked from a backlog. The planted flag is like `idle` until it matches, and is checked at the live pace. Its delay is from the
 shipment that completes the match. **All ways gave the same answers.**

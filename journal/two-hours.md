@@ -1,6 +1,6 @@
 # Two hours on small disks
 
-The brief's soak needs some 45 GB on a checking node, and the machines had 24. Only 8 of those could be made to lose unsynced writes.
+The two-hour soak needs some 45 GB on a checking node, and the machines had 24. Only 8 of those could be made to lose unsynced writes.
 So it runs with a retention, and the node whose power is cut is the one that was replaced, after the long pause has been trimmed.
 [The manual](../docs/two-hours.md) has the run that stands.
 
