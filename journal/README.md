@@ -1,31 +1,44 @@
 # Journal
 
-Each page has one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures
-are those of its time. [Performance](../docs/performance.md) has the present ones, and [experiments/](../experiments) the rivals' code.
+Each page has one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures and its words
+are those of its time: lanes are now shares, checkpoints are snapshots, and a loan is a state transfer. [Performance](../docs/performance.md) has the present figures, and
+[measuring/experiments/](../measuring/experiments) the rivals' code.
 
-| part | page | decision |
-| --- | --- | --- |
-| probe | [stamps](stamps.md) | `direct` is the default, not `vector` |
-| | [spool](spool.md) | one small mapped file, and plain files for a backlog |
-| | [probe-cost](probe-cost.md) | what a call costs in a process that is mostly asleep |
-| | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels |
-| shipper and store | [data-path](data-path.md) | stores count the copies themselves, and share one log between histories |
-| | [cheaper-data-path](cheaper-data-path.md) | a lazy third copy, the tick, and placement by group |
-| | [retention](retention.md) | trimming behind a base |
-| checker | [checking](checking.md) | Garg and Waldecker's elimination, with a track for each process and key |
-| | [completing-clocks](completing-clocks.md) | a backward search, out of six ways |
-| | [checker-cost](checker-cost.md) | wide watches, keys and pauses |
-| | [explaining](explaining.md) | explanations come from the checker's index |
-| cluster | [placement](placement.md) | two nodes race, and a third steps in |
-| | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token |
-| | [finishing](finishing.md) | every host lists its histories before `never-held` |
-| | [access](access.md) | one credential for a cluster |
-| | [tuning](tuning.md) | a node's compilers and heap |
-| ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets |
-| | [many-detections](many-detections.md), [many-hosts](many-hosts.md) | a million detections, and a thousand hosts |
-| command | [launcher](launcher.md) | building on demand, exit statuses and JVM flags |
-| | [reading-traces](reading-traces.md), [javascript-expressions](javascript-expressions.md) | reading traces and ShiViz logs |
-| | [verifying](verifying.md) | rechecking proofs in order of Lamport time |
-| testing | [oracle](oracle.md), [simulation](simulation.md), [audit](audit.md) | three second opinions, and what each found |
-| | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it |
-| | [two-hours](two-hours.md) | the long run, on disks too small for its history |
+| part | page | decision | replaced |
+| --- | --- | --- | --- |
+| probe | [stamps](stamps.md) | `direct` is the default, not `vector` | |
+| | [other-runs-stamps](other-runs-stamps.md) | a tag tells another run's stamp from damage | |
+| | [spool](spool.md) | one small mapped file, and plain files for a backlog | |
+| | [liveness](liveness.md) | how a reader of a spool knows that its process lives | |
+| | [deaths](deaths.md) | a seal says when its process was last seen, and when it was found dead | |
+| | [probe-cost](probe-cost.md) | what a call costs in a process that is mostly asleep | |
+| | [racing-calls](racing-calls.md) | calls that wait for no other thread | |
+| adapters | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels | |
+| | [ownership](ownership.md) | where the stamp of a Kafka or Curator handover is kept | |
+| shipper and store | [pages](pages.md) | one page a tick for a whole host, in streams | |
+| | [data-path](data-path.md) | stores count the copies themselves, and share one log between histories | its files, by [pages](pages.md) |
+| | [cheaper-data-path](cheaper-data-path.md) | a lazy third copy, the tick, and placement by group | its work for each history, by [pages](pages.md) |
+| | [retention](retention.md) | trimming behind a base | its restarts and count tables, by [resuming](resuming.md) |
+| checker | [checking](checking.md) | Garg and Waldecker's elimination, with a track for each process and key | |
+| | [choosing-processes](choosing-processes.md) | semaphores, `AT LEAST` and shared names, without trying every choice | |
+| | [completing-clocks](completing-clocks.md) | a backward search, out of six ways | its guess at hand-offs, by a search from both ends |
+| | [checker-cost](checker-cost.md) | wide watches, keys and pauses | its second checker, by [node-loop](node-loop.md); its checkpoints, by [resuming](resuming.md) |
+| | [resuming](resuming.md) | bases are durable, and snapshots are a cache | |
+| | [rearming](rearming.md) | an earlier arming is still checked for the history of its time | |
+| | [explaining](explaining.md) | explanations come from the checker's index | |
+| cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
+| | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token | wide lanes and spreading under way, by [shares](spreading.md#from-lanes-to-shares) |
+| | [node-loop](node-loop.md) | checking as a state machine, a second checker that trails, one memory account, and G1 | |
+| | [finishing](finishing.md) | every host lists its histories before `never-held` | |
+| | [access](access.md) | one credential for a cluster | |
+| | [tuning](tuning.md) | a node's compilers and heap | its heap, by [node-loop](node-loop.md) |
+| ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets | |
+| | [commits](commits.md) | batches, packed detections, early elections, and a budget for requests | |
+| | [many-detections](many-detections.md), [many-hosts](many-hosts.md) | a million detections, and a thousand hosts | |
+| command | [launcher](launcher.md) | building on demand, exit statuses and JVM flags | |
+| | [reading-traces](reading-traces.md), [javascript-expressions](javascript-expressions.md) | reading traces and ShiViz logs | |
+| | [unread-text](unread-text.md) | an unread line of a log that has a clock is a gap | |
+| | [verifying](verifying.md) | rechecking proofs in order of Lamport time | |
+| testing | [oracle](oracle.md), [simulation](simulation.md), [audit](audit.md) | three second opinions, and what each found | |
+| | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it | |
+| | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
