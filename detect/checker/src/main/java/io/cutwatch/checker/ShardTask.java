@@ -26,6 +26,7 @@ final class ShardTask implements Runnable {
 
   private static final class Turn {
     final WatchChecker share;
+    final boolean divided;
     boolean busy = true;
     long levelAtRecords;
     long effortSinceLevel;
@@ -36,6 +37,7 @@ final class ShardTask implements Runnable {
     Turn(WatchChecker share, boolean late) {
       this.share = share;
       this.late = late;
+      divided = share.assignment().dividesByKey();
     }
   }
 
@@ -84,7 +86,9 @@ final class ShardTask implements Runnable {
     int left = turns.size();
     for (; left > 0 && effort.total() < stop; left--) {
       next = (next + 1) % turns.size();
-      take(turns.get(next), TURN_EFFORT * stride);
+      // The other shards wait for this one, unless each has a like part of the watch.
+      Turn turn = turns.get(next);
+      take(turn, TURN_EFFORT * (turn.divided ? stride : Math.max(1, stride / 4)));
     }
     busy = false;
     holdsReading = false;

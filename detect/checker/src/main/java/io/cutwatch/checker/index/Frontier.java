@@ -54,8 +54,8 @@ public final class Frontier {
    * {@link #readThrough} first for all that was read with them, so that few seem to dangle. Threads
    * may call this at once, for different senders.
    */
-  void heard(long[] pairs, int words) {
-    for (int i = 0; i < words; i += 2) {
+  void heard(long[] pairs, int from, int to) {
+    for (int i = from; i < to; i += 2) {
       int sender = Heard.timeline(pairs[i + 1]);
       long sentAt = Heard.time(pairs[i + 1]);
       hearers[sender].add(sentAt, pairs[i]);

@@ -61,7 +61,12 @@ public abstract sealed class IndexedRecords permits Timeline {
   long touch(int comingBytes) {
     // A receive takes about three bytes, and two words.
     int words = Math.min(MAX_TOUCHED_WORDS, comingBytes * 2 / 3);
-    return supply.readBytes() + declared.peers.length + receives.touchAhead(words) + events.touch();
+    return declared.peers.length + receives.touchAhead(words) + events.touch();
+  }
+
+  /** Loads the objects through which {@link #touch} goes. The result means nothing. */
+  long touchFields() {
+    return known + supply.readBytes() + declared.peerCount + receives.end() + events.end();
   }
 
   /** Has the decoder go on from the last record that was read. */

@@ -76,8 +76,10 @@ final class Intake {
     for (int i = 0; i < timelines.length; i++) {
       timelines[i] = run.timeline(pieces.histories()[i]);
     }
+    int[] numbers = new int[timelines.length];
     long bytes = 0;
     for (int i = 0; i < timelines.length; i++) {
+      numbers[i] = timelines[i].number();
       Supply supply = timelines[i].supply();
       long end = pieces.offsets()[i] + pieces.lengths()[i];
       bytes += pieces.lengths()[i];
@@ -89,7 +91,7 @@ final class Intake {
       }
     }
     if (kept) {
-      pages.add(new Skimmer.Page(pieces, timelines, bytes));
+      pages.add(new Skimmer.Page(pieces, timelines, numbers, bytes));
       queuedBytes += bytes;
       queuedMemory += memoryOf(pieces);
     }
@@ -175,11 +177,11 @@ final class Intake {
   private void publish(List<Skimmer> chosen, TaskRunner tasks) {
     run.changes().beginStep();
     chosen.forEach(Skimmer::publishProgress);
-    int parts = Integer.highestOneBit(chosen.size());
+    int parts = chosen.size();
     while (scatterers.size() < parts) {
       scatterers.add(new Scatterer(run.frontier(), scatterers.size()));
     }
-    scatterers.forEach(scatterer -> scatterer.assign(chosen, parts));
+    scatterers.forEach(scatterer -> scatterer.assign(chosen, run.all().size()));
     tasks.runAll(scatterers.subList(0, parts));
     long words = 0;
     for (Skimmer skimmer : chosen) {

@@ -4,16 +4,13 @@ import java.util.List;
 
 /** Tells some of the senders who heard from them in one step. No two have the same sender. */
 final class Scatterer implements Runnable {
-  private static final int BATCH_RECEIVES = 64;
-
-  /** Neighbouring senders go together, since their windows' fields share cache lines. */
-  private static final int NEIGHBOUR_BITS = 5;
+  private static final int GROUP_SENDERS = 1 << SortedReceives.GROUP_BITS;
+  private static final int MAX_TOUCHED_WORDS = 64;
 
   private final Frontier frontier;
   private final int number;
-  private final long[] batch = new long[2 * BATCH_RECEIVES];
   private List<Skimmer> skimmers = List.of();
-  private int parts;
+  private int timelines;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
@@ -23,40 +20,39 @@ final class Scatterer implements Runnable {
     this.number = number;
   }
 
-  /** {@code count} scatterers, a power of two, are to share these skimmers' receives. */
-  void assign(List<Skimmer> finished, int count) {
+  /** There are as many scatterers as these skimmers. */
+  void assign(List<Skimmer> finished, int timelineCount) {
     skimmers = finished;
-    parts = count;
+    timelines = timelineCount;
   }
 
   @Override
   public void run() {
-    for (Skimmer skimmer : skimmers) {
-      if (parts == 1) {
-        frontier.heard(skimmer.receives(), 2 * skimmer.receiveCount());
-      } else {
-        scatterOwn(skimmer.receives(), 2 * skimmer.receiveCount());
+    for (int group = number; group < SortedReceives.groups(timelines); group += skimmers.size()) {
+      int words = 0;
+      for (Skimmer skimmer : skimmers) {
+        words += skimmer.receives.end(group) - skimmer.receives.start(group);
+      }
+      if (words >= Hearers.WIDTH * GROUP_SENDERS) {
+        touch(group * GROUP_SENDERS, Math.min(MAX_TOUCHED_WORDS, words / GROUP_SENDERS));
+      }
+      for (Skimmer skimmer : skimmers) {
+        SortedReceives receives = skimmer.receives;
+        frontier.heard(receives.words(), receives.start(group), receives.end(group));
       }
     }
   }
 
-  private void scatterOwn(long[] pairs, int words) {
-    for (int next = 0; next < words; ) {
-      int size = 0;
-      for (; next < words && size < batch.length; next += 2) {
-        batch[size] = pairs[next];
-        batch[size + 1] = pairs[next + 1];
-        // With no branch, which would be mispredicted at each receive that is this one's.
-        int other = (Heard.timeline(pairs[next + 1]) >>> NEIGHBOUR_BITS ^ number) & (parts - 1);
-        size += 2 & ((other - 1) >> (Integer.SIZE - 1));
-      }
-      // A run that is large enough to be divided has more windows than fit the cache.
-      long sum = 0;
-      for (int i = 1; i < size; i += 2) {
-        sum += frontier.hearers(Heard.timeline(batch[i])).touch();
-      }
-      touched = sum;
-      frontier.heard(batch, size);
+  /** First the windows and then their entries, so that the misses of each kind overlap. */
+  private void touch(int firstSender, int wordsEach) {
+    int end = Math.min(timelines, firstSender + GROUP_SENDERS);
+    long sum = 0;
+    for (int sender = firstSender; sender < end; sender++) {
+      sum += frontier.hearers(sender).touch();
     }
+    for (int sender = firstSender; sender < end; sender++) {
+      sum += frontier.hearers(sender).touchAhead(wordsEach);
+    }
+    touched = sum;
   }
 }

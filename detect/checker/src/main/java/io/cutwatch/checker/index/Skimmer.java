@@ -18,8 +18,8 @@ final class Skimmer implements Runnable {
 
   private static final int TOUCHED_TOGETHER = 16;
 
-  /** Pieces with the timeline of each. */
-  record Page(Pieces pieces, Timeline[] timelines, long bytes) {}
+  /** Pieces with the timeline of each, and its number, so that only its own skimmer loads it. */
+  record Page(Pieces pieces, Timeline[] timelines, int[] numbers, long bytes) {}
 
   /**
    * What all skimmers are to do in one step.
@@ -50,6 +50,12 @@ final class Skimmer implements Runnable {
   private long[] pairs = new long[2 * peers.length];
   private int count;
   private int unresolved;
+
+  /** The same, once the step is read. */
+  final SortedReceives receives = new SortedReceives();
+
+  /** The own pieces of a page that are to be read together. */
+  private final int[] batch = new int[TOUCHED_TOGETHER];
 
   private final List<Timeline> grown = new ArrayList<>();
 
@@ -91,22 +97,23 @@ final class Skimmer implements Runnable {
   public void run() {
     work.pages().forEach(this::readPage);
     for (Timeline timeline : work.slightlyBehind()) {
-      if (isOwn(timeline) && timeline.supply().unreadBytes() > 0) {
+      if (isOwn(timeline.number()) && timeline.supply().unreadBytes() > 0) {
         readShort(timeline);
       }
     }
     long mostBytes = bytesRead + work.backlogBytes();
     for (Timeline timeline : work.backlog()) {
-      while (isOwn(timeline) && isDue(timeline) && bytesRead < mostBytes) {
+      while (isOwn(timeline.number()) && isDue(timeline) && bytesRead < mostBytes) {
         readBacklog(timeline);
       }
     }
     resolve();
+    receives.sort(pairs, count, run.all().size());
     work = Work.NONE;
   }
 
-  private boolean isOwn(Timeline timeline) {
-    return work.skimmers() == 1 || timeline.number() / TOUCHED_TOGETHER % work.skimmers() == number;
+  private boolean isOwn(int timeline) {
+    return work.skimmers() == 1 || timeline / TOUCHED_TOGETHER % work.skimmers() == number;
   }
 
   private boolean isDue(Timeline timeline) {
@@ -114,19 +121,31 @@ final class Skimmer implements Runnable {
   }
 
   private void readPage(Page page) {
-    Timeline[] timelines = page.timelines();
-    for (int from = 0; from < timelines.length; from += TOUCHED_TOGETHER) {
-      int to = Math.min(timelines.length, from + TOUCHED_TOGETHER);
-      for (int i = from; i < to; i++) {
-        touched += isOwn(timelines[i]) ? timelines[i].touch(page.pieces().lengths()[i]) : 0;
+    int[] numbers = page.numbers();
+    for (int next = 0; next < numbers.length; ) {
+      int size = 0;
+      for (; next < numbers.length && size < batch.length; next++) {
+        batch[size] = next;
+        size += isOwn(numbers[next]) ? 1 : 0;
       }
-      for (int i = from; i < to; i++) {
-        if (isOwn(timelines[i])) {
-          readPiece(timelines[i], page.pieces(), i);
-        }
+      touch(page, size);
+      for (int i = 0; i < size; i++) {
+        readPiece(page.timelines()[batch[i]], page.pieces(), batch[i]);
       }
       resolve();
     }
+  }
+
+  /** First the batch's fields and then its entries, so that the misses of each kind overlap. */
+  private void touch(Page page, int size) {
+    long sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += page.timelines()[batch[i]].touchFields();
+    }
+    for (int i = 0; i < size; i++) {
+      sum += page.timelines()[batch[i]].touch(page.pieces().lengths()[batch[i]]);
+    }
+    touched += sum;
   }
 
   private void readPiece(Timeline timeline, Pieces pieces, int index) {
@@ -276,13 +295,6 @@ final class Skimmer implements Runnable {
     grown.clear();
     run.changes().add(changes, changeWords);
     changeWords = 0;
-  }
-
-  /**
-   * This step's receives: for each a {@link Heard} word of its receiver, then one of its sender.
-   */
-  long[] receives() {
-    return pairs;
   }
 
   int receiveCount() {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import java.util.Objects;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
@@ -27,8 +28,11 @@ final class Feed {
   /** It is in one of its merger's heaps. */
   boolean queued;
 
-  private final List<Change> changes = new ArrayList<>(2);
+  // The first change is a field, since mostly there is no other, and a list is two cache misses.
+  private @Nullable Change head;
+  private final List<Change> later = new ArrayList<>();
   private int next;
+  private int laterCount;
   private boolean unsorted;
 
   /** Changes up to this position have been added, or are of no interest. */
@@ -47,12 +51,20 @@ final class Feed {
     unsorted |= change.position() < lastAdded;
     lastAdded = change.position();
     position = Math.max(position, lastAdded);
-    changes.add(change);
+    if (head == null) {
+      head = change;
+    } else {
+      later.add(change);
+      laterCount++;
+    }
   }
 
   void sort() {
     if (unsorted) {
-      changes.subList(next, changes.size()).sort(IN_ORDER);
+      later.add(Objects.requireNonNull(head));
+      laterCount++;
+      later.subList(next, laterCount).sort(IN_ORDER);
+      removeHead();
       unsorted = false;
       lastAdded = position;
     }
@@ -66,25 +78,25 @@ final class Feed {
 
   /** Null if it has none at hand, though it may be scanning. */
   @Nullable Change head() {
-    return next < changes.size() ? changes.get(next) : null;
+    return head;
   }
 
   void removeHead() {
-    if (2 * ++next >= changes.size() && (next == changes.size() || next > 1024)) {
-      changes.subList(0, next).clear();
+    head = next < laterCount ? later.get(next++) : null;
+    if (head != null && 2 * next >= laterCount && (next == laterCount || next > 1024)) {
+      later.subList(0, next).clear();
+      laterCount -= next;
       next = 0;
     }
   }
 
   /** Every change up to this time has been taken. */
   long through() {
-    Change head = head();
     return head != null ? head.time() - 1 : scanning ? cursor.through() : timeline.known();
   }
 
   /** A cursor from which a scan would give all that it has yet to give. */
   EventCursor rest() {
-    Change head = head();
     if (head != null) {
       return new EventCursor(timeline, head.position() - 1);
     }

@@ -58,6 +58,9 @@ final class MergedEvents {
   private int held;
   private int firstRaisesSeen;
 
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads, which overlap.
+  private long touched;
+
   MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
     this.share = share;
     this.byWall = byWall;
@@ -116,6 +119,12 @@ final class MergedEvents {
 
   private void takeLogged(Subscription subscription) {
     ChangeLog log = subscription.log;
+    long sum = 0;
+    for (long entry = subscription.next; entry < log.end(); entry++) {
+      Feed feed = feedOf(log.timeline(entry));
+      sum += feed == null ? 0 : feed.number + feed.timeline.number();
+    }
+    touched = sum;
     for (long entry = subscription.next; entry < log.end(); entry++) {
       Feed feed = feedOf(log.timeline(entry));
       if (feed != null
