@@ -46,10 +46,7 @@ public final class Dispatcher {
   }
 
   /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */
-  private static final long SHORTEST_TICK_MILLIS = 5;
-
-  /** A host with more live processes doubles its tick, since a piece of each has a fixed cost. */
-  private static final int HISTORIES_PER_SHORTEST_TICK = 2_000;
+  private static final long SHORTEST_TICK_MILLIS = 10;
 
   /**
    * For the copy that no reader waits for. It bounds the delay when one of the other two stalls.
@@ -167,10 +164,7 @@ public final class Dispatcher {
     if (streams.removeDone() || router.isOutdated()) {
       routeSoon();
     }
-    tickMillis =
-        streams.histories() > HISTORIES_PER_SHORTEST_TICK
-            ? 2 * SHORTEST_TICK_MILLIS
-            : SHORTEST_TICK_MILLIS;
+    tickMillis = SHORTEST_TICK_MILLIS;
     for (StoreLink link : router.links()) {
       tickMillis = Math.max(tickMillis, link.hints().tickMillis());
     }

@@ -20,7 +20,6 @@ final class Streams {
   private final Warnings warnings;
   private final PageBuilder page = new PageBuilder();
   private final Map<Group, StreamWriter> byGroup = new LinkedHashMap<>();
-  private int histories;
 
   Streams(LongSupplier numbers, int windowBytes, Warnings warnings) {
     this.numbers = numbers;
@@ -30,11 +29,6 @@ final class Streams {
 
   Collection<StreamWriter> all() {
     return byGroup.values();
-  }
-
-  /** How many histories are looked at in each tick. */
-  int histories() {
-    return histories;
   }
 
   /** Returns whether that took a new stream. */
@@ -47,13 +41,11 @@ final class Streams {
                 new StreamWriter(
                     new StreamId(group.run(), group.group(), numbers.getAsLong()), pool, warnings))
         .add(shipment);
-    histories++;
     return byGroup.size() > before;
   }
 
   void remove(Shipment shipment) {
     Objects.requireNonNull(byGroup.get(groupOf(shipment))).remove(shipment);
-    histories--;
   }
 
   /**

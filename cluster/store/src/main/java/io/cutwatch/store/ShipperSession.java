@@ -69,6 +69,10 @@ final class ShipperSession implements Link.Handler {
     store.shippers.pagesCame();
   }
 
+  int spools() {
+    return use.spools();
+  }
+
   void synced() {
     if (unacknowledgedBytes >= BYTES_PER_ACKNOWLEDGEMENT) {
       acknowledge();

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The shippers that are connected to a store, and what they are all told. */
 final class Shippers {
-  /** With up to so many hosts the tick is 5 ms, and with each bound passed it doubles. */
-  private static final int[] HOSTS_PER_TICK = {8, 48, 192};
+  private static final int SHORTEST_TICK_MILLIS = 10;
 
-  private static final int SHORTEST_TICK_MILLIS = 5;
+  // Each host's page and each history's piece has a fixed cost, so each bound passed doubles it.
+  private static final int[] HOSTS_PER_TICK = {48, 192};
+  private static final int[] SPOOLS_PER_TICK = {3_000, 6_000};
+
+  private static final int SYNC_PATIENCE_MILLIS = 2;
 
   private final Store store;
   private final List<ShipperSession> sessions = new ArrayList<>();
@@ -51,8 +54,11 @@ final class Shippers {
   }
 
   void hintsChanged() {
-    int doublings =
-        (int) Arrays.stream(HOSTS_PER_TICK).filter(most -> sessions.size() > most).count();
+    long spools = sessions.stream().mapToLong(ShipperSession::spools).sum();
+    long doublings =
+        Math.max(
+            Arrays.stream(HOSTS_PER_TICK).filter(most -> sessions.size() > most).count(),
+            Arrays.stream(SPOOLS_PER_TICK).filter(most -> spools > most).count());
     var next = new Message.Hints(store.repairer.mirroredRuns(), SHORTEST_TICK_MILLIS << doublings);
     shown &= next.equals(hints);
     hints = next;
@@ -62,7 +68,7 @@ final class Shippers {
     hintsChanged();
     show();
     // Shippers need to hear only in order to free their spools, so many of them hear less often.
-    if (hints.tickMillis() <= 2 * SHORTEST_TICK_MILLIS || ++ticks % 2 == 0) {
+    if (hints.tickMillis() == SHORTEST_TICK_MILLIS || ++ticks % 2 == 0) {
       sessions.forEach(ShipperSession::acknowledge);
     }
   }
@@ -80,8 +86,7 @@ final class Shippers {
   void pagesCame() {
     heard = syncsStarted == store.syncsStarted() ? heard + 1 : 1;
     syncsStarted = store.syncsStarted();
-    store.flushAfter(
-        heard >= sessions.size() ? 0 : Math.min(2, hints.tickMillis() / SHORTEST_TICK_MILLIS));
+    store.flushAfter(heard >= sessions.size() ? 0 : SYNC_PATIENCE_MILLIS);
   }
 
   void synced() {

@@ -88,7 +88,7 @@ final class ShardTask implements Runnable {
       next = (next + 1) % turns.size();
       // The other shards wait for this one, unless each has a like part of the watch.
       Turn turn = turns.get(next);
-      take(turn, TURN_EFFORT * (turn.divided ? stride : Math.max(1, stride / 4)));
+      take(turn, TURN_EFFORT * (turn.divided ? stride : 1));
     }
     busy = false;
     holdsReading = false;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * sends them, and its longer rounds cost less. A failure of the first adds only that to the delay.
  */
 final class Feed {
-  private static final long TRAIL_ROUND_NANOS = Duration.ofMillis(15).toNanos();
+  private static final long TRAIL_ROUND_NANOS = Duration.ofMillis(25).toNanos();
 
   /** A checker puts some work off, so it needs steps with no input: fewer, the longer none came. */
   private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();

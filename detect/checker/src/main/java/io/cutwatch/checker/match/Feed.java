@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match;
 
-import java.util.Objects;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
@@ -28,11 +27,9 @@ final class Feed {
   /** It is in one of its merger's heaps. */
   boolean queued;
 
-  // The first change is a field, since mostly there is no other, and a list is two cache misses.
-  private @Nullable Change head;
-  private final List<Change> later = new ArrayList<>();
-  private int next;
-  private int laterCount;
+  private final HeldChanges held;
+  private int first = HeldChanges.NONE;
+  private int last;
   private boolean unsorted;
 
   /** Changes up to this position have been added, or are of no interest. */
@@ -40,10 +37,11 @@ final class Feed {
 
   private long lastAdded;
 
-  Feed(int number, FirstRaise first) {
+  Feed(int number, FirstRaise raise, HeldChanges held) {
     this.number = number;
-    timeline = first.timeline();
-    cursor = EventCursor.after(timeline, first.time() - 1);
+    this.held = held;
+    timeline = raise.timeline();
+    cursor = EventCursor.after(timeline, raise.time() - 1);
   }
 
   /** Each log is in order, but a process's changes may be in several. Call {@link #sort} then. */
@@ -51,22 +49,19 @@ final class Feed {
     unsorted |= change.position() < lastAdded;
     lastAdded = change.position();
     position = Math.max(position, lastAdded);
-    if (head == null) {
-      head = change;
-    } else {
-      later.add(change);
-      laterCount++;
-    }
+    last = held.add(first == HeldChanges.NONE ? HeldChanges.NONE : last, change);
+    first = first == HeldChanges.NONE ? last : first;
   }
 
   void sort() {
     if (unsorted) {
-      later.add(Objects.requireNonNull(head));
-      laterCount++;
-      later.subList(next, laterCount).sort(IN_ORDER);
-      removeHead();
+      List<Change> changes = new ArrayList<>();
+      for (; first != HeldChanges.NONE; removeHead()) {
+        changes.add(held.get(first));
+      }
+      changes.sort(IN_ORDER);
+      changes.forEach(this::add);
       unsorted = false;
-      lastAdded = position;
     }
   }
 
@@ -78,25 +73,22 @@ final class Feed {
 
   /** Null if it has none at hand, though it may be scanning. */
   @Nullable Change head() {
-    return head;
+    return first == HeldChanges.NONE ? null : held.get(first);
   }
 
   void removeHead() {
-    head = next < laterCount ? later.get(next++) : null;
-    if (head != null && 2 * next >= laterCount && (next == laterCount || next > 1024)) {
-      later.subList(0, next).clear();
-      laterCount -= next;
-      next = 0;
-    }
+    first = held.remove(first);
   }
 
   /** Every change up to this time has been taken. */
   long through() {
+    Change head = head();
     return head != null ? head.time() - 1 : scanning ? cursor.through() : timeline.known();
   }
 
   /** A cursor from which a scan would give all that it has yet to give. */
   EventCursor rest() {
+    Change head = head();
     if (head != null) {
       return new EventCursor(timeline, head.position() - 1);
     }

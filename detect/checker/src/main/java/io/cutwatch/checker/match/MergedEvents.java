@@ -55,7 +55,7 @@ final class MergedEvents {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<Feed> logged = new ArrayList<>();
   private long followedVersion = -1;
-  private int held;
+  private final HeldChanges held = new HeldChanges();
   private int firstRaisesSeen;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads, which overlap.
@@ -106,7 +106,7 @@ final class MergedEvents {
     }
     if (missed) {
       feeds.forEach(feed -> feed.scanFrom(0));
-    } else if (held + coming > (long) MAX_HELD * run.stride()) {
+    } else if (held.size() + coming > (long) MAX_HELD * run.stride()) {
       scanFromFirstLogged();
     } else {
       subscriptions.forEach(this::takeLogged);
@@ -134,7 +134,6 @@ final class MergedEvents {
         Change change = Change.logged(feed.timeline, subscription.flag, log, entry);
         if (share.needs(change.flag(), change.key().route())) {
           feed.add(change);
-          held++;
           logged.add(feed);
         }
       }
@@ -175,7 +174,7 @@ final class MergedEvents {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
       if (flags.get(first.flag()) && feedOf(first.timeline().number()) == null) {
-        Feed feed = new Feed(feeds.size(), first);
+        Feed feed = new Feed(feeds.size(), first, held);
         feeds.add(feed);
         if (feed.timeline.number() >= byTimeline.length) {
           byTimeline = Arrays.copyOf(byTimeline, 2 * feed.timeline.number() + 1);
@@ -199,7 +198,6 @@ final class MergedEvents {
     Change change = feed.head();
     if (change != null) {
       feed.removeHead();
-      held--;
     } else {
       change = isOfInterest(feed.cursor) ? Change.at(feed.timeline, feed.cursor) : null;
       feed.cursor.skip();
