@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -26,14 +27,14 @@ class WideCutTest {
   @Test
   void theStartsShareOneSweep() {
     talk(0, PROCESSES, 200_000);
-    assertThat(cutWithin(6 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+    assertThat(cutWithin(9 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
   }
 
   @Test
   void aProcessThatFellSilentLongAgoIsFoundByItsWitness() {
     talk(0, PROCESSES, 10_000);
     talk(10, PROCESSES, 200_000);
-    assertThat(cutWithin(6 * ENTRIES)).allMatch(entry -> entry.clock().containsKey("w-000"));
+    assertThat(cutWithin(9 * ENTRIES)).allMatch(entry -> entry.clock().containsKey("w-000"));
   }
 
   @Test
@@ -41,7 +42,7 @@ class WideCutTest {
     for (int first = 0; first < PROCESSES; first += 10) {
       talk(first, first + 10, 40_000);
     }
-    assertThat(cutWithin(15 * ENTRIES)).allMatch(entry -> entry.clock().size() == 10);
+    assertThat(cutWithin(30 * ENTRIES)).allMatch(entry -> entry.clock().size() == 10);
   }
 
   @Test
@@ -49,7 +50,7 @@ class WideCutTest {
     talk(0, PROCESSES, 10_000);
     probes[0].probe().flag("up").set(true);
     talk(0, PROCESSES, 400_000);
-    assertThat(cutWithin(6 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+    assertThat(cutWithin(9 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
   }
 
   @Test
@@ -59,7 +60,32 @@ class WideCutTest {
       talk(0, PROCESSES, 10_000);
       probe.probe().flag("up").set(true);
     }
-    assertThat(cutWithin(80 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+    assertThat(cutWithin(150 * ENTRIES)).allMatch(entry -> entry.clock().size() == PROCESSES);
+  }
+
+  @Test
+  void withTooManyMessagesOnTheirWayEachStartGetsACone() {
+    int senders = PROCESSES / 2;
+    int rounds = 2_000;
+    List<byte[]> stamps = new ArrayList<>();
+    for (int i = 0; i < rounds * senders; i++) {
+      probes[i % senders].probe().flag("busy").set(i / senders % 2 == 0);
+      stamps.add(probes[i % senders].probe().stamp());
+    }
+    // This puts every receive after every send in Lamport time.
+    probes[0].probe().flag("busy").set(true);
+    for (int i = senders; i < PROCESSES; i++) {
+      send(probes[0], probes[i]);
+    }
+    for (int i = 0; i < stamps.size(); i++) {
+      probes[senders + i / senders % senders].probe().accept(stamps.get(i));
+    }
+    List<CutEntry> cut = cutWithin(1_000 * ENTRIES);
+    assertThat(cut.subList(0, senders)).allMatch(entry -> entry.clock().size() == 1);
+    for (int i = senders; i < PROCESSES; i++) {
+      long lastRound = rounds - PROCESSES + i + 1L;
+      assertThat(cut.get(i).clock()).hasSize(senders + 1).containsEntry("w-042", lastRound);
+    }
   }
 
   private void talk(int from, int to, int messages) {

@@ -40,6 +40,7 @@ public final class WideCuts {
     var nodes = Arrays.stream(args[0].split(",")).map(Address::parse).toList();
     int matches = Integer.parseInt(args[1]);
     WideCuts load = new WideCuts();
+    load.probes.forEach(probe -> probe.flag("busy").set(true));
     List<Long> millis = new ArrayList<>();
     try (var cluster = new ClusterClient(nodes, null, Duration.ofSeconds(30));
         Subscription live = cluster.follow("wide", 0, found -> load.take(found.detection()))) {
@@ -85,6 +86,7 @@ public final class WideCuts {
     for (CutEntry entry : detection.cut()) {
       if (entry.clock().size() != PROCESSES || entry.clockIsBound()) {
         System.out.println("not a whole, exact clock: " + entry.process());
+        return;
       }
     }
   }

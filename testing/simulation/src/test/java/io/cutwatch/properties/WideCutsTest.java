@@ -105,6 +105,14 @@ class WideCutsTest {
       steps.add(new Step(names.get(one), new Step.Send("m" + senders.size()), null));
       senders.add(one);
     }
+    // A word after the starts leaves a silent process with no witness before them.
+    for (String name : names) {
+      if (random.nextBoolean()) {
+        steps.add(new Step(name, new Step.SetFlag(new FlagId("back", null), true), null));
+        steps.add(new Step(name, new Step.Send("last of " + name), null));
+        steps.add(new Step(names.get(0), new Step.Receive("last of " + name), null));
+      }
+    }
     Watch.Term all = new Watch.Term(true, false, WAITING.name(), null, "w-*");
     return new Scenario(steps, List.of(new Watch("all", List.of(all), null, null)));
   }

@@ -31,7 +31,7 @@ public final class ClockSweep {
 
   private static final int STEPS_PER_MEMBER_BETWEEN_SHORTCUTS = 16;
   private static final int MAX_WITNESSES = 8;
-  private static final int STEP_EFFORT = 4;
+  private static final int STEP_EFFORT = 8;
   private static final int STEPS_AT_ONCE = 256;
   private static final int REMEMBERED_SENDERS = 8;
 

@@ -1,0 +1,51 @@
+# The clocks of a wide cut
+
+## The problem
+
+A match of `ALL` over 600 processes has 600 clocks of 600 entries. Each came from its own cone, and all the cones read nearly the same receives.
+Once [committing and serving](commits.md#wide-cuts) such a match was cheap, this was most of its delay. The target is 100 ms.
+
+## The choice
+
+For cuts of 7 to 1,000 processes, `ClockSweep` goes back through Lamport time once. Each start is a bit. A receive passes its process's bits
+to the sender, which gets them at the time of the send; the first arrival at a member is that start's entry. The clocks are arrays, not maps.
+
+A plain sweep would go to the beginning of the run for one entry that is old or 0. So it has a cone's shortcuts:
+
+| case | what ends the search |
+| --- | --- |
+| the starts are far apart | a start with all its entries is carried no further, and what lies between is skipped |
+| a member fell silent | whoever heard its last word is a witness |
+| groups never talk, or a member was paused | a process whose receives pass on nothing for a while goes to its summary |
+| history is missing | each start notes the latest missing record behind it. An entry that this could move becomes a bound, as with a cone |
+
+Cones remain for `vector` stamps, and for a sweep with over 131,072 messages between receive and send. A tainted start has only bounds, as before.
+
+## Measurements
+
+All are from a shared machine of 32 cores, at a load average of 140 to 170. The 600 processes talk at random.
+
+The checker alone, in ms of its thread's CPU for the whole match, as the range of rounds 5 to 8 in one JVM. Both ways gave the same clocks.
+
+| messages among the starts | cones | sweep |
+| --- | --- | --- |
+| none | 350-694 | 34-43 |
+| 30,000 | 376-457 | 49-56; 17-30 after 125 rounds |
+| 1,500,000 | 411-468 | 239-327 |
+
+`measuring/benchmarks/wide-cuts`, with 30,000 messages among the starts, on three nodes: ms from the last raise to a subscriber, over the last 10 of 20
+matches. The runs alternated. The CPU is that of the checker's threads on all nodes, and includes reading the run.
+
+| | median | longest | first match | CPU, s |
+| --- | --- | --- | --- | --- |
+| cones | 802, 599 | 1,433, 814 | 2,248, 1,037 | 15.9, 19.7 |
+| sweep | 294, 136 | 503, 203 | 602, 1,172 | 6.9, 5.6 |
+
+A later run of the sweep with 40 matches, at a load average of 75 to 135, had a median of 131 ms over the last 20. Its last 8 took 84 to 120.
+
+## What is left
+
+- **100 ms was not reached** on that machine, and a quiet one has not been tried. The first match in a JVM also waits for the compiler: it takes 240 to 300 ms of CPU.
+- The sweep reads every receive among starts that are close enough to overlap, at about 200 ns each. Starts that are spread over a second at full load gain less than half.
+- No line stands out in the profile. The time goes to the table of entries, the look-up of positions and the bits.
+- Not tried: decoding a slice of time for all processes and sorting it. That would overlap more cache misses, but read processes that no bit has reached.
