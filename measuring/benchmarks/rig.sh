@@ -12,13 +12,19 @@ replay() {
     -XX:+AlwaysPreTouch -cp "$classpath" io.cutwatch.benchmarks.checker.ReplayRun "$@"
 }
 
-# start_run RUN NODES ROSTER WATCHES: on a new cluster in $work, which goes when the script ends.
-start_run() {
+# start_cluster NODES: in $work, which goes when the script ends.
+start_cluster() {
   work=$(mktemp -d)
   shipper=
-  trap 'kill $shipper; ./cutwatch cluster down --dir "$work/cluster" >&2; rm -rf "$work"' EXIT
-  CUTWATCH_CLUSTER=$(./cutwatch cluster up --dir "$work/cluster" --nodes "$2")
-  export CUTWATCH_CLUSTER CUTWATCH_SPOOL=$work/spool CUTWATCH_RUN=$1
+  trap '[[ -z $shipper ]] || kill $shipper; ./cutwatch cluster down --dir "$work/cluster" >&2; rm -rf "$work"' EXIT
+  CUTWATCH_CLUSTER=$(./cutwatch cluster up --dir "$work/cluster" --nodes "$1")
+  export CUTWATCH_CLUSTER
+}
+
+# start_run RUN NODES ROSTER WATCHES: on a new cluster, with a shipper.
+start_run() {
+  start_cluster "$2"
+  export CUTWATCH_SPOOL=$work/spool CUTWATCH_RUN=$1
   ./cutwatch ship --host "$1" >&2 &
   shipper=$!
   echo "$4" >"$work/watches.yaml"

@@ -2,7 +2,6 @@ package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.history.HistoryDecoder;
@@ -138,7 +137,7 @@ public final class RecordRun {
             receives,
             watches,
             lengths,
-            answers(cluster, run),
+            Recording.answers(cluster, run, false),
             false)
         .write(directory);
   }
@@ -160,18 +159,6 @@ public final class RecordRun {
       return receives;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static List<String> answers(Debugger cluster, String run) {
-    List<String> answers = new ArrayList<>();
-    for (long after = 0; ; ) {
-      List<Reported> page = cluster.detections(run, null, after, Debugger.MAX_PAGE);
-      if (page.isEmpty()) {
-        return answers;
-      }
-      page.forEach(reported -> answers.add(Recording.answer(reported.detection(), false)));
-      after = page.get(page.size() - 1).sequence();
     }
   }
 }

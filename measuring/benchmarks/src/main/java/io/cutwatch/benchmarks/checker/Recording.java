@@ -1,7 +1,10 @@
 package io.cutwatch.benchmarks.checker;
 
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Reported;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -10,8 +13,10 @@ import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -63,6 +68,49 @@ record Recording(
     List<Long> intervals = detection.cut().stream().map(CutEntry::interval).toList();
     String instance = simulated ? detection.bindings().get("k") : detection.instance();
     return detection.watch() + " " + instance + " " + intervals;
+  }
+
+  static List<String> answers(Debugger cluster, String run, boolean simulated) {
+    List<String> answers = new ArrayList<>();
+    for (long after = 0; ; ) {
+      List<Reported> page = cluster.detections(run, null, after, Debugger.MAX_PAGE);
+      if (page.isEmpty()) {
+        return answers;
+      }
+      page.forEach(reported -> answers.add(answer(reported.detection(), simulated)));
+      after = page.get(page.size() - 1).sequence();
+    }
+  }
+
+  List<WatchSpec> watchesNamed(Pattern names) {
+    return watches.entrySet().stream()
+        .filter(watch -> names.matcher(watch.getKey()).matches())
+        .map(watch -> new WatchSpec(watch.getKey(), watch.getValue(), null))
+        .toList();
+  }
+
+  /** Throws unless these watches found the expected answers, and all ended with no gap. */
+  void check(Pattern names, List<String> found, long endedWhole) {
+    List<String> wanted =
+        expected.stream()
+            .filter(answer -> names.matcher(answer.substring(0, answer.indexOf(' '))).matches())
+            .sorted()
+            .toList();
+    int asked = watchesNamed(names).size();
+    if (!found.stream().sorted().toList().equals(wanted) || endedWhole != asked) {
+      throw new AssertionError(
+          "wrong answers: %d found of %d, and %d watches ended of %d"
+              .formatted(found.size(), wanted.size(), endedWhole, asked));
+    }
+  }
+
+  /** How long a history was so far into the run; after the last shipment, longer than any. */
+  long lengthAfter(int place, long micros) {
+    if (micros / shipmentMicros >= lengths.size()) {
+      return Long.MAX_VALUE;
+    }
+    int[] shipment = lengths.get((int) (micros / shipmentMicros));
+    return place < shipment.length ? shipment[place] : 0;
   }
 
   int processes() {

@@ -7,7 +7,6 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
-import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.ThreadedRunner;
 import io.cutwatch.node.snapshots.DiskPageFile;
 import io.cutwatch.os.Daemons;
@@ -70,7 +69,7 @@ public final class ReplayRun implements Findings {
           checker,
           cpuNanos() - before - replay.pagingNanos,
           file.lengths().values().stream().mapToLong(Long::longValue).sum());
-      replay.checkAnswers();
+      replay.recording.check(replay.watches, replay.found, replay.concluded);
     } finally {
       Directories.deleteTree(scratch);
     }
@@ -87,9 +86,7 @@ public final class ReplayRun implements Findings {
   private void play(Checker checker, boolean live) {
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
-    recording.watches().entrySet().stream()
-        .filter(watch -> watches.matcher(watch.getKey()).matches())
-        .forEach(watch -> checker.addWatch(new WatchSpec(watch.getKey(), watch.getValue(), null)));
+    recording.watchesNamed(watches).forEach(checker::addWatch);
     List<int[]> shipments = recording.lengths();
     for (int i = 0; live && i < shipments.size(); i++) {
       Pieces page = page(i == 0 ? new int[0] : shipments.get(i - 1), shipments.get(i));
@@ -144,20 +141,6 @@ public final class ReplayRun implements Findings {
     // The first half has the compiler's work in it.
     if (2 * shipment > recording.lengths().size() && shipment < recording.lengths().size() - 1) {
       shipmentMicros.recordValue((System.nanoTime() - began) / 1000);
-    }
-  }
-
-  private void checkAnswers() {
-    List<String> expected =
-        recording.expected().stream()
-            .filter(answer -> watches.matcher(answer.substring(0, answer.indexOf(' '))).matches())
-            .sorted()
-            .toList();
-    long asked = recording.watches().keySet().stream().filter(watches.asMatchPredicate()).count();
-    if (!found.stream().sorted().toList().equals(expected) || concluded != asked) {
-      throw new AssertionError(
-          "wrong answers: %d found of %d, and %d watches ended of %d"
-              .formatted(found.size(), expected.size(), concluded, asked));
     }
   }
 
