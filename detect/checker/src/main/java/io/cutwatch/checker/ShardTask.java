@@ -48,6 +48,7 @@ final class ShardTask implements Runnable {
   private final List<Turn> turns = new ArrayList<>();
   private int next;
   private long nowNanos;
+  private long recordsAtLastStep;
   private boolean busy;
   private boolean holdsReading;
 
@@ -83,12 +84,14 @@ final class ShardTask implements Runnable {
   public void run() {
     int stride = run.stride();
     long stop = effort.total() + TURNS_PER_STEP * TURN_EFFORT * stride;
+    long newRecords = run.recordsRead() - recordsAtLastStep;
+    recordsAtLastStep = run.recordsRead();
     int left = turns.size();
     for (; left > 0 && effort.total() < stop; left--) {
       next = (next + 1) % turns.size();
       // The other shards wait for this one, unless each has a like part of the watch.
       Turn turn = turns.get(next);
-      take(turn, TURN_EFFORT * (turn.divided ? stride : 1));
+      take(turn, turn.divided ? TURN_EFFORT * stride : Math.max(TURN_EFFORT, newRecords));
     }
     busy = false;
     holdsReading = false;

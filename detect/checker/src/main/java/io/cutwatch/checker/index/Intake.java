@@ -25,6 +25,9 @@ final class Intake {
 
   private static final int MIN_STEP_BYTES = 128 << 10;
 
+  /** A step waits for its slowest task, so it reads more if that is there and memory allows. */
+  private static final int LONG_STEP_BYTES_PER_HISTORY = 512;
+
   /** Less than this is not worth another thread: about half a millisecond. */
   private static final int BYTES_PER_SKIMMER = 48 << 10;
 
@@ -111,7 +114,9 @@ final class Intake {
 
   /** About how much one step reads, if there is that much. */
   long stepBytes() {
-    return Math.max(MIN_STEP_BYTES, (long) STEP_BYTES_PER_HISTORY * run.liveCount());
+    long least = Math.max(MIN_STEP_BYTES, (long) STEP_BYTES_PER_HISTORY * run.liveCount());
+    long most = Math.min(memoryBytes / 8, (long) LONG_STEP_BYTES_PER_HISTORY * run.liveCount());
+    return Math.max(least, most);
   }
 
   void read(TaskRunner tasks) {
