@@ -19,6 +19,9 @@ public final class ThreadedRunner implements TaskRunner {
   /** Work that moves between cores costs up to twice the CPU, so short steps stay on one. */
   private static final long NANOS_PER_THREAD = 2_000_000;
 
+  /** Below this, one slow task is more likely a detection than a backlog. */
+  private static final long SURPRISE_NANOS = 5 * NANOS_PER_THREAD;
+
   /** The last task mostly ends within this time of the others, so sleeping would cost more. */
   private static final long SPIN_NANOS = 20_000;
 
@@ -44,12 +47,17 @@ public final class ThreadedRunner implements TaskRunner {
     Class<?> kind = tasks.get(0).getClass();
     long expected = meanNanos.getOrDefault(kind, 0L);
     var batch = new Batch(tasks);
-    long wanted =
-        Math.min(Math.min(threads, tasks.size()), expected * tasks.size() / NANOS_PER_THREAD);
-    for (int helper = 1; helper < wanted; helper++) {
-      pool.execute(batch::work);
-    }
-    batch.work();
+    int working = 1;
+    do {
+      // The tasks so far may show that this batch is far longer than the last ones.
+      long soFarNanos = batch.nanos.get() / Math.max(1, batch.done.get());
+      long eachNanos = soFarNanos > SURPRISE_NANOS ? Math.max(expected, soFarNanos) : expected;
+      int left = tasks.size() - batch.taken.get();
+      long wanted = Math.min(Math.min(threads, left), eachNanos * left / NANOS_PER_THREAD);
+      for (; working < wanted; working++) {
+        pool.execute(batch::work);
+      }
+    } while (batch.runNext());
     batch.await();
     meanNanos.put(kind, (3 * expected + batch.nanos.get() / tasks.size()) / 4);
   }
@@ -67,20 +75,29 @@ public final class ThreadedRunner implements TaskRunner {
     }
 
     void work() {
-      for (int next = taken.getAndIncrement();
-          next < tasks.size();
-          next = taken.getAndIncrement()) {
-        long startNanos = System.nanoTime();
-        try {
-          tasks.get(next).run();
-        } catch (RuntimeException | Error e) {
-          failure.compareAndSet(null, e);
-        }
-        nanos.addAndGet(System.nanoTime() - startNanos);
-        if (done.incrementAndGet() == tasks.size() && !caller.equals(Thread.currentThread())) {
-          LockSupport.unpark(caller);
-        }
+      boolean more = true;
+      while (more) {
+        more = runNext();
       }
+    }
+
+    /** Returns false if every task had been taken. */
+    boolean runNext() {
+      int next = taken.getAndIncrement();
+      if (next >= tasks.size()) {
+        return false;
+      }
+      long startNanos = System.nanoTime();
+      try {
+        tasks.get(next).run();
+      } catch (RuntimeException | Error e) {
+        failure.compareAndSet(null, e);
+      }
+      nanos.addAndGet(System.nanoTime() - startNanos);
+      if (done.incrementAndGet() == tasks.size() && !caller.equals(Thread.currentThread())) {
+        LockSupport.unpark(caller);
+      }
+      return true;
     }
 
     void await() {

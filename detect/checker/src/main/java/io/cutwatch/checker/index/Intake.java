@@ -20,13 +20,11 @@ final class Intake {
 
   private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
-  /** A step has a cost for each history, so it reads at least this much for each. */
-  private static final int STEP_BYTES_PER_HISTORY = 64;
+  /** A pass has a cost for each history, so it reads this much for each, if there is that much. */
+  private static final int PASS_BYTES_PER_HISTORY = 64;
 
-  private static final int MIN_STEP_BYTES = 128 << 10;
-
-  /** A step waits for its slowest task, so it reads more if that is there and memory allows. */
-  private static final int LONG_STEP_BYTES_PER_HISTORY = 512;
+  private static final int MIN_PASS_BYTES = 128 << 10;
+  private static final int STEP_BYTES_PER_HISTORY = 8 * PASS_BYTES_PER_HISTORY;
 
   /** Less than this is not worth another thread: about half a millisecond. */
   private static final int BYTES_PER_SKIMMER = 48 << 10;
@@ -46,7 +44,7 @@ final class Intake {
   private long queuedBytes;
   private long queuedMemory;
 
-  /** How much Lamport time of the backlog one step reads. */
+  /** How much Lamport time of the backlog one pass reads. */
   private long span = 64;
 
   private long records;
@@ -112,21 +110,25 @@ final class Intake {
     }
   }
 
-  /** About how much one step reads, if there is that much. */
-  long stepBytes() {
-    long least = Math.max(MIN_STEP_BYTES, (long) STEP_BYTES_PER_HISTORY * run.liveCount());
-    long most = Math.min(memoryBytes / 8, (long) LONG_STEP_BYTES_PER_HISTORY * run.liveCount());
-    return Math.max(least, most);
+  /**
+   * Reads one step's bytes. Checking waits for its slowest shard, which matters less in a long
+   * step. But that is read in short passes, or the {@link Hearers} would be far out of order.
+   */
+  void read(TaskRunner tasks) {
+    long passBytes = Math.max(MIN_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
+    long most = Math.min(memoryBytes / 8, (long) STEP_BYTES_PER_HISTORY * run.liveCount());
+    if (hasBacklog()) {
+      run.changes().beginStep();
+    }
+    for (long passes = Math.max(1, most / passBytes); passes > 0 && hasBacklog(); passes--) {
+      readPass(tasks, passBytes);
+    }
   }
 
-  void read(TaskRunner tasks) {
-    if (!hasBacklog()) {
-      return;
-    }
-    long stepBytes = stepBytes();
+  private void readPass(TaskRunner tasks, long passBytes) {
     List<Skimmer.Page> taken = new ArrayList<>();
     long bytes = 0;
-    while (!pages.isEmpty() && bytes < stepBytes) {
+    while (!pages.isEmpty() && bytes < passBytes) {
       Skimmer.Page page = pages.remove();
       taken.add(page);
       bytes += page.bytes();
@@ -137,17 +139,17 @@ final class Intake {
     for (Timeline timeline : newlyBehind) {
       long unread = timeline.supply().unreadBytes();
       // Thousands of short histories may appear at once, when a checker starts on an old run.
-      boolean atOnce = unread <= SHORT_READ_BYTES && bytes < 8 * stepBytes;
+      boolean atOnce = unread <= SHORT_READ_BYTES && bytes < 8 * passBytes;
       (atOnce ? slightlyBehind : backlog).add(timeline);
       bytes += atOnce ? unread : 0;
     }
     newlyBehind.clear();
-    long planned = bytes + (backlog.isEmpty() ? 0 : stepBytes);
+    long planned = bytes + (backlog.isEmpty() ? 0 : passBytes);
     int count = (int) Math.max(1, Math.min(tasks.parallelism(), planned / BYTES_PER_SKIMMER));
     long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
     var work =
         new Skimmer.Work(
-            taken, slightlyBehind, backlog, oldest + span, 4 * stepBytes / count, ahead(), count);
+            taken, slightlyBehind, backlog, oldest + span, 4 * passBytes / count, ahead(), count);
     List<Skimmer> chosen = skimmers(count);
     chosen.forEach(skimmer -> skimmer.assign(work));
     tasks.runAll(chosen);
@@ -155,7 +157,7 @@ final class Intake {
     slightlyBehind.forEach(timeline -> fromStore.clear(timeline.number()));
     backlog.removeIf(this::leaveIfLevel);
     publish(chosen, tasks);
-    adjustSpan(chosen.stream().mapToLong(skimmer -> skimmer.bytesRead).sum() - bytes, stepBytes);
+    adjustSpan(chosen.stream().mapToLong(skimmer -> skimmer.bytesRead).sum() - bytes, passBytes);
   }
 
   private int ahead() {
@@ -180,7 +182,6 @@ final class Intake {
   }
 
   private void publish(List<Skimmer> chosen, TaskRunner tasks) {
-    run.changes().beginStep();
     chosen.forEach(Skimmer::publishProgress);
     int parts = chosen.size();
     while (scatterers.size() < parts) {
@@ -199,10 +200,10 @@ final class Intake {
     run.skimmed(words);
   }
 
-  private void adjustSpan(long backlogBytesRead, long stepBytes) {
-    if (backlogBytesRead > 2 * stepBytes) {
+  private void adjustSpan(long backlogBytesRead, long passBytes) {
+    if (backlogBytesRead > 2 * passBytes) {
       span = Math.max(1, span / 2);
-    } else if (!backlog.isEmpty() && backlogBytesRead < stepBytes * 2 / 3) {
+    } else if (!backlog.isEmpty() && backlogBytesRead < passBytes * 2 / 3) {
       span = Math.min(MAX_SPAN, span + span / 2 + 1);
     }
   }

@@ -2,7 +2,7 @@ package io.cutwatch.checker.index;
 
 import java.util.List;
 
-/** Tells some of the senders who heard from them in one step. No two have the same sender. */
+/** Tells some of the senders who heard from them in one pass. No two have the same sender. */
 final class Scatterer implements Runnable {
   private static final int GROUP_SENDERS = 1 << SortedReceives.GROUP_BITS;
   private static final int MAX_TOUCHED_WORDS = 64;

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Decodes one step's new bytes of some histories into their windows. No two skimmers have the same
+ * Decodes one pass's new bytes of some histories into their windows. No two skimmers have the same
  * history, so they can run at once. What concerns the senders waits for the {@link Scatterer}s.
  */
 final class Skimmer implements Runnable {
@@ -22,7 +22,7 @@ final class Skimmer implements Runnable {
   record Page(Pieces pieces, Timeline[] timelines, int[] numbers, long bytes) {}
 
   /**
-   * What all skimmers are to do in one step.
+   * What all skimmers are to do in one pass.
    *
    * @param slightlyBehind histories to read to their ends from the store
    * @param backlog histories to read from the store as far as {@code untilTime}
@@ -45,13 +45,13 @@ final class Skimmer implements Runnable {
   private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
   private Work work = Work.NONE;
 
-  // The receives of this step. Those from `unresolved` on still have the history's own numbers.
+  // The receives of this pass. Those from `unresolved` on still have the history's own numbers.
   private int[] peers = new int[2 * RECEIVES_AT_ONCE];
   private long[] pairs = new long[2 * peers.length];
   private int count;
   private int unresolved;
 
-  /** The same, once the step is read. */
+  /** The same, once the pass is read. */
   final SortedReceives receives = new SortedReceives();
 
   /** The own pieces of a page that are to be read together. */
@@ -65,7 +65,7 @@ final class Skimmer implements Runnable {
   private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
   private int unresolvedRuns;
 
-  /** The events of this step, for the {@link ChangeLogs}. */
+  /** The events of this pass, for the {@link ChangeLogs}. */
   private long[] changes = new long[64];
 
   private int changeWords;

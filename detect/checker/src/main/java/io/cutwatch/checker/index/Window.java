@@ -12,6 +12,7 @@ public abstract class Window {
 
   private static final int LINE_WORDS = 8;
   private static final int DENSITY_ENTRIES = 1024;
+  private static final int MAX_REFINEMENTS = 3;
 
   private final int width;
   private final WindowBudget budget;
@@ -127,7 +128,20 @@ public abstract class Window {
    * are spread about evenly, so it starts with a guess, which saves most cache misses.
    */
   final long lastAtMost(long bound) {
-    return bound >= highest() ? end - 1 : lastAtMost(0, bound, guess(bound));
+    return bound >= highest() ? end - 1 : lastAtMost(0, bound, refine(guess(bound), bound));
+  }
+
+  /** A guess from far back is off by many cache lines, but what is there says by about how many. */
+  private long refine(long guess, long bound) {
+    long probe = guess;
+    for (int left = MAX_REFINEMENTS; left > 0; left--) {
+      long off = (long) ((bound - words[((int) probe & mask) * width]) * density);
+      if (Math.abs(off) < LINE_WORDS / 2) {
+        break;
+      }
+      probe = Math.max(first(), Math.min(end - 1, probe + Math.min(off, mask)));
+    }
+    return probe;
   }
 
   /** The same for any word that never falls, starting from an entry that is in the window. */
