@@ -61,6 +61,14 @@ copies nothing until it has read its disk.
   founders of three elected nobody if one had not yet had an entry. Here a wiped node is another member, whose vote
   is never asked for, so the rule only cost availability.
 
+**Two faults that a full disk showed.** The audit's `disk-full` once never became healthy. Its logs and Ratis's source gave two causes, and `VoterTest` forces each.
+
+- A follower keeps in its cache a batch that it failed to write, and acknowledged it when the leader sent it again. A commit could
+  then rest on the leader's disk alone. A voter whose log has failed now answers nothing. Comparing each reply with the synced index
+  was the other option, but a snapshot lowers that index below entries that are kept.
+- A leader gives up on a silent applicant only when it has had no event for 600 ms. Under steady commits that never happens, so one
+  applicant that failed while it caught up blocked every later change of the voters. The appender now asks for that look after failed calls.
+
 **A follower at the edge of the log.** The test of snapshots stalled now and then on a loaded machine. Ratis sends a
 snapshot only if the follower's next entry has been purged, but entries also need the term of the one before. When
 just that one was gone, the appender died, and again in each new term. It is no rare coincidence: logs are purged by

@@ -115,9 +115,20 @@ final class Voter implements AutoCloseable {
     if (message.kind() == Frame.Kind.APPEND || message.kind() == Frame.Kind.SNAPSHOT) {
       appendsHeard.incrementAndGet();
     }
-    return message.kind() == Frame.Kind.SNAPSHOT
-        ? receiver.answer(message)
-        : answers.answer(message);
+    if (message.kind() == Frame.Kind.SNAPSHOT) {
+      return receiver.answer(message);
+    }
+    byte[] reply = answers.answer(message);
+    // Ratis caches entries that it failed to write, and acknowledges them when they come again.
+    throwIfFailed();
+    return reply;
+  }
+
+  private void throwIfFailed() throws IOException {
+    Throwable failure = machine.failure();
+    if (failure != null) {
+      throw new IOException(failure.getMessage(), failure);
+    }
   }
 
   Identity identity() {
@@ -247,10 +258,7 @@ final class Voter implements AutoCloseable {
   @SuppressWarnings(
       "FutureReturnValueIgnored") // A snapshot that fails is still due at the next call.
   void maintain() throws IOException {
-    Throwable failure = machine.failure();
-    if (failure != null) {
-      throw new IOException(failure.getMessage(), failure);
-    }
+    throwIfFailed();
     if (!division.getInfo().isAlive()) {
       throw new IOException("the Raft server has stopped");
     }

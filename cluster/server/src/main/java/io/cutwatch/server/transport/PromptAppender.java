@@ -58,11 +58,23 @@ final class PromptAppender extends LogAppenderBase {
         } else if (sendNext()) {
           failures = 0;
         } else if (++failures > PROMPT_RETRIES) {
+          reviewIfApplicant();
           Thread.sleep(RETRY_PAUSE.toMillis());
         }
       }
     } finally {
       heartbeats.interrupt();
+    }
+  }
+
+  /**
+   * Ratis looks at an applicant's progress only after a success, or when nothing is committed for a
+   * while. So under load a dead applicant would block every change of the voters for good.
+   */
+  private void reviewIfApplicant() {
+    if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+      // Despite its name, this only queues that look, which goes by the follower's real progress.
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
   }
 

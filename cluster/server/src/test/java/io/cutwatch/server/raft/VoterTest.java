@@ -69,6 +69,30 @@ class VoterTest extends ClusterFixture {
     }
   }
 
+  /** As when the disk is full, and the leader sends its batch again. */
+  @Test
+  void aBatchThatFailedToBeWrittenIsNotAcknowledgedWhenItComesAgain() throws IOException {
+    Appends leader = startFollower();
+    Path log = root.resolve(leader.to().id()).resolve("voter/raft/" + group + "/current");
+    Files.createSymbolicLink(log.resolve("log_inprogress_0"), root.resolve("absent/segment"));
+    Frame batch = leader.batch(0, 1, ByteString.EMPTY);
+    assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
+    assertThat(voter.flushed()).isNegative();
+  }
+
+  /** Or no other member could get a seat until the ledger fell idle. */
+  @Test
+  void aLeaderThatKeepsCommittingGivesUpOnASilentApplicant() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    start(self, List.of(self));
+    cluster.until(voter::leads);
+    CompletableFuture<Boolean> change =
+        voter.changeVoters(List.of(self), List.of(self, Seat.fresh(cluster.address(1))));
+    cluster.until(() -> committedAnEntry() && change.isDone());
+    assertThatThrownBy(change::join).hasMessageContaining("NOPROGRESS");
+  }
+
   /** As when a cluster's first leader is deposed before anyone else has its first entry. */
   @Test
   void aHeartbeatDoesNotCommitAFirstEntryThatTheLeaderNeverHad() throws IOException {
@@ -217,6 +241,14 @@ class VoterTest extends ClusterFixture {
     cluster.until(closing::isDone);
     assertThat(closing.get()).isTrue();
     assertThat(replica.applied()).isNegative();
+  }
+
+  private boolean committedAnEntry() {
+    try {
+      return voter.append(Barriers.newBarrier().entry()).join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean maintained() {
