@@ -121,6 +121,11 @@ public final class HistoryDecoder {
    * @return the index after the last receive written
    */
   public int nextReceives(int peerCount, int[] peers, long[] times, int from, int to) {
+    return nextReceives(peerCount, peers, times, from, to, Long.MAX_VALUE);
+  }
+
+  /** The same, but it stops once the {@link #time} is at least {@code until}. */
+  public int nextReceives(int peerCount, int[] peers, long[] times, int from, int to, long until) {
     // No receive here adds more than a delta of three bytes, so one check of the time will do.
     if (time > MAX_TIME - ((long) (to - from) << (3 * 7))) {
       return from;
@@ -133,7 +138,7 @@ public final class HistoryDecoder {
     long now = time;
     long tick = direct ? 1 : 0;
     // No branch here depends on the data, except to leave: each would often be mispredicted.
-    while (written < to && next <= lastWord) {
+    while (written < to && next <= lastWord && now < until) {
       long word = (long) WORD.get(source, next);
       int longHead = (int) word >>> 7 & 1;
       int head = ((int) word & 0x7f) | (((int) word >>> 1 & 0x7f80) & -longHead);

@@ -194,7 +194,8 @@ final class Skimmer implements Runnable {
       while (true) {
         makeRoom();
         int peerCount = timeline.declared.peerCount;
-        count = record.nextReceives(peerCount, peers, pairs, count, count + RECEIVES_AT_ONCE);
+        int most = count + RECEIVES_AT_ONCE;
+        count = record.nextReceives(peerCount, peers, pairs, count, most, untilTime);
         timeline.reached(record);
         accepted = record.offset();
         if (timeline.isBlockDue(offsetOfIndex0 + accepted)) {
