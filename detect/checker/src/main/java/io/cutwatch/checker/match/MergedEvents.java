@@ -58,7 +58,8 @@ final class MergedEvents {
   private final HeldChanges held = new HeldChanges();
   private int firstRaisesSeen;
 
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads, which overlap.
+  // Written so that the compiler keeps the loads, which overlap.
+  @SuppressWarnings("UnusedVariable")
   private long touched;
 
   MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
