@@ -21,13 +21,17 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [retention](retention.md) | trimming behind a base | its restarts and count tables, by [resuming](resuming.md) |
 | checker | [checking](checking.md) | Garg and Waldecker's elimination, with a track for each process and key | |
 | | [choosing-processes](choosing-processes.md) | semaphores, `AT LEAST` and shared names, without trying every choice | |
-| | [completing-clocks](completing-clocks.md) | a backward search, out of six ways | its guess at hand-offs, by a search from both ends |
-| | [checker-cost](checker-cost.md) | wide watches, keys and pauses | its second checker, by [node-loop](node-loop.md); its checkpoints, by [resuming](resuming.md) |
+| | [completing-clocks](completing-clocks.md) | a backward search, out of six ways | its guess at hand-offs, by [searching-from-both-ends](searching-from-both-ends.md) |
+| | [searching-from-both-ends](searching-from-both-ends.md) | a hand-off is sought from both ends, and not guessed | |
+| | [windows](windows.md) | the index keeps recent history decoded, in windows | |
+| | [shards](shards.md) | shards on threads, which read one index | |
+| | [wide-cuts](wide-cuts.md) | one sweep for all the clocks of a wide cut | |
+| | [checker-cost](checker-cost.md) | wide watches, keys and pauses | its index, by [windows](windows.md); its second checker, by [node-loop](node-loop.md); its checkpoints, by [resuming](resuming.md) |
 | | [resuming](resuming.md) | bases are durable, and snapshots are a cache | |
 | | [rearming](rearming.md) | an earlier arming is still checked for the history of its time | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
-| | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token | wide lanes and spreading under way, by [shares](spreading.md#from-lanes-to-shares) |
+| | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token | lanes within a node, by [shards](shards.md); wide lanes and spreading under way, by [shares](spreading.md#from-lanes-to-shares) |
 | | [node-loop](node-loop.md) | checking as a state machine, a second checker that trails, one memory account, and G1 | |
 | | [finishing](finishing.md) | every host lists its histories before `never-held` | |
 | | [access](access.md) | one credential for a cluster | |
