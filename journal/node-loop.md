@@ -26,6 +26,8 @@ That one rule replaces the doze and the holding back, and has no mode to switch 
 | none | pages | 2.21-2.25 | 12.4-13.2 | 29-33 |
 | **15 ms** | pages | 1.89-2.01 | 13.0-13.4 | 32-37 |
 
+The round was later made 25 ms: one of 30 saved 2 to 13% of the cores on [virtual machines](shapes.md#the-tick), which is within their noise.
+
 With pages, the gain is mostly the ledger's, which no longer commits each detection twice; the checkers' threads gain a third of it at most.
 With `--faults nodes`, p99 during a fault was 88, 93 and 111 ms. The rounds stay while the first racer is down, which shows as 30 ms of `causes` at p99.
 

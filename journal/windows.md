@@ -33,7 +33,7 @@ The recording has 294M records, 200 watches and a tick of 10 ms. Nanoseconds of 
 | decoding into the rings | 111 | 100 | a batch's objects are loaded first, then its rings; a skimmer does not load another's timelines |
 | telling the senders | 91 | 29 | a counting sort by groups of 16 senders, where each thread had filtered all receives |
 | taking changes | 124 | 80 | feeds are loaded ahead of use |
-| searches | 129 | 94 | nothing: the machine, or less cache lost to the rows above |
+| searches | 129 | 94 | nothing, so this much may be the machine |
 | whole JVM | 744 | 570 | |
 | elapsed, on 8 threads | 335 | 164 | also [shorter turns](shards.md) for wide watches |
 

@@ -96,7 +96,14 @@ public final class HttpNode {
   InputStream stream(String target, String mediaType, Duration silence) throws IOException {
     HttpURLConnection http = open("GET", target, silence);
     http.setRequestProperty("Accept", mediaType);
-    return answer(http);
+    InputStream body = answer(http);
+    String sent = http.getContentType();
+    if (sent != null && !sent.startsWith(mediaType)) {
+      body.close();
+      throw new IllegalStateException(
+          address + " answered with " + sent + ": upgrade nodes and clients together");
+    }
+    return body;
   }
 
   List<Reported> detections(String target, Duration silence) throws IOException {

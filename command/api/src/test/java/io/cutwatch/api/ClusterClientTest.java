@@ -101,6 +101,21 @@ class ClusterClientTest {
     assertThat(seen).isEmpty();
   }
 
+  @Test
+  void endsASubscriptionToANodeOfAnEarlierRelease() throws IOException {
+    Address earlier =
+        node(
+            request -> {
+              request.getResponseHeaders().set("Content-Type", "text/event-stream");
+              request.sendResponseHeaders(200, 0);
+              request.close();
+            });
+    try (var client = new ClusterClient(List.of(earlier))) {
+      assertThatThrownBy(client.follow("r", 0, detection -> {}).ended()::join)
+          .hasMessageContaining("upgrade nodes and clients together");
+    }
+  }
+
   private static Reported reported(long sequence) {
     var entry =
         new CutEntry(

@@ -22,8 +22,10 @@ import java.util.stream.IntStream;
  * variable, and some of the other watches whole. Immutable.
  */
 public final class Split {
-  /** A core keeps up with about so many, at the standard load's rate for each. */
-  private static final int PROCESSES_PER_CORE = 1_000;
+  /**
+   * A run of 10,030 busy processes took 39 cores, and one that is spread too little never heals.
+   */
+  private static final int PROCESSES_PER_CORE = 300;
 
   private final int spread;
   private final List<Long> watchIds;

@@ -115,8 +115,8 @@ class PlacementTest {
     "10030, 3, 2, 1",
     "10030, 3, 8, 1",
     "10030, 12, 2, 6",
-    "10030, 12, 8, 2",
-    "10030, 100, 2, 6",
+    "10030, 12, 8, 5",
+    "10030, 100, 2, 17",
     "100000, 5, 2, 2"
   })
   void aRunGetsTheSharesThatItsSizeCallsForAndThatHaveNodes(
