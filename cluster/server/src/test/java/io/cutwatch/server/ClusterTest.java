@@ -249,10 +249,12 @@ class ClusterTest {
   private void assertKept(Report end, List<Reported> made) {
     assertThat(client.detections(end.run(), null, 0, 100)).isEqualTo(made);
     assertThat(end.watches().get(0).detections())
-        .usingRecursiveComparison()
-        .ignoringFieldsMatchingRegexes(".*\\.(overlappedOnWallClock|open|exited|endMicros|until)")
-        .withEqualsForFieldsMatchingRegexes(Object::equals, ".*\\.clock")
-        .isEqualTo(made);
+        .zipSatisfy(
+            made,
+            (reported, original) -> {
+              assertThat(reported.sequence()).isEqualTo(original.sequence());
+              FinalReports.assertAsMadeOrSettled(reported.detection(), original.detection());
+            });
   }
 
   private Status.Run statusOf(String run) {

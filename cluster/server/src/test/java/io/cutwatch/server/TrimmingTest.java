@@ -106,6 +106,7 @@ class TrimmingTest {
         .containsExactly(DETECTED, NEVER_HELD, INCOMPLETE);
     assertThat(end.get(0).detections()).hasSize(3);
     assertThat(client.detections("faults", null, 0, 1).get(0).detection()).isEqualTo(first);
+    FinalReports.assertAsMadeOrSettled(end.get(0).detections().get(0).detection(), first);
     assertThat(end.get(1).terms().get(0).held()).isEqualTo(app.rounds);
     assertThat(end.get(2).gaps())
         .extracting(Gap::reason)

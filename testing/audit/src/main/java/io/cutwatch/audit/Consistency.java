@@ -9,37 +9,57 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutwatch.audit.Recorder.Entry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 
-/** Checks that all answers of all nodes tell one story that only grows. It needs no truth. */
+/** Checks that all answers of all nodes tell one story that only grows. */
 final class Consistency {
-  private static final String WALL_VERDICT = "overlapped_on_wall_clock";
   private static final List<String> ENDS = List.of("until", "open", "exited", "end_micros");
 
   private final Findings findings;
   private final long wholeFromMicros;
-  private final ObjLongConsumer<JsonNode> firstSighting;
+  private final Detections detections;
   private final Map<Long, Integer> digests = new HashMap<>();
 
-  /** Of the detections that were made with no wall-clock verdict, without their ends. */
-  private final Map<Long, Integer> unsettledDigests = new HashMap<>();
-
+  private final Map<Long, Unsettled> unsettled = new HashMap<>();
   private final List<JsonNode> inFinalReports = new ArrayList<>();
   private final NavigableMap<Long, Long> highestByTime = new TreeMap<>(Map.of(0L, 0L));
   private final Map<String, Long> positions = new HashMap<>();
   private final Map<String, JsonNode> lastReports = new TreeMap<>();
   private final Map<String, Entry> firstVerdicts = new HashMap<>();
 
-  Consistency(Findings findings, long wholeFromMicros, ObjLongConsumer<JsonNode> firstSighting) {
+  /** A detection that was made with no wall-clock verdict: its open entries, and all the rest. */
+  private record Unsettled(BitSet open, int digest) {
+    static Unsettled of(JsonNode detection) {
+      BitSet open = new BitSet();
+      JsonNode cut = detection.path("cut");
+      for (int i = 0; i < cut.size(); i++) {
+        open.set(i, cut.get(i).path("open").asBoolean() || cut.get(i).path("exited").asBoolean());
+      }
+      return new Unsettled(open, digestWithoutEnds(detection, open));
+    }
+
+    boolean mayBecome(JsonNode detection) {
+      return digest == digestWithoutEnds(detection, open);
+    }
+
+    private static int digestWithoutEnds(JsonNode detection, BitSet open) {
+      ObjectNode copy = detection.deepCopy();
+      copy.remove(Detections.WALL_VERDICT);
+      open.stream().forEach(i -> ((ObjectNode) copy.path("cut").get(i)).remove(ENDS));
+      return copy.toString().hashCode();
+    }
+  }
+
+  Consistency(Findings findings, long wholeFromMicros, Detections detections) {
     this.findings = findings;
     this.wholeFromMicros = wholeFromMicros;
-    this.firstSighting = firstSighting;
+    this.detections = detections;
   }
 
   /** Entries come in the order in which they were answered. */
@@ -63,21 +83,15 @@ final class Consistency {
     return lastReports.getOrDefault(node, Http.JSON.nullNode());
   }
 
-  /** A final report may add the ends of intervals, where the wall-clock verdict was unknown. */
+  /** A final report may add the ends of open intervals, where the wall-clock verdict was unknown. */
   private void requireAsMadeOrSettled(JsonNode detection) {
     long sequence = detection.path("sequence").asLong();
-    findings.require(
-        Objects.equals(digests.get(sequence), detection.toString().hashCode())
-            || Objects.equals(unsettledDigests.get(sequence), digestWithoutEnds(detection)),
-        NEVER_CHANGED_OR_RETRACTED,
-        detection);
-  }
-
-  private static int digestWithoutEnds(JsonNode detection) {
-    ObjectNode copy = detection.deepCopy();
-    copy.remove(WALL_VERDICT);
-    copy.path("cut").forEach(entry -> ((ObjectNode) entry).remove(ENDS));
-    return copy.toString().hashCode();
+    if (!Objects.equals(digests.get(sequence), detection.toString().hashCode())) {
+      Unsettled made = unsettled.get(sequence);
+      findings.require(
+          made != null && made.mayBecome(detection), NEVER_CHANGED_OR_RETRACTED, detection);
+      detections.judgeSettled(detection);
+    }
   }
 
   private void next(Entry entry, JsonNode detection) {
@@ -92,9 +106,9 @@ final class Consistency {
     int digest = detection.toString().hashCode();
     Integer earlier = digests.putIfAbsent(sequence, digest);
     if (earlier == null) {
-      firstSighting.accept(detection, entry.answeredMicros());
-      if (!detection.has(WALL_VERDICT)) {
-        unsettledDigests.put(sequence, digestWithoutEnds(detection));
+      detections.judge(detection, entry.answeredMicros());
+      if (!detection.has(Detections.WALL_VERDICT)) {
+        unsettled.put(sequence, Unsettled.of(detection));
       }
     }
     findings.require(

@@ -32,6 +32,8 @@ import java.util.stream.Collectors;
 
 /** Holds each detection to the truth, and then looks for the matches that were not detected. */
 final class Detections {
+  static final String WALL_VERDICT = "overlapped_on_wall_clock";
+
   private final Truth truth;
   private final Expectations expected;
   private final Findings findings;
@@ -47,13 +49,8 @@ final class Detections {
   }
 
   void judge(JsonNode detection, long arrivedMicros) {
-    for (JsonNode ending : detection.path("cut")) {
-      for (JsonNode starting : detection.path("cut")) {
-        long heard = starting.path("clock").path(ending.path("process").asText()).asLong();
-        findings.require(heard < ending.path("until").asLong(), PROOF_HOLDS, detection);
-      }
-    }
-    if (detection.path("watch").asText().equals(Flood.WATCH)) {
+    requireProof(detection);
+    if (isOfFlood(detection)) {
       int key = detection.path("bindings").path("k").asInt();
       findings.require(key < expected.floodKeys, NO_FALSE_ALARM, detection);
       findings.require(!floodKeys.get(key), EACH_ONCE, detection);
@@ -64,6 +61,16 @@ final class Detections {
       compare(detection, arrivedMicros);
     } catch (AssertionError noMatch) {
       findings.require(false, NO_FALSE_ALARM, noMatch, detection);
+    }
+  }
+
+  /** Holds to the truth the ends that a final report has added to a judged detection. */
+  void judgeSettled(JsonNode detection) {
+    requireProof(detection);
+    if (!isOfFlood(detection) && detection.path("after_gaps").isEmpty()) {
+      Map<String, String> identities = identities(detection);
+      Answer answer = answerAbout(detection.path("watch").asText(), identities.values());
+      requireEarliest(detection, identities, answer, bindings(detection, identities.values()));
     }
   }
 
@@ -101,13 +108,36 @@ final class Detections {
     return lateSeconds;
   }
 
-  private void compare(JsonNode detection, long arrivedMicros) {
+  private static boolean isOfFlood(JsonNode detection) {
+    return detection.path("watch").asText().equals(Flood.WATCH);
+  }
+
+  /** The clocks must prove the match, and the times its verdict on the wall clock. */
+  private void requireProof(JsonNode detection) {
+    boolean overlapped = true;
+    for (JsonNode ending : detection.path("cut")) {
+      for (JsonNode starting : detection.path("cut")) {
+        long heard = starting.path("clock").path(ending.path("process").asText()).asLong();
+        findings.require(heard < ending.path("until").asLong(), PROOF_HOLDS, detection);
+        overlapped &= starting.path("start_micros").asLong() <= ending.path("end_micros").asLong();
+      }
+    }
+    findings.require(
+        detection.path(WALL_VERDICT).asBoolean(overlapped) == overlapped, PROOF_HOLDS, detection);
+  }
+
+  private Map<String, String> identities(JsonNode detection) {
     Map<String, String> identities = new LinkedHashMap<>();
     for (JsonNode entry : detection.path("cut")) {
       String shown = entry.path("process").asText();
       identities.put(
           shown, entry.has("note") ? truth.identityOf(entry.path("note").asText()) : shown);
     }
+    return identities;
+  }
+
+  private void compare(JsonNode detection, long arrivedMicros) {
+    Map<String, String> identities = identities(detection);
     String watch = detection.path("watch").asText();
     Answer answer = answerAbout(watch, identities.values());
     Map<String, String> bindings = bindings(detection, identities.values());

@@ -35,7 +35,7 @@ final class Judge {
   String judge(Path record, List<String> nodes) throws IOException {
     Detections detections = new Detections(truth, expected, findings);
     long wholeFrom = expected.gaps.isEmpty() ? expected.wholeFromMicros : Long.MAX_VALUE;
-    Consistency consistency = new Consistency(findings, wholeFrom, detections::judge);
+    Consistency consistency = new Consistency(findings, wholeFrom, detections);
     try (MappingIterator<Entry> entries =
         Http.JSON.readerFor(Entry.class).readValues(record.toFile())) {
       entries.forEachRemaining(consistency::accept);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,32 @@ class JudgeTest {
           """)
   void aLieIsCaught(String truth, String lie, String promise) throws IOException {
     assertThat(breaches(RECORD.replace(truth, lie))).anyMatch(text -> text.startsWith(promise));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "open":true           | "open":true,"exited":true     |
+          "until":4             | "until":4,"open":true         | NEVER_CHANGED_OR_RETRACTED
+          "note":"B:2"          | "note":"B:1"                  | NEVER_CHANGED_OR_RETRACTED
+          "until":3,"open":true | "until":9,"open":true         | EARLIEST_CUT
+          "until":3,"open":true | "until":3                     | EARLIEST_CUT
+          "cut"                 | "overlapped_on_wall_clock":false,"cut" | PROOF_HOLDS
+          """)
+  void aFinalReportMayAddOnlyTrueEnds(String made, String reported, @Nullable String promise)
+      throws IOException {
+    String report =
+        """
+        {"finished":true,"last_sequence":2,"watches":[{"verdict":"detected","detections":[%s]}]}"""
+            .formatted(DETECTION.replace(made, reported));
+    List<String> breaches = breaches(RECORD + "\n" + entry("report", 70, report));
+    if (promise == null) {
+      assertThat(breaches).isEmpty();
+    } else {
+      assertThat(breaches).anyMatch(text -> text.startsWith(promise));
+    }
   }
 
   private List<String> breaches(String record) throws IOException {
