@@ -83,7 +83,9 @@ final class Consistency {
     return lastReports.getOrDefault(node, Http.JSON.nullNode());
   }
 
-  /** A final report may add the ends of open intervals, where the wall-clock verdict was unknown. */
+  /**
+   * A final report may add the ends of open intervals, where the wall-clock verdict was unknown.
+   */
   private void requireAsMadeOrSettled(JsonNode detection) {
     long sequence = detection.path("sequence").asLong();
     if (!Objects.equals(digests.get(sequence), detection.toString().hashCode())) {

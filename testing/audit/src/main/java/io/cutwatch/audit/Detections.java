@@ -67,7 +67,7 @@ final class Detections {
   /** Holds to the truth the ends that a final report has added to a judged detection. */
   void judgeSettled(JsonNode detection) {
     requireProof(detection);
-    if (!isOfFlood(detection) && detection.path("after_gaps").isEmpty()) {
+    if (!isOfFlood(detection) && hasTruePositions(detection)) {
       Map<String, String> identities = identities(detection);
       Answer answer = answerAbout(detection.path("watch").asText(), identities.values());
       requireEarliest(detection, identities, answer, bindings(detection, identities.values()));
@@ -108,6 +108,10 @@ final class Detections {
     return lateSeconds;
   }
 
+  private boolean hasTruePositions(JsonNode detection) {
+    return detection.path("after_gaps").isEmpty() && !expected.stampsWereUnreadable;
+  }
+
   private static boolean isOfFlood(JsonNode detection) {
     return detection.path("watch").asText().equals(Flood.WATCH);
   }
@@ -144,12 +148,12 @@ final class Detections {
     Match match = answer.matchOf(bindings);
     findings.require(found.add(match), EACH_ONCE, detection);
     List<Interval> cut = requireConcurrent(detection, identities, answer, match);
-    if (detection.path("after_gaps").isEmpty()) {
+    if (hasTruePositions(detection)) {
       requireEarliest(detection, identities, answer, bindings);
     } else {
       boolean lost = !expected.gapsOf(watch).isEmpty();
       findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
-      if (isOnlyAfterTrim(watch, match)) {
+      if (detection.path("after_gaps").isEmpty() || isOnlyAfterTrim(watch, match)) {
         findings.require(match.cut().values().containsAll(cut), EARLIEST_CUT, match, detection);
       }
     }

@@ -55,6 +55,9 @@ final class Expectations {
   /** The latest moment of the trimmed history, or 0. Only the late watches may notice it. */
   long trimmedMicros;
 
+  /** Each unreadable stamp takes a position in its receiver's history, unknown to the oracle. */
+  boolean stampsWereUnreadable;
+
   int floodKeys;
 
   List<Gap> gapsOf(String watch) {

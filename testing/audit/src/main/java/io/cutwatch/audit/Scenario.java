@@ -87,6 +87,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               s -> new Pauses(s).declareLate()),
           new Scenario(
               "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
+          new Scenario("upgrade-mixed", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).mixProbes()),
           new Scenario(
               "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()));
 

@@ -22,8 +22,7 @@ import java.util.stream.Stream;
 /** One run: a cluster, three hosts with two processes each, and the record of it all. */
 final class Stage {
   static final String RUN = "audit";
-  private static final List<String> NAMES =
-      List.of("app-a", "app-b", "app-c", "app-d", "app-e", "app-f");
+  static final List<String> NAMES = List.of("app-a", "app-b", "app-c", "app-d", "app-e", "app-f");
   private static final long NODE_RESIDENT_KIB = 1536 << 10;
   private static final long SHIPPER_RESIDENT_KIB = 128 << 10;
   private static final long VERDICTS_MICROS = 10_000_000;

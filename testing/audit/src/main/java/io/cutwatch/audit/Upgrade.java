@@ -2,7 +2,11 @@ package io.cutwatch.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.audit.Expectations.Gap;
+import io.cutwatch.audit.Expectations.Stretch;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Scenarios in which a release writes the spools, stores and ledger, and this build takes over. */
@@ -18,14 +22,37 @@ final class Upgrade {
     cluster = stage.cluster;
   }
 
-  /** Most processes keep the old probe. One restarts with the new, and inherits the old's clock. */
+  /** The old probes run on for a while. Then all restart with the new, and inherit their clocks. */
   void duringRun() throws Exception {
     beginWithRelease();
     upgrade();
-    new HostFaults(stage).restart("app-e", 0);
+    stage.pass(2);
+    List<Life> old = Stage.NAMES.stream().map(stage::life).toList();
+    stage.act("restart every process");
+    for (Life life : old) {
+      life.kill();
+    }
+    for (Life life : old) {
+      stage.start(life.identity(), life.host());
+    }
+    stage.pass(1);
     new NodeFaults(stage).wipe(cluster.leader());
     cluster.awaitHealth();
     stage.pass(2);
+  }
+
+  /** One process gets the new probe, whose stamps the others cannot read. That must be a gap. */
+  void mixProbes() throws Exception {
+    beginWithRelease();
+    upgrade();
+    long from = Time.micros();
+    new HostFaults(stage).restart("app-e", 0);
+    stage.expected.stampsWereUnreadable = true;
+    stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of()));
+    Stage.NAMES.stream()
+        .filter(name -> !name.equals("app-e"))
+        .forEach(name -> stage.expected.gaps.add(new Gap(name, "could not be read", true, 0)));
+    stage.pass(4);
   }
 
   void afterRun() throws Exception {
