@@ -45,4 +45,5 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [verifying](verifying.md) | rechecking proofs in order of Lamport time | |
 | testing | [oracle](oracle.md), [simulation](simulation.md), [audit](audit.md) | three second opinions, and what each found | |
 | | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it | |
+| | [shapes](shapes.md) | loads that the product was not tuned to, the rooflines, and the tick | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
