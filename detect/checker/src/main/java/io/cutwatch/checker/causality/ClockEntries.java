@@ -21,6 +21,8 @@ public final class ClockEntries {
   public static final long UNKNOWN = -1;
 
   private static final int MAX_EVENTS = 1_000;
+  private static final int FREE_EVENTS = 8;
+  private static final int EVENT_EFFORT = 10;
   private static final int TURN_EFFORT = 50;
   private static final long MAX_SPAN = 1L << 40;
 
@@ -59,7 +61,8 @@ public final class ClockEntries {
     long events = Math.min(atMost, target.positionAt(time - 1));
     long wholeAbove = Long.MAX_VALUE;
     long wholeFor = Long.MAX_VALUE;
-    for (int left = MAX_EVENTS; left > 0 && events > 0; left--, events--) {
+    for (int passed = 0; events > 0 && isWorthGoingOn(passed); passed++, events--) {
+      effort.spend(EVENT_EFFORT);
       long event = target.timeAfter(events - 1);
       // A base's prelude leaves events out.
       if (time - event > MAX_SPAN || target.positionAt(event) != events) {
@@ -76,6 +79,12 @@ public final class ClockEntries {
       }
     }
     return events == 0 ? 0 : UNKNOWN;
+  }
+
+  /** Where few messages pass between the events, the cone alone is quicker than visiting each. */
+  private boolean isWorthGoingOn(int eventsPassed) {
+    return eventsPassed < MAX_EVENTS
+        && (long) EVENT_EFFORT * (eventsPassed - FREE_EVENTS) < forwardEffort + backwardEffort;
   }
 
   /** As {@link Cone#reaches}, for the cone of one point at this time. */
