@@ -113,6 +113,23 @@ class EffortTest {
   }
 
   @Test
+  void aProofCostsLittleBetweenBusyProcessesThatNeverTalk() {
+    int keys = 2_000;
+    start(SMALL, AMPLE_BYTES);
+    checking.watch(TWO_HOLDERS);
+    for (Actor actor : relay.actors.subList(0, 2)) {
+      for (int key = 0; key < keys; key++) {
+        actor.set("lock", ("own-" + key).getBytes(UTF_8), true, null);
+        actor.set("lock", ("own-" + key).getBytes(UTF_8), false, null);
+      }
+    }
+    checking.shipAll();
+    checking.catchUp();
+    assertThat(checking.detections).hasSize(keys);
+    assertThat(checking.checker.effort() / keys).isLessThan(3_000);
+  }
+
+  @Test
   void endedProcessesAddNoWork() {
     long few = effortAfterVisitors(50);
     long many = effortAfterVisitors(3_000);
