@@ -32,4 +32,7 @@ It gives up after 24 + √*n* turns, and the cone then decides. So it changes no
 **What failed.** Lowering the rank of a history that the search goes on in, at every turn, hurt at 10,030 processes: going on is far cheaper than starting on another.
 It now keeps its rank while it brings new processes.
 
+The walk for a clock's entry visited up to 1,000 events even where no message passed between them, so the audit's flood of a million detections took about four minutes. It now gives up
+when it has cost more than the search. The flood's benchmark then took 61 s, still twice the previous engine's time.
+
 **A doubt.** On the small runs of `EffortTest`, turning this search off halves the *counted* effort (685 to 345 a hand-off at four hops). The two count different things, and they were not timed against each other there.
