@@ -33,6 +33,6 @@ It gives up after 24 + √*n* turns, and the cone then decides. So it changes no
 It now keeps its rank while it brings new processes.
 
 The walk for a clock's entry visited up to 1,000 events even where no message passed between them, so the audit's flood of a million detections took about four minutes. It now gives up
-when it has cost more than the search. The flood's benchmark then took 61 s, still twice the previous engine's time.
+when it has cost more than the search. The flood's benchmark then took 41 to 61 s, against the previous engine's 27 to 32. What is left is mostly asking the ledger, under one lock, whether a match is committed.
 
 **A doubt.** On the small runs of `EffortTest`, turning this search off halves the *counted* effort (685 to 345 a hand-off at four hops). The two count different things, and they were not timed against each other there.
