@@ -1,5 +1,7 @@
 package io.cutwatch.shipper;
 
+import static io.cutwatch.wire.Message.Hints.SHORTEST_TICK_MILLIS;
+
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
@@ -44,9 +46,6 @@ public final class Dispatcher {
   private interface SpoolWork {
     void run() throws IOException;
   }
-
-  /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */
-  private static final long SHORTEST_TICK_MILLIS = 10;
 
   /**
    * For the copy that no reader waits for. It bounds the delay when one of the other two stalls.

@@ -5,6 +5,7 @@ import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
+import io.cutwatch.probe.spool.SpoolScan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -99,6 +100,23 @@ final class LocalSpools implements Spools {
         throw new NoSuchFileException("the spool of history " + id);
       }
       return new LocalHistory(this, entry);
+    }
+
+    @Override
+    public Scan scan(List<History> histories) {
+      SpoolScan scan =
+          new SpoolScan(histories.stream().map(each -> ((LocalHistory) each).reader).toList());
+      return new Scan() {
+        @Override
+        public long[] lengths() {
+          return scan.lengths();
+        }
+
+        @Override
+        public void prefetch() {
+          scan.prefetch();
+        }
+      };
     }
 
     @Override

@@ -88,7 +88,7 @@ final class RunShipping {
       throw e;
     }
     shipments.put(id, shipment);
-    if (shipment.isShippable() && dispatcher.streams.add(shipment)) {
+    if (shipment.isShippable() && dispatcher.streams.add(shipment, spools)) {
       dispatcher.routeSoon();
     }
     if (shipment.isLost()) {

@@ -25,7 +25,7 @@ final class Shipment {
   private boolean lost;
   private boolean foundEnded;
   private long confirmed;
-  private long measured;
+
   private long paged;
   private long pagedAliveMicros;
   private long lookedAtMicros;
@@ -50,12 +50,8 @@ final class Shipment {
     }
   }
 
-  void measure() {
-    measured = spool.length();
-  }
-
-  /** Notes any growth up to the last {@link #measure}, which came after this wall time. */
-  void look(long wallMicros) {
+  /** Notes any growth up to a length that was measured after this wall time. */
+  void look(long measured, long wallMicros) {
     if (measured > length) {
       // The process wrote since the last look, so it was alive then.
       advance(measured, lookedAtMicros);

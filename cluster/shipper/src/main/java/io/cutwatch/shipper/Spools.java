@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.probe.spool.SpoolScan;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,11 @@ public interface Spools {
 
     History open(long id) throws IOException;
 
+    /** Takes histories that {@link #open} gave. It is good until one of them is closed. */
+    default Scan scan(List<History> histories) {
+      return () -> histories.stream().mapToLong(History::length).toArray();
+    }
+
     /** From now on no history starts or restarts here. */
     void markFinished() throws IOException;
 
@@ -35,6 +41,13 @@ public interface Spools {
     boolean deleteSomeArchived() throws IOException;
 
     void delete() throws IOException;
+  }
+
+  /** Looks at many spools at once. The methods are those of {@link SpoolScan}. */
+  interface Scan {
+    long[] lengths();
+
+    default void prefetch() {}
   }
 
   /** One history's spool. The methods are those of {@link SpoolReader}. */

@@ -11,6 +11,7 @@ import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns what is new in one group of a run's histories into the pages of a stream, and keeps each
@@ -43,6 +44,7 @@ final class StreamWriter {
   final StreamId id;
   final List<Delivery> deliveries = new ArrayList<>(Placement.COPIES);
 
+  private final Spools.Run spools;
   private final PagePool pool;
   private final Warnings warnings;
 
@@ -50,24 +52,36 @@ final class StreamWriter {
   private final List<Shipment> shipments = new ArrayList<>();
 
   private final List<Page> pages = new ArrayList<>();
+
+  /** Of the shipments, unless they have changed since it was made. */
+  private Spools.@Nullable Scan scan;
+
+  private long[] measured = {};
   private long first;
   private long confirmed;
+
+  /** The spools have been told that the pages before this are confirmed. */
+  private long released;
+
   private long keptBytes;
   private long shareBytes;
   private int turn;
 
-  StreamWriter(StreamId id, PagePool pool, Warnings warnings) {
+  StreamWriter(StreamId id, Spools.Run spools, PagePool pool, Warnings warnings) {
     this.id = id;
+    this.spools = spools;
     this.pool = pool;
     this.warnings = warnings;
   }
 
   void add(Shipment shipment) {
     shipments.add(indexFrom(0, shipment.id), shipment);
+    scan = null;
   }
 
   void remove(Shipment shipment) {
     shipments.remove(shipment);
+    scan = null;
   }
 
   /** Whether it has no history, and nothing left to send. */
@@ -80,17 +94,25 @@ final class StreamWriter {
    * moment.
    */
   void measure() {
-    for (int i = 0; i < shipments.size(); i++) {
-      shipments.get(i).measure();
+    measured = scan().lengths();
+  }
+
+  private Spools.Scan scan() {
+    if (scan == null) {
+      scan = spools.scan(shipments.stream().map(shipment -> shipment.spool).toList());
     }
+    return scan;
   }
 
   /** Writes pages with the bytes up to the measured lengths, within its share of the window. */
   void write(PageBuilder page, long wallMicros, long share) {
-    shareBytes = share;
+    scan().prefetch();
     for (int i = 0; i < shipments.size(); i++) {
-      shipments.get(i).look(wallMicros);
+      shipments.get(i).look(measured[i], wallMicros);
     }
+    releaseConfirmed();
+    dropConfirmed();
+    shareBytes = share;
     int pageBytes = pool.windowBytes / PAGES_PER_WINDOW;
     int unvisited = deliveries.isEmpty() ? 0 : shipments.size();
     for (int count = 0; unvisited > 0 && count < MAX_PAGES_PER_TICK && keptBytes < share; count++) {
@@ -141,7 +163,7 @@ final class StreamWriter {
     }
   }
 
-  /** Frees the spools as far as two stores have the stream, or one says that it is confirmed. */
+  /** Confirms the stream as far as two stores have it, or one says that it is confirmed. */
   void note(StoreLink from, Message.Position position) {
     if (Math.max(position.held(), position.confirmed()) > first + pages.size()) {
       throw new MalformedException("a store has pages that were never written");
@@ -155,11 +177,18 @@ final class StreamWriter {
         upTo = Math.max(upTo, Math.min(position.held(), delivery.held));
       }
     }
-    if (upTo > confirmed) {
-      for (; confirmed < upTo; confirmed++) {
-        confirm(pages.get((int) (confirmed - first)));
+    confirmed = Math.max(confirmed, upTo);
+  }
+
+  /** It waits for a tick, when the spools' headers are in the cache anyway. */
+  private void releaseConfirmed() {
+    if (released < confirmed) {
+      for (; released < confirmed; released++) {
+        confirm(pages.get((int) (released - first)));
       }
-      shipments.forEach(this::release);
+      for (int i = 0; i < shipments.size(); i++) {
+        release(shipments.get(i));
+      }
     }
   }
 
@@ -185,7 +214,7 @@ final class StreamWriter {
    * Drops the confirmed pages that every store has been sent, or all of them if room is short. A
    * store that then lacks some gets their bytes from its peers. No link may have pages queued.
    */
-  void dropConfirmed() {
+  private void dropConfirmed() {
     long upTo = confirmed;
     for (int i = 0; i < deliveries.size() && keptBytes <= shareBytes / 2; i++) {
       upTo = Math.min(upTo, deliveries.get(i).sent);

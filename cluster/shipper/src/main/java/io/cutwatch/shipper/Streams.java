@@ -32,14 +32,17 @@ final class Streams {
   }
 
   /** Returns whether that took a new stream. */
-  boolean add(Shipment shipment) {
+  boolean add(Shipment shipment, Spools.Run spools) {
     int before = byGroup.size();
     byGroup
         .computeIfAbsent(
             groupOf(shipment),
             group ->
                 new StreamWriter(
-                    new StreamId(group.run(), group.group(), numbers.getAsLong()), pool, warnings))
+                    new StreamId(group.run(), group.group(), numbers.getAsLong()),
+                    spools,
+                    pool,
+                    warnings))
         .add(shipment);
     return byGroup.size() > before;
   }
@@ -64,18 +67,19 @@ final class Streams {
   void write(Clock clock) {
     long wallMicros = clock.wallMicros();
     // Pages that are cut at one moment hold nearly all the causes of what they hold.
-    all().forEach(StreamWriter::measure);
     for (StreamWriter stream : all()) {
-      stream.dropConfirmed();
+      stream.measure();
+    }
+    for (StreamWriter stream : all()) {
       stream.write(page, wallMicros, Math.max(1, pool.windowBytes / byGroup.size()));
     }
   }
 
   void note(StoreLink from, Message.Position position) {
-    StreamId id = position.stream();
-    StreamWriter stream = byGroup.get(new Group(id.run(), id.group()));
-    if (stream != null && stream.id.equals(id)) {
-      stream.note(from, position);
+    for (StreamWriter stream : all()) {
+      if (stream.id.equals(position.stream())) {
+        stream.note(from, position);
+      }
     }
   }
 

@@ -12,9 +12,20 @@ final class BlockPool {
   private final long maxFree;
   private final Deque<byte[]> free = new ArrayDeque<>();
 
-  BlockPool(int blockBytes, long maxFreeBytes) {
-    this.blockBytes = blockBytes;
+  /** Its blocks have the largest size up to this that is a power of two. */
+  BlockPool(int maxBlockBytes, long maxFreeBytes) {
+    blockBytes = Integer.highestOneBit(maxBlockBytes);
     maxFree = maxFreeBytes / blockBytes;
+  }
+
+  /** Which of a row of blocks has an address. */
+  int blockOf(long address) {
+    return (int) (address >>> Integer.numberOfTrailingZeros(blockBytes));
+  }
+
+  /** Where it is in that block. */
+  int within(long address) {
+    return (int) address & (blockBytes - 1);
   }
 
   synchronized byte[] take() {

@@ -38,7 +38,7 @@ final class Catalog {
     this.member = member;
     this.disk = disk;
     this.limits = limits;
-    pool = new BlockPool(8 * limits.blockBytes(), limits.maxLogBytes());
+    pool = new BlockPool(16 * limits.blockBytes(), limits.maxLogBytes());
     directories = new DirectoryCache(disk);
   }
 

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Which confirmed bytes of each history can be had. Bytes may come in any order, and a history's
@@ -27,7 +26,7 @@ final class Coverage {
   private static final int CHANGED_AT = 3;
   private static final int COLUMNS = 4;
 
-  private final Long2LongHashMap rowOf = new Long2LongHashMap(-1);
+  private final HistorySlots slots = new HistorySlots();
   private final Map<Long, Ranges> afterHoles = new HashMap<>();
   private long[] rows = new long[COLUMNS];
   private int end;
@@ -35,13 +34,11 @@ final class Coverage {
 
   /** Finds or makes a history's row. It and the methods that take a row need the lock held. */
   int row(long history) {
-    int row = (int) rowOf.get(history);
-    if (row < 0) {
-      row = end;
+    int row = COLUMNS * slots.slotOf(history);
+    if (row == end) {
       end += COLUMNS;
       rows = end > rows.length ? Arrays.copyOf(rows, 2 * rows.length) : rows;
       rows[row + HISTORY] = history;
-      rowOf.put(history, row);
     }
     return row;
   }
@@ -93,7 +90,7 @@ final class Coverage {
 
   /** The first offset from this one on that cannot be had. */
   synchronized long firstMissing(long history, long from) {
-    int row = (int) rowOf.get(history);
+    int row = COLUMNS * slots.find(history);
     long offset = Math.max(from, row < 0 ? 0 : rows[row + LENGTH]);
     Ranges later = afterHoles.get(history);
     return later == null ? offset : later.firstMissing(offset);

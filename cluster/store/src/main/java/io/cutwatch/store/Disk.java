@@ -9,6 +9,17 @@ import java.util.List;
  * a directory since its {@link #syncDirectory}.
  */
 public interface Disk {
+  /** A file for writing. It keeps its space until it is closed, even if it is deleted. */
+  interface OpenFile extends AutoCloseable {
+    void write(long position, byte[] bytes, int length) throws IOException;
+
+    void sync() throws IOException;
+
+    /** Reports no failure, since only a sync says what is safe. */
+    @Override
+    void close();
+  }
+
   /** The names in a directory, sorted. The root is {@code ""}. */
   List<String> list(String directory) throws IOException;
 
@@ -34,6 +45,24 @@ public interface Disk {
       throws IOException {
     write(file, position, bytes, length);
     sync(file);
+  }
+
+  /** As {@link #write} and {@link #sync}, for many calls on one file. */
+  default OpenFile open(String file) throws IOException {
+    return new OpenFile() {
+      @Override
+      public void write(long position, byte[] bytes, int length) throws IOException {
+        Disk.this.write(file, position, bytes, length);
+      }
+
+      @Override
+      public void sync() throws IOException {
+        Disk.this.sync(file);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   void syncDirectory(String directory) throws IOException;

@@ -148,7 +148,7 @@ final class FollowerSession implements Link.Handler {
       if (stream != null && stream.next() > position.held() && bytes < MAX_PAGE_BYTES_PER_ANSWER) {
         Stretch stretch = stream.stretch(position.held(), stream.next(), MAX_PAGE_BYTES_PER_ANSWER);
         stretches.add(stretch);
-        bytes += stretch.pages().stream().mapToLong(Page::length).sum();
+        bytes += stretch.bytes();
       }
     }
     answer(new Message.Pages(stretches), bytes);

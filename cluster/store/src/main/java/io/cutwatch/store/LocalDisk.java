@@ -20,12 +20,16 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * An owner-only directory that one store holds locked. Each call opens and closes its file, so the
+ * An owner-only directory that one store holds locked. Most calls open and close their file, so the
  * number of files is not bounded by file handles.
  */
 final class LocalDisk implements Disk, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
+
   /** The JDK keeps a native buffer as large as a thread's largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
@@ -91,6 +95,31 @@ final class LocalDisk implements Disk, Closeable {
     try (FileChannel channel = FileChannel.open(root.resolve(file), WRITE)) {
       channel.force(false);
     }
+  }
+
+  @Override
+  public OpenFile open(String file) throws IOException {
+    FileChannel channel = openForWriting(file);
+    return new OpenFile() {
+      @Override
+      public void write(long position, byte[] bytes, int length) throws IOException {
+        writeAll(channel, position, bytes, length);
+      }
+
+      @Override
+      public void sync() throws IOException {
+        channel.force(false);
+      }
+
+      @Override
+      public void close() {
+        try {
+          channel.close();
+        } catch (IOException e) {
+          LOG.debug("Cannot close {}", file, e);
+        }
+      }
+    };
   }
 
   @Override

@@ -35,20 +35,22 @@ record LogFile(long number, long bytes) {
   }
 
   /** Returns the longer file once the stretches, and its name, are durable. */
-  LogFile append(Disk disk, List<Stretch> stretches, Encoder record) throws IOException {
+  LogFile append(Disk disk, Disk.OpenFile file, List<Stretch> stretches, Encoder record)
+      throws IOException {
     long position = bytes;
     Records.begin(record);
     for (Stretch stretch : stretches) {
       if (record.size() >= RECORD_BYTES) {
         Records.end(record, (int) number);
-        disk.write(name(), position, record.array(), record.size());
+        file.write(position, record.array(), record.size());
         position += record.size();
         Records.begin(record);
       }
       stretch.write(record);
     }
     Records.end(record, (int) number);
-    disk.writeAndSync(name(), position, record.array(), record.size());
+    file.write(position, record.array(), record.size());
+    file.sync();
     if (bytes == 0) {
       disk.syncDirectory("");
     }

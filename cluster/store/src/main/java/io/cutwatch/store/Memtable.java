@@ -4,13 +4,17 @@ import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of many pages in memory, transposed so that those of one history lie together. */
+/**
+ * The bytes of many pages in memory, transposed so that those of one history lie together. A
+ * history is a chain of extents, each with room for consecutive bytes and larger than the last. So
+ * a piece is mostly one copy to the end of an extent, and makes no object.
+ */
 final class Memtable {
   /** Takes bytes that belong at an offset of a history. */
   interface Sink<E extends Exception> {
@@ -22,134 +26,180 @@ final class Memtable {
     void accept(long history, long offset, byte[] bytes, int start, int length) throws IOException;
   }
 
-  /** Consecutive bytes of a history, at consecutive addresses. */
-  private static final class Extent {
-    final long history;
-    final long from;
-    long to;
-    long address;
-    long aliveMicros;
+  // The columns of an extent. FROM, TO and LIMIT are offsets in its history.
+  private static final int SLOT = 0;
+  private static final int FROM = 1;
+  private static final int TO = 2;
+  private static final int LIMIT = 3;
+  private static final int ADDRESS = 4;
+  private static final int PREVIOUS = 5;
+  private static final int ALIVE_MICROS = 6;
+  private static final int CHANGED_IN = 7;
+  private static final int COLUMNS = 8;
 
-    Extent(long history, long from) {
-      this.history = history;
-      this.from = from;
-      this.to = from;
-    }
-  }
+  /** The first row is no extent, and has no offsets that a piece could continue. */
+  private static final int NONE = 0;
+
+  /** Extents double up to this size, and then grow by a quarter, to leave little room unused. */
+  private static final int SMALL_BYTES = 512;
 
   private final BlockPool pool;
   private final List<byte[]> blocks = new ArrayList<>();
-  private final Long2ObjectHashMap<List<Extent>> extents = new Long2ObjectHashMap<>();
+  private final HistorySlots slots = new HistorySlots();
+  private final IntArrayList changed = new IntArrayList();
+  private int[] newestBySlot = new int[1];
+  private long[] extents = new long[COLUMNS];
+  private int extentsEnd = COLUMNS;
+  private long batch;
   private long size;
 
   Memtable(BlockPool pool) {
     this.pool = pool;
+    extents[NONE + TO] = -1;
   }
 
-  /** Copies pages in. The coverage hears once of each history, and not of each piece. */
+  /** Copies pages in. The coverage hears once of each extent, and not of each piece. */
   void add(List<Page> pages, @Nullable Coverage coverage) {
-    List<Extent> made = new ArrayList<>();
-    Iterator<Extent> extentOfPiece = measure(pages, made).iterator();
-    for (Extent extent : made) {
-      extent.address = size;
-      size += extent.to - extent.from;
+    batch++;
+    changed.clear();
+    for (Page page : pages) {
+      for (PageCursor piece = new PageCursor(page); piece.next(); ) {
+        add(piece, page.bytes());
+      }
     }
+    if (coverage != null) {
+      synchronized (coverage) {
+        for (int i = 0; i < changed.size(); i++) {
+          cover(changed.getInt(i), coverage);
+        }
+      }
+    }
+  }
+
+  private void add(PageCursor piece, byte[] bytes) {
+    int slot = slots.slotOf(piece.history());
+    if (slot == newestBySlot.length) {
+      newestBySlot = Arrays.copyOf(newestBySlot, 2 * slot);
+    }
+    int extent = newestBySlot[slot];
+    long offset = piece.offset();
+    long end = offset + piece.length();
+    if (offset < extents[extent + FROM] || offset > extents[extent + TO]) {
+      extent = open(slot, offset, piece.length());
+    }
+    noteChange(extent);
+    for (long at = extents[extent + TO]; at < end; at = extents[extent + TO]) {
+      if (at == extents[extent + LIMIT]) {
+        long full = at - extents[extent + FROM];
+        extent = open(slot, at, Math.max(end - at, full + (full < SMALL_BYTES ? full : full / 4)));
+        noteChange(extent);
+      }
+      long address = extents[extent + ADDRESS] + at - extents[extent + FROM];
+      int within = pool.within(address);
+      int count =
+          (int) Math.min(Math.min(end, extents[extent + LIMIT]) - at, pool.blockBytes - within);
+      System.arraycopy(
+          bytes,
+          piece.start() + (int) (at - offset),
+          blocks.get(pool.blockOf(address)),
+          within,
+          count);
+      extents[extent + TO] = at + count;
+    }
+    extents[extent + ALIVE_MICROS] = Math.max(extents[extent + ALIVE_MICROS], piece.aliveMicros());
+  }
+
+  private int open(int slot, long offset, long capacity) {
+    int extent = extentsEnd;
+    extentsEnd += COLUMNS;
+    if (extent == extents.length) {
+      extents = Arrays.copyOf(extents, 2 * extent);
+    }
+    extents[extent + SLOT] = slot;
+    extents[extent + FROM] = offset;
+    extents[extent + TO] = offset;
+    extents[extent + LIMIT] = offset + capacity;
+    extents[extent + ADDRESS] = size;
+    extents[extent + PREVIOUS] = newestBySlot[slot];
+    newestBySlot[slot] = extent;
+    size += capacity;
     while ((long) blocks.size() * pool.blockBytes < size) {
       blocks.add(pool.take());
     }
-    for (Page page : pages) {
-      for (PageCursor piece = new PageCursor(page); piece.next(); ) {
-        Extent extent = extentOfPiece.next();
-        put(
-            extent.address + piece.offset() - extent.from,
-            page.bytes(),
-            piece.start(),
-            piece.length());
-      }
-    }
-    for (Extent extent : made) {
-      if (extent.to > extent.from) {
-        extents.computeIfAbsent(extent.history, (long id) -> new ArrayList<>()).add(extent);
-      }
-      if (coverage != null) {
-        coverage.add(extent.history, extent.from, extent.to, extent.aliveMicros);
-      }
-    }
+    return extent;
   }
 
-  /** Joins the pieces that continue each other, and returns the extent of each piece. */
-  private static List<Extent> measure(List<Page> pages, List<Extent> made) {
-    Long2ObjectHashMap<Extent> latest = new Long2ObjectHashMap<>();
-    List<Extent> ofPiece =
-        new ArrayList<>(pages.stream().mapToInt(page -> new PageCursor(page).count()).sum());
-    for (Page page : pages) {
-      for (PageCursor piece = new PageCursor(page); piece.next(); ) {
-        Extent extent = latest.get(piece.history());
-        if (extent == null || piece.offset() < extent.from || piece.offset() > extent.to) {
-          extent = new Extent(piece.history(), piece.offset());
-          latest.put(piece.history(), extent);
-          made.add(extent);
-        }
-        extent.to = Math.max(extent.to, piece.offset() + piece.length());
-        extent.aliveMicros = Math.max(extent.aliveMicros, piece.aliveMicros());
-        ofPiece.add(extent);
-      }
-    }
-    return ofPiece;
-  }
-
-  private void put(long address, byte[] bytes, int start, int length) {
-    int block = (int) (address / pool.blockBytes);
-    int within = (int) (address - (long) block * pool.blockBytes);
-    for (int done = 0; done < length; block++, within = 0) {
-      int count = Math.min(length - done, pool.blockBytes - within);
-      System.arraycopy(bytes, start + done, blocks.get(block), within, count);
-      done += count;
+  private void noteChange(int extent) {
+    if (extents[extent + CHANGED_IN] != batch) {
+      extents[extent + CHANGED_IN] = batch;
+      changed.addInt(extent);
     }
   }
 
   void read(Read read) {
-    for (Extent extent : extents.getOrDefault(read.history, List.of())) {
-      copy(extent, Math.max(read.from, extent.from), Math.min(read.to, extent.to), read::offer);
+    int extent = newestOf(read.history);
+    for (; extent != NONE && !read.isDone(); extent = (int) extents[extent + PREVIOUS]) {
+      long from = Math.max(read.from, extents[extent + FROM]);
+      copy(extent, from, Math.min(read.to, extents[extent + TO]), read::offer);
     }
+  }
+
+  private int newestOf(long history) {
+    int slot = slots.find(history);
+    return slot < 0 ? NONE : newestBySlot[slot];
   }
 
   /** Passes on all of it, in the order of histories and offsets. Others may read it meanwhile. */
   void forEach(Visitor visitor) throws IOException {
-    List<Extent> all = new ArrayList<>();
-    extents.forEachLong((history, ofHistory) -> all.addAll(ofHistory));
-    all.sort(
-        Comparator.<Extent>comparingLong(extent -> extent.history)
-            .thenComparingLong(extent -> extent.from));
-    for (Extent extent : all) {
-      copy(
-          extent,
-          extent.from,
-          extent.to,
-          (offset, bytes, start, length) ->
-              visitor.accept(extent.history, offset, bytes, start, length));
+    List<Integer> chain = new ArrayList<>();
+    Comparator<Integer> byOffset = Comparator.comparingLong(extent -> extents[extent + FROM]);
+    for (long history : slots.sortedHistories()) {
+      chain.clear();
+      for (int extent = newestOf(history);
+          extent != NONE;
+          extent = (int) extents[extent + PREVIOUS]) {
+        chain.add(extent);
+      }
+      chain.sort(byOffset);
+      Sink<IOException> sink =
+          (offset, bytes, start, length) -> visitor.accept(history, offset, bytes, start, length);
+      for (int extent : chain) {
+        copy(extent, extents[extent + FROM], extents[extent + TO], sink);
+      }
     }
   }
 
-  private <E extends Exception> void copy(Extent extent, long from, long to, Sink<E> sink)
-      throws E {
+  private <E extends Exception> void copy(int extent, long from, long to, Sink<E> sink) throws E {
     for (long offset = from; offset < to; ) {
-      long address = extent.address + offset - extent.from;
-      int within = (int) (address % pool.blockBytes);
+      long address = extents[extent + ADDRESS] + offset - extents[extent + FROM];
+      int within = pool.within(address);
       int count = (int) Math.min(to - offset, pool.blockBytes - within);
-      sink.accept(offset, blocks.get((int) (address / pool.blockBytes)), within, count);
+      sink.accept(offset, blocks.get(pool.blockOf(address)), within, count);
       offset += count;
     }
   }
 
   void cover(Coverage coverage) {
-    extents.forEachLong(
-        (history, ofHistory) ->
-            ofHistory.forEach(extent -> coverage.add(history, extent.from, extent.to, 0)));
+    synchronized (coverage) {
+      for (int extent = COLUMNS; extent < extentsEnd; extent += COLUMNS) {
+        cover(extent, coverage);
+      }
+    }
   }
 
+  private void cover(int extent, Coverage coverage) {
+    int row = coverage.row(slots.historyAt((int) extents[extent + SLOT]));
+    coverage.addAt(
+        row, extents[extent + FROM], extents[extent + TO], extents[extent + ALIVE_MICROS]);
+  }
+
+  /** The bytes that it has taken for its extents. */
   long size() {
     return size;
+  }
+
+  int extents() {
+    return extentsEnd / COLUMNS - 1;
   }
 
   /** Nobody may use it afterwards. */

@@ -42,8 +42,7 @@ final class ShipperSession implements Link.Handler {
   @Override
   public void received(Message message) {
     if (message instanceof Message.Pages pages) {
-      var transit = new Page.Transit(pages.sentMicros(), store.clock.wallMicros());
-      accept(pages.stretches().stream().map(stretch -> stretch.after(transit)).toList());
+      accept(pages.stretches(), new Page.Transit(pages.sentMicros(), store.clock.wallMicros()));
     } else if (message instanceof Message.Request request) {
       forward(request);
     } else if (message instanceof Message.SpoolUse latest) {
@@ -53,8 +52,9 @@ final class ShipperSession implements Link.Handler {
     }
   }
 
-  private void accept(List<Stretch> stretches) {
-    for (Stretch stretch : stretches) {
+  private void accept(List<Stretch> stretches, Page.Transit transit) {
+    for (int i = 0; i < stretches.size(); i++) {
+      Stretch stretch = stretches.get(i).after(transit);
       if (!store.catalog.isDeleted(stretch.stream().run())) {
         Stream stream = store.catalog.stream(stretch.stream());
         store.accept(stream, stretch, true);
@@ -63,7 +63,7 @@ final class ShipperSession implements Link.Handler {
         }
         stream.shippedAtMillis = store.clock.millis();
         streams.put(stream.id, stream);
-        unacknowledgedBytes += stretch.pages().stream().mapToLong(Page::length).sum();
+        unacknowledgedBytes += stretch.bytes();
       }
     }
     store.shippers.pagesCame();

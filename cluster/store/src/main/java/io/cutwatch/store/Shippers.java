@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import static io.cutwatch.wire.Message.Hints.SHORTEST_TICK_MILLIS;
+
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -11,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The shippers that are connected to a store, and what they are all told. */
 final class Shippers {
-  private static final int SHORTEST_TICK_MILLIS = 10;
 
   // Each host's page and each history's piece has a fixed cost, so each bound passed doubles it.
   private static final int[] HOSTS_PER_TICK = {48, 192};

@@ -36,6 +36,9 @@ public final class Store {
   public record Environment(
       Clock clock, Disk disk, Link.Dialer dialer, Function<String, Worker> workers, Loop thread) {}
 
+  /** The name of the worker that new pages wait for. */
+  static final String LOG_WORKER = "log";
+
   private static final int TICKS_PER_HOLDINGS = 5;
 
   final String member;
@@ -74,7 +77,7 @@ public final class Store {
     thread = world.thread();
     Disk disk = world.disk();
     catalog = new Catalog(member, disk, limits);
-    log = new WriteAheadLog(disk, world.workers().apply("log"), clock, catalog, this::synced);
+    log = new WriteAheadLog(disk, world.workers().apply(LOG_WORKER), clock, catalog, this::synced);
     files =
         new FileKeeper(
             disk, world.workers().apply("files"), clock, catalog, log, limits, this::flush);
@@ -211,19 +214,27 @@ public final class Store {
     transposing = false;
     if (++rounds % TICKS_PER_HOLDINGS == 0) {
       followers.forEach(FollowerSession::tellHoldings);
+      log.closeFile();
     }
     repairer.review();
   }
 
   /** Takes pages. If {@code keep}, they go to the disk, and not only to the mirror. */
   void accept(Stream stream, Stretch stretch, boolean keep) {
-    stretch.pages().forEach(page -> page.check(stream.id.group()));
+    for (int i = 0; i < stretch.pages().size(); i++) {
+      stretch.pages().get(i).check(stream.id.group());
+    }
     log.offer(stream, stream.accept(stretch, keep));
   }
 
   private void synced(List<Stream> streams) {
-    followers.forEach(follower -> follower.synced(streams));
-    streams.forEach(stream -> stream.recount(catalog.placement().quorum()));
+    // The peers first, since they need this word, and the pages' readers may need theirs.
+    for (int i = 0; i < followers.size(); i++) {
+      followers.get(i).synced(streams);
+    }
+    for (int i = 0; i < streams.size(); i++) {
+      streams.get(i).recount(catalog.placement().quorum());
+    }
     shippers.synced();
     flush();
   }
@@ -246,6 +257,11 @@ public final class Store {
     }
     // Pages from peers are still taken when many are unconfirmed, since that is what confirms them.
     shippers.setReading(hasRoom() && catalog.unconfirmedBytes < limits.maxLogBytes());
+  }
+
+  /** Call once its thread and its workers have ended. */
+  void close() {
+    log.close();
   }
 
   long syncsStarted() {

@@ -33,7 +33,7 @@ public record StoreLimits(
 
   /** A segment of this size is merged no more. */
   long fullSegmentBytes() {
-    return (long) minLogBytes * 4 / mergeWidth;
+    return (long) minLogBytes * 2 / mergeWidth;
   }
 
   /** How much to ask a peer for at once. */

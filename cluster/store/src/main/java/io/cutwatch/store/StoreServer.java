@@ -40,7 +40,7 @@ public final class StoreServer implements AutoCloseable {
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
       address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));
     } catch (IOException | RuntimeException e) {
-      close();
+      closeParts();
       throw e;
     }
     thread.execute(this::tick);
@@ -59,7 +59,9 @@ public final class StoreServer implements AutoCloseable {
   private Worker newWorker(String name) {
     ThreadWorker worker = new ThreadWorker("store-" + name, thread);
     workers.add(worker);
-    return worker;
+    return name.equals(Store.LOG_WORKER)
+        ? new InlineWorker(thread, worker, Clock.SYSTEM::millis)
+        : worker;
   }
 
   private void tick() {
@@ -152,6 +154,11 @@ public final class StoreServer implements AutoCloseable {
 
   @Override
   public void close() {
+    closeParts();
+    store.close();
+  }
+
+  private void closeParts() {
     transport.close();
     workers.forEach(ThreadWorker::close);
     disk.close();

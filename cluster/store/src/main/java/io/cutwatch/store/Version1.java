@@ -169,7 +169,10 @@ final class Version1 {
     }
     unconfirmed.clear();
     long number = LogFile.on(disk).stream().mapToLong(file -> file.number() + 1).max().orElse(0);
-    new LogFile(number, 0).append(disk, stretches, new Encoder());
+    LogFile log = new LogFile(number, 0);
+    try (Disk.OpenFile file = disk.open(log.name())) {
+      log.append(disk, file, stretches, new Encoder());
+    }
   }
 
   private static List<Page> paginate(Memtable table) throws IOException {

@@ -33,11 +33,16 @@ final class WriteAheadLog {
   private final List<LogFile> spent = new ArrayList<>();
   private final List<Stream> waiting = new ArrayList<>();
   private LogFile open = new LogFile(0, 0);
+
+  /** The open file's handle, which is the worker's while it is writing. */
+  private Disk.@Nullable OpenFile handle;
+
   private long carriedBytes;
   private long unsyncedBytes;
   private long syncsStarted;
   private boolean writing;
   private boolean sealWanted;
+  private boolean closeWanted;
 
   /** {@code onSynced} hears of the streams that each sync has moved on. */
   WriteAheadLog(
@@ -109,7 +114,22 @@ final class WriteAheadLog {
         // The write makes a new file.
       }
     }
-    return file.append(disk, stretches, encoder);
+    if (handle == null) {
+      handle = disk.open(file.name());
+    }
+    return file.append(disk, handle, stretches, encoder);
+  }
+
+  /**
+   * Closes the open file until the next write. Call it now and then, so that a directory which was
+   * removed under the store does not go on passing for its disk.
+   */
+  void closeFile() {
+    closeWanted = writing;
+    if (!writing && handle != null) {
+      handle.close();
+      handle = null;
+    }
   }
 
   private void written(List<Pending> batch, long batchBytes, LogFile longer) {
@@ -129,6 +149,8 @@ final class WriteAheadLog {
     }
     if (sealWanted) {
       seal();
+    } else if (closeWanted) {
+      closeFile();
     }
     onSynced.accept(synced);
   }
@@ -146,6 +168,7 @@ final class WriteAheadLog {
     if (writing) {
       return;
     }
+    closeFile();
     if (open.bytes() > 0) {
       sealed.add(open);
       open = new LogFile(open.number() + 1, 0);
@@ -180,6 +203,12 @@ final class WriteAheadLog {
   /** What the open file has gained since the pages that it started with. */
   long newBytes() {
     return open.bytes() - carriedBytes;
+  }
+
+  /** Call once the store's thread and its workers have ended. */
+  void close() {
+    writing = false;
+    closeFile();
   }
 
   long syncsStarted() {

@@ -10,6 +10,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   long readBytes;
   long writtenBytes;
   long syncs;
+  long opens;
   long changesLeft = Long.MAX_VALUE;
 
   private final LocalDisk disk;
@@ -46,6 +47,12 @@ final class CountingDisk implements Disk, AutoCloseable {
   @Override
   public void sync(String file) {
     syncs++;
+  }
+
+  @Override
+  public OpenFile open(String file) throws IOException {
+    opens++;
+    return Disk.super.open(file);
   }
 
   @Override

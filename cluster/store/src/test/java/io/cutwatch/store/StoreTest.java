@@ -171,6 +171,22 @@ class StoreTest {
   }
 
   @Test
+  void theLogIsOpenedNowAndThenButNotForEachSync() {
+    for (int number = 0; number < 10; number++) {
+      ship(number, page(HISTORY, number, 1, 0));
+      node.work();
+    }
+    assertThat(node.disk.syncs).isEqualTo(10);
+    assertThat(node.disk.opens).isEqualTo(1);
+
+    node.ticks(5);
+    ship(10, page(HISTORY, 10, 1, 0));
+    node.work();
+
+    assertThat(node.disk.opens).isEqualTo(2);
+  }
+
+  @Test
   void itStopsReadingWhileItsDiskIsBehind() {
     ship(0, page(HISTORY, 0, 100, 0));
     assertThat(shipperLink.reading).isFalse();

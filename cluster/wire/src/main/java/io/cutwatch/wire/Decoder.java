@@ -19,15 +19,22 @@ public final class Decoder {
   private static final int MAX_LIST_ITEMS = 1 << 18;
 
   private final byte[] buffer;
+  private final int size;
   private int position;
 
   public Decoder(byte[] buffer) {
+    this(buffer, buffer.length);
+  }
+
+  /** Reads the start of an array, of which it keeps nothing in what it returns. */
+  Decoder(byte[] buffer, int size) {
     this.buffer = buffer;
+    this.size = size;
   }
 
   public long number() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE && position < buffer.length; shift += 7) {
+    for (int shift = 0; shift < Long.SIZE && position < size; shift += 7) {
       byte next = buffer[position++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
@@ -71,13 +78,13 @@ public final class Decoder {
 
   /** Passes over bytes or a text, and returns how long that was. */
   public int skip() {
-    int length = (int) checkRange(number(), buffer.length - position);
+    int length = (int) checkRange(number(), size - position);
     position += length;
     return length;
   }
 
   public <T> List<T> list(Supplier<T> item) {
-    int count = upTo(Math.min(MAX_LIST_ITEMS, buffer.length - position));
+    int count = upTo(Math.min(MAX_LIST_ITEMS, size - position));
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       items.add(item.get());
@@ -86,15 +93,11 @@ public final class Decoder {
   }
 
   public int size() {
-    return buffer.length;
-  }
-
-  int position() {
-    return position;
+    return size;
   }
 
   public boolean hasMore() {
-    return position < buffer.length;
+    return position < size;
   }
 
   static long checkLength(long value) {

@@ -35,7 +35,10 @@ public sealed interface Message {
    * @param mirroredRuns those that the store's node reads as they come
    * @param tickMillis how often the store would have pages, given its hosts and their spools
    */
-  record Hints(List<String> mirroredRuns, int tickMillis) implements Message {}
+  record Hints(List<String> mirroredRuns, int tickMillis) implements Message {
+    /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */
+    public static final int SHORTEST_TICK_MILLIS = 10;
+  }
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}

@@ -20,7 +20,12 @@ public final class MessageReader {
 
   /** Throws {@link MalformedException} unless the frame is exactly one message. */
   public static Message read(byte[] frame) {
-    Decoder in = new Decoder(frame);
+    return read(frame, frame.length);
+  }
+
+  /** The same for the start of an array, which may then be used again. */
+  static Message read(byte[] frame, int length) {
+    Decoder in = new Decoder(frame, length);
     Message message = new MessageReader(in).message();
     if (in.hasMore()) {
       throw new MalformedException("bytes follow the end of a message");

@@ -7,7 +7,7 @@ package io.cutwatch.wire;
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private final Encoder out;
 

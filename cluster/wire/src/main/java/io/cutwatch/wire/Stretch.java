@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,17 +15,29 @@ public record Stretch(StreamId stream, long confirmed, long first, List<Page> pa
     return first + pages.size();
   }
 
+  /** The length of all its pages. */
+  public long bytes() {
+    long bytes = 0;
+    for (int i = 0; i < pages.size(); i++) {
+      bytes += pages.get(i).length();
+    }
+    return bytes;
+  }
+
   public Stretch after(Page.Transit transit) {
-    List<Page> timed =
-        pages.stream().map(page -> new Page(page.bytes(), page.length(), transit)).toList();
+    List<Page> timed = new ArrayList<>(pages.size());
+    for (int i = 0; i < pages.size(); i++) {
+      timed.add(new Page(pages.get(i).bytes(), pages.get(i).length(), transit));
+    }
     return new Stretch(stream, confirmed, first, timed);
   }
 
   public void write(Encoder out) {
     stream.write(out);
-    out.number(confirmed)
-        .number(first)
-        .list(pages, page -> out.bytes(page.bytes(), 0, page.length()));
+    out.number(confirmed).number(first).number(pages.size());
+    for (int i = 0; i < pages.size(); i++) {
+      out.bytes(pages.get(i).bytes(), 0, pages.get(i).length());
+    }
   }
 
   public static Stretch read(Decoder in) {

@@ -1,13 +1,10 @@
 package io.cutwatch.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,22 +12,23 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A link on a Netty channel. A frame is a four-byte length and a message; an empty one is a pulse.
- */
+/** A link on a Netty channel. An empty frame is a pulse. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in Handler.closed.
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
 
-  private final Encoder encoder;
+  private static final int MAX_SILENT_CHECKS = 5;
+
+  private final FrameCodec codec;
   private final List<Message> unsent = new ArrayList<>();
   private @Nullable Channel channel;
   private @Nullable Handler handler;
   private boolean closed;
+  private boolean sentSinceCheck;
+  private int silentChecks;
 
-  /** Links of one thread may share the encoder. */
-  TcpLink(Encoder encoder) {
-    this.encoder = encoder;
+  TcpLink(FrameCodec codec) {
+    this.codec = codec;
   }
 
   void attach(Channel channel, Handler handler) {
@@ -58,15 +56,23 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       unsent.add(message);
       return;
     }
-    encoder.clear();
-    MessageWriter.write(message, encoder);
-    writeFrame(channel, encoder.size());
+    sentSinceCheck = true;
+    channel.writeAndFlush(codec.write(message, channel.alloc()), channel.voidPromise());
   }
 
-  private void writeFrame(Channel to, int length) {
-    ByteBuf frame = to.alloc().ioBuffer(Integer.BYTES + length);
-    to.writeAndFlush(
-        frame.writeInt(length).writeBytes(encoder.array(), 0, length), to.voidPromise());
+  /** Call every second. It sends a pulse if it has been idle, and closes if the other end has. */
+  void checkLiveness() {
+    if (channel == null || !channel.isActive()) {
+      return;
+    }
+    silentChecks = channel.config().isAutoRead() ? silentChecks + 1 : 0;
+    if (silentChecks > MAX_SILENT_CHECKS) {
+      close();
+    } else if (!sentSinceCheck) {
+      channel.writeAndFlush(
+          channel.alloc().ioBuffer(Integer.BYTES).writeInt(0), channel.voidPromise());
+    }
+    sentSinceCheck = false;
   }
 
   boolean isClosed() {
@@ -107,19 +113,13 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (frame.isReadable() && !closed && handler != null) {
-      handler.received(MessageReader.read(ByteBufUtil.getBytes(frame)));
+      handler.received(codec.read(frame));
     }
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent idle) {
-      if (idle.state() == IdleState.WRITER_IDLE) {
-        writeFrame(context.channel(), 0);
-      } else if (context.channel().config().isAutoRead()) {
-        close();
-      }
-    }
+  public void channelReadComplete(ChannelHandlerContext context) {
+    silentChecks = 0; // Part of a frame counts too.
   }
 
   @Override

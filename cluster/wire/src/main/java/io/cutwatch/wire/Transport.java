@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cutwatch.model.BadInputException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,10 +21,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,8 +42,8 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
-  private static final int PULSE_MILLIS = 1_000;
-  private static final int SILENCE_MILLIS = 5_000;
+  private static final int LIVENESS_MILLIS = 1_000;
+  private static final int CLOSE_MILLIS = 5_000;
   private static final int CONNECT_MILLIS = 2_000;
 
   /** About as many as one thread completes in a second, so that none is given up half done. */
@@ -49,10 +52,14 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private static final WriteBufferWaterMark QUEUED_BYTES =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
+  /** Netty's default allocator keeps freeing and allocating memory for frames of a page's size. */
+  private static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
+
   private final @Nullable Credential credential;
   private final EventLoopGroup group;
   private final EventLoop loop;
-  private final Encoder encoder = new Encoder();
+  private final FrameCodec codec = new FrameCodec();
+  private final List<TcpLink> links = new ArrayList<>();
   private final ExecutorService lookups;
   private final ExecutorService handshakeWork;
   private final Set<InetSocketAddress> refused = new HashSet<>();
@@ -67,6 +74,16 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-lookup", true));
     handshakeWork =
         Executors.newSingleThreadExecutor(new DefaultThreadFactory(threadName + "-tls", true));
+    after(LIVENESS_MILLIS, this::checkLiveness);
+  }
+
+  /**
+   * One timer for all links, since each link's own would wake the thread, and follow each write.
+   */
+  private void checkLiveness() {
+    links.removeIf(TcpLink::isClosed);
+    links.forEach(TcpLink::checkLiveness);
+    after(LIVENESS_MILLIS, this::checkLiveness);
   }
 
   /** Returns the address that it listens on. Call it from any thread but the transport's. */
@@ -86,7 +103,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
                       channel.close();
                       return;
                     }
-                    TcpLink link = new TcpLink(encoder);
+                    TcpLink link = new TcpLink(codec);
                     configure(channel, link, false);
                     link.attach(channel, accept.apply(link));
                   }
@@ -103,7 +120,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   /** Call it on the transport's thread. */
   @Override
   public Link dial(Address address, Link.Handler handler) {
-    TcpLink link = new TcpLink(encoder);
+    TcpLink link = new TcpLink(codec);
     // A slow name lookup for one dead node must not hold up the links to the others.
     lookups.execute(
         () -> {
@@ -147,7 +164,8 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private void configure(Channel channel, TcpLink link, boolean client) {
     channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
     channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 1 << 18));
-    channel.pipeline().addLast(new IdleStateHandler(SILENCE_MILLIS, PULSE_MILLIS, 0, MILLISECONDS));
+    channel.config().setAllocator(BUFFERS);
+    links.add(link);
     if (credential != null) {
       SSLEngine engine = credential.sslContext().createSSLEngine();
       engine.setUseClientMode(client);
@@ -180,15 +198,23 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   @Override
   public void after(long millis, Runnable task) {
     if (!loop.isShuttingDown()) {
-      // Handing on to execute() gets a failure logged.
-      loop.schedule(() -> execute(task), millis, MILLISECONDS);
+      loop.schedule(() -> runLogged(task), millis, MILLISECONDS);
+    }
+  }
+
+  /** A scheduled task's failure would otherwise end unseen in its future. */
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      LOG.error("A task has failed", e);
     }
   }
 
   /** Closes every link, and returns once the thread has ended. */
   @Override
   public void close() {
-    group.shutdownGracefully(0, SILENCE_MILLIS, MILLISECONDS).awaitUninterruptibly();
+    group.shutdownGracefully(0, CLOSE_MILLIS, MILLISECONDS).awaitUninterruptibly();
     lookups.shutdown();
     handshakeWork.shutdownNow();
   }

@@ -99,7 +99,7 @@ class MessageCodecTest {
     byte[] frame = encode(new Message.Ship("host"));
     frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 3");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 4");
   }
 
   @Test
@@ -110,7 +110,7 @@ class MessageCodecTest {
         .sorted()
         .forEach(id -> page.add(id, 50_000_000, new byte[85], NOW));
 
-    assertThat(page.build().length()).isLessThan(600 * (85 + 12));
+    assertThat(page.build().length()).isLessThan(600 * (85 + 13));
   }
 
   @Test

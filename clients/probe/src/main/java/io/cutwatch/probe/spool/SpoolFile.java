@@ -60,7 +60,7 @@ class SpoolFile {
   private static final int ARCHIVABLE_AT = 32;
   private static final int SPILLED_AT = 72;
   private static final int RELEASED_AT = 192;
-  private static final int LAST_SEEN_AT = 200;
+  static final int LAST_SEEN_AT = 200;
   private static final int SLOT_TABLE_AT = 256;
   private static final int BOOT_AT = 512;
   private static final int PROCESS_AT = 1024;
@@ -132,6 +132,10 @@ class SpoolFile {
       }
       return file;
     }
+  }
+
+  ByteBuffer map() {
+    return map;
   }
 
   boolean isMapped(int address) {

@@ -8,6 +8,7 @@ import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ public final class SpoolReader implements AutoCloseable {
    */
   static final int MAPPED_SLOTS = 3;
 
+  static final int NO_ADDRESS = -1;
+
   private final SpoolEntry entry;
   private final SpoolFile file;
   private final Overflow overflow;
@@ -52,6 +55,7 @@ public final class SpoolReader implements AutoCloseable {
 
   // Copies of what the header says, where each further field read would be a miss of the cache.
   private long released;
+  private long knownLength;
   private long block = -1;
   private int blockAddress;
 
@@ -84,7 +88,7 @@ public final class SpoolReader implements AutoCloseable {
 
   /** Copies bytes that lie between {@link #released} and {@link #length}. */
   public void read(long offset, byte[] into, int at, int count) throws IOException {
-    if (offset < released() || count < 0 || offset + count > length()) {
+    if (offset < released() || count < 0 || isPastEnd(offset + count)) {
       throw new IndexOutOfBoundsException(
           count + " bytes at " + offset + " are outside " + released() + " to " + length());
     }
@@ -95,7 +99,7 @@ public final class SpoolReader implements AutoCloseable {
 
   /** Gives up the bytes below this offset, so that their space is reused. */
   public void release(long offset) throws IOException {
-    if (offset > length()) {
+    if (isPastEnd(offset)) {
       throw new IndexOutOfBoundsException(offset + " is past the history's end, " + length());
     }
     long before = released();
@@ -200,6 +204,26 @@ public final class SpoolReader implements AutoCloseable {
     } catch (IOException e) {
       Warnings.warn("cannot close " + entry.file() + ": " + e);
     }
+  }
+
+  ByteBuffer map() {
+    return file.map();
+  }
+
+  /**
+   * Takes a length read elsewhere. Returns a mapped word near the first new byte, if it knows one.
+   */
+  int noteLength(long length) {
+    long from = knownLength;
+    knownLength = length;
+    int address = (blockAddress + (int) (from % BLOCK_BYTES)) & -Long.BYTES;
+    return length > from && from / BLOCK_BYTES == block && file.isMapped(address)
+        ? address
+        : NO_ADDRESS;
+  }
+
+  private boolean isPastEnd(long offset) {
+    return offset > knownLength && offset > length();
   }
 
   private int readSome(long offset, byte[] into, int at, int most) throws IOException {
