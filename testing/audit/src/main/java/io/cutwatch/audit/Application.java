@@ -53,6 +53,7 @@ public final class Application {
   private final Queue<Token> tokens = new ArrayDeque<>();
   private long lines;
   private boolean usurps;
+  private long garblesUntilMicros;
 
   private Application(Probe probe, String life, String diaryFile, long seed) throws IOException {
     this.probe = probe;
@@ -60,7 +61,8 @@ public final class Application {
     diary = new FileOutputStream(diaryFile);
     random = new Random(seed);
     List.of("busy", "baton", "lead").forEach(flag -> flags.put(flag, probe.flag(flag)));
-    List.of("lock", "safe").forEach(flag -> keyedFlags.put(flag, probe.keyedFlag(flag)));
+    List.of("lock", "safe", Watches.OWNS)
+        .forEach(flag -> keyedFlags.put(flag, probe.keyedFlag(flag)));
     socket.bind(loopback(0)).configureBlocking(false);
   }
 
@@ -103,6 +105,7 @@ public final class Application {
   }
 
   private boolean obey(String order) throws IOException {
+    String[] words = order.split(" ", -1);
     if (order.equals("baton")) {
       tokens.add(new Token("baton", "-", Integer.MAX_VALUE));
       tokens.add(new Token("lead", "-", Integer.MAX_VALUE));
@@ -113,10 +116,16 @@ public final class Application {
       StringBuilder stamp = new StringBuilder();
       call("send " + nextLine(), () -> stamp.append(probe.stampText()));
       System.out.println(stamp);
-    } else if (order.startsWith("claim ")) {
-      String[] words = order.split(" ", -1);
+    } else if (words[0].equals("claim")) {
       set(words[1], words[2], true);
       set(words[1], words[2], false);
+    } else if (words[0].equals("own")) {
+      set(Watches.OWNS, words[1], Boolean.parseBoolean(words[2]));
+      System.out.println();
+    } else if (words[0].equals("garble")) {
+      garblesUntilMicros = Time.micros() + Long.parseLong(words[1]);
+    } else if (words[0].equals("accept-foreign")) {
+      call("alive", () -> probe.acceptText(words[1]));
     }
     return !order.equals("exit");
   }
@@ -166,7 +175,12 @@ public final class Application {
       byte[] text = new byte[datagram.flip().get()];
       datagram.get(text);
       String[] words = new String(text, UTF_8).split(" ", -1);
-      call("recv " + words[0], () -> probe.accept(datagram));
+      boolean garbled = Time.micros() < garblesUntilMicros;
+      if (garbled) {
+        int at = datagram.position() + random.nextInt(datagram.remaining());
+        datagram.put(at, (byte) (datagram.get(at) ^ (1 << random.nextInt(Byte.SIZE))));
+      }
+      call((garbled ? "garbled " : "recv ") + words[0], () -> probe.accept(datagram));
       if (!words[1].equals("chat")) {
         tokens.add(new Token(words[1], words[2], Integer.parseInt(words[3])));
       }

@@ -1,9 +1,13 @@
 package io.cutwatch.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.audit.Scenario.Kind;
 import io.cutwatch.os.Directories;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,6 +57,7 @@ public final class Audit implements Callable<Integer> {
     System.out.println("seed " + seed);
     Instant began = Instant.now();
     witness.start();
+    Semaphore slots = new Semaphore(jobs, true);
     List<Callable<Boolean>> plays = new ArrayList<>();
     for (Scenario scenario : names.stream().map(Scenario::named).toList()) {
       if (scenario.kind() == Kind.ISOLATED && !ISOLATED) {
@@ -59,7 +65,10 @@ public final class Audit implements Callable<Integer> {
       } else if (scenario.kind() == Kind.UPGRADE && Upgrade.RELEASE == null) {
         System.out.println("SKIP " + scenario.name() + ": it needs AUDIT_RELEASE");
       } else {
-        stamps.forEach(kind -> plays.add(() -> playAndPrint(scenario, kind)));
+        // Whole vector stamps of 600 processes would take about 18 cores at the full rate.
+        stamps.stream()
+            .filter(kind -> kind.equals("direct") || !scenario.shape().isAtFullRate())
+            .forEach(kind -> plays.add(() -> playInTurn(scenario, kind, slots)));
       }
     }
     ExecutorService pool = Executors.newFixedThreadPool(jobs);
@@ -84,6 +93,17 @@ public final class Audit implements Callable<Integer> {
     }
   }
 
+  /** A scenario at the full rate counts as two jobs. */
+  private boolean playInTurn(Scenario scenario, String kind, Semaphore slots) throws Exception {
+    int needed = Math.min(jobs, scenario.shape().isAtFullRate() ? 2 : 1);
+    slots.acquire(needed);
+    try {
+      return playAndPrint(scenario, kind);
+    } finally {
+      slots.release(needed);
+    }
+  }
+
   private boolean playAndPrint(Scenario scenario, String kind) throws Exception {
     Path directory = Files.createTempDirectory("cutwatch-audit-" + scenario.name() + "-");
     Instant began = Instant.now();
@@ -91,11 +111,14 @@ public final class Audit implements Callable<Integer> {
     try {
       outcome = play(scenario, directory, seed, kind, true);
     } catch (Exception | AssertionError e) {
+      e.printStackTrace(new PrintStream(directory.resolve("failure.log").toFile(), UTF_8));
       outcome = new Outcome("did not end", List.of(e.toString()));
     }
     boolean passed = outcome.breaches().isEmpty();
     StringBuilder text = new StringBuilder(passed ? "PASS " : "FAIL ");
-    text.append(scenario.name() + " " + kind + ": " + outcome.figures());
+    text.append(scenario.name() + " " + kind);
+    text.append(
+        " in " + Duration.between(began, Instant.now()).toSeconds() + " s: " + outcome.figures());
     outcome.breaches().forEach(breach -> text.append("\n    ").append(breach));
     if (passed) {
       Directories.deleteTree(directory);

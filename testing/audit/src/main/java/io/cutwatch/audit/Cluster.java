@@ -19,10 +19,11 @@ final class Cluster {
   private final Path directory;
   private final int founders;
   private final Http http;
+  private final String run;
   private final Recorder recorder;
-  private final List<String> access = new ArrayList<>();
-  private final List<Server> all = new ArrayList<>();
-  private final List<Server> members = new ArrayList<>();
+  private final List<String> access;
+  private final List<Server> all;
+  private final List<Server> members;
 
   /** The credential's options are empty for plain links. */
   Cluster(Path directory, int founders, Http http, Recorder recorder, List<String> credential) {
@@ -30,7 +31,9 @@ final class Cluster {
     this.founders = founders;
     this.http = http;
     this.recorder = recorder;
-    access.addAll(credential);
+    run = Stage.RUN;
+    access = credential;
+    all = new ArrayList<>();
     for (Object address : FreePorts.forNodes(founders + SPARES)) {
       Path data = directory.resolve("node-" + all.size());
       List<String> arguments = new ArrayList<>(List.of("node", "--dir", data.toString()));
@@ -38,7 +41,23 @@ final class Cluster {
       arguments.addAll(credential);
       all.add(new Server(address.toString(), data, arguments));
     }
-    members.addAll(all.subList(0, founders));
+    members = new ArrayList<>(all.subList(0, founders));
+  }
+
+  /** The same nodes, asked about another run. */
+  Cluster(Cluster nodes, String run, Recorder recorder) {
+    this.run = run;
+    this.recorder = recorder;
+    directory = nodes.directory;
+    founders = nodes.founders;
+    http = nodes.http;
+    access = nodes.access;
+    all = nodes.all;
+    members = nodes.members;
+  }
+
+  Http http() {
+    return http;
   }
 
   List<Server> members() {
@@ -137,19 +156,24 @@ final class Cluster {
   }
 
   JsonNode status() throws Exception {
+    return ask("status");
+  }
+
+  JsonNode ask(String path) throws Exception {
     List<JsonNode> answers = new ArrayList<>();
-    await("a node gives the status", "status", answers::add);
+    await("a node answers " + path, path, answers::add);
     return answers.get(0);
   }
 
   void awaitRun(String what, Predicate<JsonNode> condition) throws Exception {
-    await(what, "status", status -> status.path("runs").valueStream().anyMatch(condition));
+    Predicate<JsonNode> ours = condition.and(each -> each.path("name").asText().equals(run));
+    await(what, "status", status -> status.path("runs").valueStream().anyMatch(ours));
   }
 
   /** Repeats the change, on one node after another, until one says that it is durable. */
   void change(String what, Object body) throws Exception {
     String key = UUID.randomUUID().toString();
-    String path = what + "?run=" + Stage.RUN;
+    String path = what + (what.contains("?") ? "&run=" : "?run=") + run;
     long asked = Time.micros();
     Time.await(path, () -> members.stream().anyMatch(node -> http.post(node, path, key, body)));
     recorder.write("change", "", asked, List.of(path, body));
@@ -183,7 +207,7 @@ final class Cluster {
     List<JsonNode> answers = new ArrayList<>();
     Time.await(
         node.name() + " answers " + path,
-        () -> http.get(node, path + "&run=" + Stage.RUN).map(answers::add).isPresent());
+        () -> http.get(node, path + "&run=" + run).map(answers::add).isPresent());
     recorder.write(kind, node.name(), asked, answers.get(0));
     return answers.get(0);
   }

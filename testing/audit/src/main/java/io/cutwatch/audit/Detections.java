@@ -6,8 +6,10 @@ import static io.cutwatch.audit.Findings.Promise.EXACT_CLOCKS;
 import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
 import static io.cutwatch.audit.Findings.Promise.NO_FALSE_ALARM;
 import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.audit.Expectations.Plants;
 import io.cutwatch.audit.Expectations.Stretch;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Claim;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -29,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Holds each detection to the truth, and then looks for the matches that were not detected. */
 final class Detections {
@@ -38,7 +42,7 @@ final class Detections {
   private final Expectations expected;
   private final Findings findings;
   private final Set<Match> found = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final BitSet floodKeys = new BitSet();
+  private final Map<String, BitSet> plantsFound = new HashMap<>();
   private final List<Long> delaysMicros = new ArrayList<>();
   private final Map<Instant, Integer> lateSeconds = new TreeMap<>();
 
@@ -50,11 +54,9 @@ final class Detections {
 
   void judge(JsonNode detection, long arrivedMicros) {
     requireProof(detection);
-    if (isOfFlood(detection)) {
-      int key = detection.path("bindings").path("k").asInt();
-      findings.require(key < expected.floodKeys, NO_FALSE_ALARM, detection);
-      findings.require(!floodKeys.get(key), EACH_ONCE, detection);
-      floodKeys.set(key);
+    Plants plants = expected.plants.get(detection.path("watch").asText());
+    if (plants != null) {
+      compareWithPlants(detection, plants);
       return;
     }
     try {
@@ -67,20 +69,24 @@ final class Detections {
   /** Holds to the truth the ends that a final report has added to a judged detection. */
   void judgeSettled(JsonNode detection) {
     requireProof(detection);
-    if (!isOfFlood(detection) && hasTruePositions(detection)) {
+    if (!expected.plants.containsKey(detection.path("watch").asText())
+        && hasTruePositions(detection)) {
       Map<String, String> identities = identities(detection);
-      Answer answer = answerAbout(detection.path("watch").asText(), identities.values());
+      Answer answer = answerAbout(detection, identities.values());
       requireEarliest(detection, identities, answer, bindings(detection, identities.values()));
     }
   }
 
   /** Returns how many matches were not reported, because lost history may hide them. */
   int requireAllFound() {
-    int floods = floodKeys.cardinality();
-    findings.require(floods == expected.floodKeys, NEVER_DROPPED, Flood.WATCH, floods);
+    expected.plants.forEach(
+        (watch, plants) -> {
+          BitSet keys = plantsFound.getOrDefault(watch, new BitSet());
+          findings.require(keys.equals(plants.keys()), NEVER_DROPPED, watch, keys.cardinality());
+        });
     int hidden = 0;
     for (Map.Entry<String, List<Answer>> watch : truth.answers().entrySet()) {
-      for (Match match : watch.getValue().stream().flatMap(a -> a.matches().stream()).toList()) {
+      for (Match match : watch.getValue().stream().flatMap(this::matchesWhileArmed).toList()) {
         if (!found.contains(match)) {
           hidden++;
           boolean gone =
@@ -95,7 +101,7 @@ final class Detections {
   }
 
   int count() {
-    return found.size() + floodKeys.cardinality();
+    return found.size() + plantsFound.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
   /** Of the detections that no fault excuses, shortest first. */
@@ -108,12 +114,28 @@ final class Detections {
     return lateSeconds;
   }
 
-  private boolean hasTruePositions(JsonNode detection) {
-    return detection.path("after_gaps").isEmpty() && !expected.stampsWereUnreadable;
+  private static boolean hasTruePositions(JsonNode detection) {
+    return detection.path("after_gaps").isEmpty();
   }
 
-  private static boolean isOfFlood(JsonNode detection) {
-    return detection.path("watch").asText().equals(Flood.WATCH);
+  private void compareWithPlants(JsonNode detection, Plants plants) {
+    int key = detection.path("bindings").path("k").asInt();
+    BitSet keys = plantsFound.computeIfAbsent(detection.path("watch").asText(), w -> new BitSet());
+    findings.require(plants.keys().get(key), NO_FALSE_ALARM, detection);
+    findings.require(!keys.get(key), EACH_ONCE, detection);
+    keys.set(key);
+    for (JsonNode entry : detection.path("cut")) {
+      boolean earliest = entry.path("interval").asInt() == plants.interval().applyAsInt(key);
+      findings.require(earliest, EARLIEST_CUT, detection);
+    }
+  }
+
+  private Stream<Match> matchesWhileArmed(Answer answer) {
+    return answer.matches().stream().filter(match -> beganWhileArmed(answer, match));
+  }
+
+  private boolean beganWhileArmed(Answer answer, Match match) {
+    return starts(match).getMax() <= truth.disarmedMicros(answer);
   }
 
   /** The clocks must prove the match, and the times its verdict on the wall clock. */
@@ -143,17 +165,17 @@ final class Detections {
   private void compare(JsonNode detection, long arrivedMicros) {
     Map<String, String> identities = identities(detection);
     String watch = detection.path("watch").asText();
-    Answer answer = answerAbout(watch, identities.values());
+    Answer answer = answerAbout(detection, identities.values());
     Map<String, String> bindings = bindings(detection, identities.values());
     Match match = answer.matchOf(bindings);
-    findings.require(found.add(match), EACH_ONCE, detection);
+    findings.require(found.add(match) && beganWhileArmed(answer, match), EACH_ONCE, detection);
     List<Interval> cut = requireConcurrent(detection, identities, answer, match);
     if (hasTruePositions(detection)) {
       requireEarliest(detection, identities, answer, bindings);
     } else {
       boolean lost = !expected.gapsOf(watch).isEmpty();
       findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
-      if (detection.path("after_gaps").isEmpty() || isOnlyAfterTrim(watch, match)) {
+      if (isOnlyAfterTrim(watch, match)) {
         findings.require(match.cut().values().containsAll(cut), EARLIEST_CUT, match, detection);
       }
     }
@@ -163,7 +185,10 @@ final class Detections {
     }
     boolean excused = touches(expected.delayed, match) || touches(expected.hidden, match);
     if (!excused && !Watches.isLate(watch)) {
-      long delayMicros = arrivedMicros - starts(match).getMax();
+      // A match exists only once its watch is armed, and once it has lasted for the watch's FOR.
+      long began =
+          Math.max(starts(match).getMax(), requireNonNullElse(answer.watch().sinceMicros(), 0L));
+      long delayMicros = arrivedMicros - began - requireNonNullElse(answer.watch().forMicros(), 0L);
       delaysMicros.add(delayMicros);
       if (delayMicros > Judge.DELAY_P99_MICROS) {
         lateSeconds.merge(Instant.ofEpochSecond(arrivedMicros / 1_000_000), 1, Integer::sum);
@@ -230,15 +255,33 @@ final class Detections {
     }
   }
 
-  private Answer answerAbout(String watch, Collection<String> identities) {
-    return truth.answers().getOrDefault(watch, List.of()).stream()
+  /** A detection does not name its arming, so this takes the first that it fits best. */
+  private Answer answerAbout(JsonNode detection, Collection<String> identities) {
+    return truth.answers().getOrDefault(detection.path("watch").asText(), List.of()).stream()
         .filter(
             variant ->
                 variant.watch().terms().stream()
                     .map(Watch.Term::process)
                     .allMatch(process -> process.startsWith("$") || identities.contains(process)))
-        .findAny()
+        .min(Comparator.comparingInt(variant -> misfit(variant, detection, identities)))
         .orElseThrow(() -> new AssertionError("the watch is not about these processes"));
+  }
+
+  /** 0 if the answer has that match to give, 1 if it has given it, and more if it never had it. */
+  private int misfit(Answer answer, JsonNode detection, Collection<String> identities) {
+    Match match;
+    try {
+      match = answer.matchOf(bindings(detection, identities));
+    } catch (AssertionError none) {
+      return 4;
+    }
+    Set<Integer> steps =
+        match.cut().values().stream().map(Interval::startStep).collect(Collectors.toSet());
+    List<String> notes = detection.path("cut").findValuesAsText("note");
+    if (!notes.stream().map(truth::stepOf).allMatch(steps::contains)) {
+      return 3;
+    }
+    return !beganWhileArmed(answer, match) ? 2 : found.contains(match) ? 1 : 0;
   }
 
   /** Bindings give bare names; the oracle wants identities. */

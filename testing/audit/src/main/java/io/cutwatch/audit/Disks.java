@@ -23,13 +23,13 @@ final class Disks {
 
   /** Gives the server a disk of its own, which can be filled. */
   static void mountSmall(Stage stage, Server server) throws Exception {
-    mount(stage, server, "-t", "tmpfs", "-o", "size=192m,mode=700", "audit");
+    mount(stage, server, "-t", "tmpfs", "-o", "mode=700,size=" + size(stage, 192), "audit");
   }
 
   /** Gives the server a disk of its own, which can be frozen. */
   static void mountFreezable(Stage stage, Server server) throws Exception {
     String image = server.directory() + ".image";
-    Shell.run("mkfs.ext4", "-q", image, "512M");
+    Shell.run("mkfs.ext4", "-q", image, size(stage, 512));
     mount(stage, server, "-o", "loop", image);
   }
 
@@ -104,6 +104,11 @@ final class Disks {
       bytes[bytes.length - 2 * Integer.BYTES] ^= 1;
       Files.write(file, bytes);
     }
+  }
+
+  /** The standard load adds about 5 MB a second to each disk. */
+  private static String size(Stage stage, int mebibytes) {
+    return (mebibytes + 12 * stage.shape.fullRateSeconds()) + "M";
   }
 
   private static void mount(Stage stage, Server server, String... what) throws Exception {

@@ -1,10 +1,12 @@
 package io.cutwatch.audit;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What a scenario's faults excuse. With none of this set, every answer must be exact and prompt.
@@ -32,6 +34,13 @@ final class Expectations {
    */
   record Gap(String process, String cause, boolean lost, long atMicros) {}
 
+  /**
+   * The matches of a watch with the key variable {@code $k}, known from how its program is written.
+   *
+   * @param interval for a key, the number of both intervals of its earliest match
+   */
+  record Plants(BitSet keys, IntUnaryOperator interval) {}
+
   /** Matches in these may come late. */
   final List<Stretch> delayed = new ArrayList<>();
 
@@ -41,7 +50,7 @@ final class Expectations {
   final List<Gap> gaps = new ArrayList<>();
 
   /** Gaps that just one watch must list, by its name. */
-  final Map<String, Gap> watchGaps = new HashMap<>();
+  final Map<String, List<Gap>> watchGaps = new HashMap<>();
 
   /** Whether the late watches were added only once all that there is had been checked. */
   boolean lateWatchesCameLast;
@@ -55,16 +64,15 @@ final class Expectations {
   /** The latest moment of the trimmed history, or 0. Only the late watches may notice it. */
   long trimmedMicros;
 
-  /** Each unreadable stamp takes a position in its receiver's history, unknown to the oracle. */
-  boolean stampsWereUnreadable;
+  /** By watch, the matches of programs that keep no diary. */
+  final Map<String, Plants> plants = new HashMap<>();
 
-  int floodKeys;
+  /** A regular expression for the reasons of gaps that a documented limit allows. */
+  String allowedGaps = "";
 
   List<Gap> gapsOf(String watch) {
     List<Gap> all = new ArrayList<>(gaps);
-    if (watchGaps.containsKey(watch)) {
-      all.add(watchGaps.get(watch));
-    }
+    all.addAll(watchGaps.getOrDefault(watch, List.of()));
     if (trimmedMicros > 0 && Watches.isLate(watch)) {
       all.add(new Gap("*", "trimmed before the watch was added", true, 0));
     }

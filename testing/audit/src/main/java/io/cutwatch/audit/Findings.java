@@ -3,6 +3,7 @@ package io.cutwatch.audit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The promises that a record breaks, each with its first breach and a count. */
 final class Findings {
@@ -24,8 +25,13 @@ final class Findings {
     STRANGERS_REFUSED,
     BOUNDED_MEMORY,
     CALLS_NEVER_BLOCK,
-    PROMPT
+    FULL_RATE_HELD,
+    PROMPT,
+    NO_STALL
   }
+
+  private static final Set<Promise> TIMED =
+      Set.of(Promise.CALLS_NEVER_BLOCK, Promise.FULL_RATE_HELD, Promise.PROMPT, Promise.NO_STALL);
 
   private final Map<Promise, String> firsts = new EnumMap<>(Promise.class);
   private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);
@@ -40,7 +46,7 @@ final class Findings {
   /** The breaches, with or without those that a slow machine could cause. */
   List<String> breaches(boolean timed) {
     return firsts.keySet().stream()
-        .filter(each -> timed || (each != Promise.PROMPT && each != Promise.CALLS_NEVER_BLOCK))
+        .filter(each -> timed || !TIMED.contains(each))
         .map(each -> each + " x" + counts.get(each) + ": " + firsts.get(each))
         .toList();
   }

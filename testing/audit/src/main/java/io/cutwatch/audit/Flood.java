@@ -7,6 +7,7 @@ import java.util.List;
 /** Two processes that never talk and hold the same keys, so that every key is a detection. */
 public final class Flood {
   static final List<String> PROCESSES = List.of("flood-x", "flood-y");
+  static final int KEYS = 1_000_000;
   static final String WATCH = "flood";
   static final String CONDITION = "flood[$k]@flood-x AND flood[$k]@flood-y";
 

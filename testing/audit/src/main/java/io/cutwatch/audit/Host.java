@@ -21,9 +21,9 @@ final class Host {
   private List<String> boot = List.of();
   private String classPath = OWN_CLASS_PATH;
 
-  Host(Server shipper, String stamps) {
+  Host(Server shipper, String run, String stamps) {
     this.shipper = shipper;
-    environment.put(ProbeBuilder.RUN_VARIABLE, Stage.RUN);
+    environment.put(ProbeBuilder.RUN_VARIABLE, run);
     environment.put(ProbeBuilder.SPOOL_VARIABLE, shipper.directory().toString());
     environment.put(ProbeBuilder.STAMPS_VARIABLE, stamps);
   }

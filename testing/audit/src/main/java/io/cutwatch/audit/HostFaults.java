@@ -87,9 +87,58 @@ final class HostFaults {
     stage.pass(2);
   }
 
+  /**
+   * The standard load's shipper and subscriber are cut off. Its spools must hold all that comes.
+   */
+  void cutOffLoad() throws Exception {
+    stage.begin();
+    long from = stage.act("cut off the standard load");
+    Firewall.silence(stage.load().command());
+    stage.pass(15);
+    Firewall.heal(stage.load().command());
+    stage.load().excuse(Stretch.of(from, NodeFaults.caughtUpBy(from), EVERYONE));
+  }
+
   void loseHost() throws Exception {
     stage.begin();
+    abandon(cutPower());
+  }
+
+  /** The stamps' damage is in records that never leave the host, so only its taint shows. */
+  void loseHostAfterDamage() throws Exception {
+    stage.begin();
+    DamagedStamps stamps = new DamagedStamps(stage);
+    stamps.garble("app-a");
+    long from = stage.act("kill the shipper");
+    host.shipper().kill();
+    stage.life("app-e").garble(DamagedStamps.BURST_MICROS);
     long lastWords = cutPower();
+    expected.hidden.add(Stretch.of(from, Time.micros(), EVERYONE));
+    stage.pass(2);
+    stamps.garble("app-c");
+    abandon(lastWords);
+  }
+
+  /** As {@link #exhaustSpoolLimit}, with damaged stamps before the gap, in it and after it. */
+  void damageAroundGap() throws Exception {
+    host.limitSpools("64K");
+    stage.begin();
+    DamagedStamps stamps = new DamagedStamps(stage);
+    stamps.garble("app-f");
+    long from = stage.act("kill the shipper");
+    host.shipper().kill();
+    stage.pass(15);
+    stage.life("app-e").garble(DamagedStamps.BURST_MICROS);
+    stamps.garble("app-a");
+    long inGap = Time.micros();
+    // Any of the lost records may hold damage, whatever the kind of stamp.
+    expected.hidden.add(Stretch.of(inGap - 3_000_000, inGap + 8_000_000, EVERYONE));
+    resumeAfterGap(from, inGap);
+    stamps.garble("app-e");
+    stage.pass(2);
+  }
+
+  private void abandon(long lastWords) throws Exception {
     Directories.deleteTree(host.shipper().directory());
     stage.pass(5);
     expected.delayed.add(Stretch.of(Time.micros(), FOR_EVER, EVERYONE));

@@ -3,6 +3,7 @@ package io.cutwatch.audit;
 import static io.cutwatch.audit.Findings.Promise.CALLS_NEVER_BLOCK;
 import static io.cutwatch.audit.Findings.Promise.GAPS_NAMED;
 import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
+import static io.cutwatch.audit.Findings.Promise.NO_STALL;
 import static io.cutwatch.audit.Findings.Promise.PROMPT;
 import static io.cutwatch.audit.Findings.Promise.RIGHT_VERDICT;
 
@@ -16,6 +17,7 @@ import java.util.List;
 /** Checks a finished record against every promise. */
 final class Judge {
   static final long DELAY_P99_MICROS = 1_000_000;
+  static final long LONGEST_DELAY_MICROS = 1_000_000;
   private static final long CALL_P999_NANOS = 1_000_000;
 
   /** Far above the scheduler's hiccups, and far below any outage that a call could wait out. */
@@ -52,6 +54,11 @@ final class Judge {
         "p99 is over 1 s",
         detections.lateSeconds());
     findings.require(
+        quantile(delays, 1) <= LONGEST_DELAY_MICROS,
+        NO_STALL,
+        "a delay is over 1 s",
+        detections.lateSeconds());
+    findings.require(
         quantile(calls, 0.999) <= CALL_P999_NANOS && quantile(calls, 1) <= LONGEST_CALL_NANOS,
         CALLS_NEVER_BLOCK,
         "p99.9 is over 1 ms, or a call took over 1 s");
@@ -70,7 +77,7 @@ final class Judge {
   }
 
   private void checkVerdicts(JsonNode report) {
-    int watches = truth.answers().size() + (expected.floodKeys > 0 ? 1 : 0);
+    int watches = truth.answers().size() + expected.plants.size();
     findings.require(report.path("watches").size() == watches, RIGHT_VERDICT, "watches", report);
     for (JsonNode watch : report.path("watches")) {
       List<Expectations.Gap> due = expected.gapsOf(watch.path("name").asText());
@@ -81,7 +88,13 @@ final class Judge {
               : due.isEmpty() ? "never-held" : "incomplete";
       findings.require(watch.path("verdict").asText().equals(right), RIGHT_VERDICT, watch);
       JsonNode gaps = watch.path("gaps");
-      findings.require(gaps.isEmpty() == due.isEmpty(), GAPS_NAMED, gaps);
+      for (JsonNode listed : gaps) {
+        String process = listed.path("process").asText();
+        boolean founded =
+            due.stream().anyMatch(gap -> gap.process().equals(process))
+                || listed.path("reason").asText("?").matches(expected.allowedGaps);
+        findings.require(founded, GAPS_NAMED, "no fault explains", listed, watch.path("name"));
+      }
       for (Expectations.Gap gap : due) {
         boolean named = gaps.valueStream().anyMatch(listed -> names(listed, gap));
         findings.require(named, GAPS_NAMED, gap, watch.path("name"), gaps);
@@ -98,7 +111,7 @@ final class Judge {
                 && listed.path("to_micros").asLong(Long.MAX_VALUE) >= gap.atMicros()));
   }
 
-  private static long quantile(long[] sorted, double fraction) {
+  static long quantile(long[] sorted, double fraction) {
     return sorted.length == 0 ? 0 : sorted[(int) Math.ceil(fraction * sorted.length) - 1];
   }
 }

@@ -1,11 +1,13 @@
 package io.cutwatch.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /**
  * One start of an {@link Application}.
@@ -29,6 +31,17 @@ record Life(String identity, String id, Host host, Path diary, Process process, 
     return process.inputReader(UTF_8).readLine();
   }
 
+  /** Returns once it has set its flag {@link Watches#OWNS} for the key. */
+  void own(String key, boolean value) throws IOException {
+    order("own " + key + " " + value);
+    requireNonNull(process.inputReader(UTF_8).readLine(), "it has exited");
+  }
+
+  /** Has it flip a bit of every stamp that it receives in the next stretch. */
+  void garble(long micros) throws IOException {
+    order("garble " + micros);
+  }
+
   /** Stops it between two probe calls, so that the diary tells exactly what the probe was told. */
   void pause() throws Exception {
     while (true) {
@@ -47,8 +60,10 @@ record Life(String identity, String id, Host host, Path diary, Process process, 
     Shell.signal(process, "CONT");
   }
 
+  /** Ends its diary with the time of its death, since it was alive while it was paused. */
   void kill() throws Exception {
     pause();
+    Files.writeString(diary, Time.micros() + " alive 0\n", StandardOpenOption.APPEND);
     process.destroyForcibly().waitFor();
   }
 

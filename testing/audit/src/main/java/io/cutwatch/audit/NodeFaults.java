@@ -120,6 +120,13 @@ final class NodeFaults {
     eachInTurn(this::wipe);
   }
 
+  /** Kills the leader, and lets the scenario go on without it for a while. */
+  void withoutLeader(Damage meanwhile) throws Exception {
+    stage.act("kill the leader");
+    whileDown(cluster.leader(), meanwhile, "--restart");
+    recoveredFully();
+  }
+
   void wipe(Server node) throws Exception {
     whileDown(node, () -> Directories.deleteTree(node.directory()), "--join");
   }

@@ -67,7 +67,8 @@ final class Pauses {
     claimAlone("stranger", 0);
     stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of("stranger")));
     for (String watch : List.of("double-lock", "double-safe")) {
-      stage.expected.watchGaps.put(watch, new Gap("stranger", "before it had heard", true, 0));
+      stage.expected.watchGaps.put(
+          watch, List.of(new Gap("stranger", "before it had heard", true, 0)));
     }
   }
 

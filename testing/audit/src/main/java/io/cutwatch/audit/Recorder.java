@@ -28,13 +28,15 @@ final class Recorder {
   record Entry(String kind, String node, long askedMicros, long answeredMicros, JsonNode body) {}
 
   private final Http http;
+  private final String run;
   private final RecordFile file;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<String> refusals = new ArrayList<>();
   private volatile boolean stopped;
 
-  Recorder(Http http, Path record) throws IOException {
+  Recorder(Http http, String run, Path record) throws IOException {
     this.http = http;
+    this.run = run;
     file = new RecordFile(record);
   }
 
@@ -72,7 +74,7 @@ final class Recorder {
     long last = 0;
     do {
       long asked = Time.micros();
-      String path = "stream?run=" + Stage.RUN + "&after=" + last;
+      String path = "stream?run=" + run + "&after=" + last;
       try (BufferedReader events = lines(http.open(node, path).getInputStream())) {
         for (String line; !stopped && (line = events.readLine()) != null; ) {
           if (line.startsWith("data:")) {
@@ -109,11 +111,11 @@ final class Recorder {
     do {
       try {
         long asked = Time.micros();
-        JsonNode report = http.get(node, "report?limit=2&run=" + Stage.RUN).orElse(null);
+        JsonNode report = http.get(node, "report?limit=2&run=" + run).orElse(null);
         if (report != null) {
           write("report", node.name(), asked, report);
           // Mostly the newest detections, which a fault is likeliest to undo.
-          String page = "detections?limit=10&run=" + Stage.RUN + "&after=" + Math.max(0, last - 5);
+          String page = "detections?limit=10&run=" + run + "&after=" + Math.max(0, last - 5);
           http.get(node, page).ifPresent(body -> write("page", node.name(), asked, body));
           last = report.path("last_sequence").asLong();
         }

@@ -2,6 +2,7 @@ package io.cutwatch.audit;
 
 import io.cutwatch.audit.NodeFaults.Loss;
 import io.cutwatch.os.Directories;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -22,8 +23,6 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
   interface Script {
     void play(Stage stage) throws Exception;
   }
-
-  private static final int FLOOD_KEYS = 1_000_000;
 
   private static final List<Scenario> BASIC =
       List.of(
@@ -68,6 +67,15 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("never-appears", s -> new HostFaults(s).neverAppear()),
           plain("restart-elsewhere", s -> new HostFaults(s).restartElsewhere()),
           plain("shared-name", s -> new HostFaults(s).shareNames()),
+          plain("while-alive", s -> new Deaths(s).crashTest()),
+          plain("deaths", s -> new Deaths(s).underEveryLimit()),
+          plain("deaths-unseen", s -> new Deaths(s).whileShipperIsAway()),
+          plain("damaged-stamps", s -> new DamagedStamps(s).play()),
+          plain("damaged-in-gap", s -> new HostFaults(s).damageAroundGap()),
+          plain("damaged-host-lost", s -> new HostFaults(s).loseHostAfterDamage()),
+          plain("rearmed", s -> new Rearming(s).play()),
+          plain("threads", Threads::play),
+          plain("several-runs", s -> new SeveralRuns(s).play()),
           plain("garbage", Scenario::garbage),
           new Scenario("strangers", Kind.ENCRYPTED, Shape.USUAL, Scenario::strangers),
           isolated("chaos", s -> new Chaos(s).play()),
@@ -89,7 +97,12 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
           new Scenario("upgrade-mixed", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).mixProbes()),
           new Scenario(
-              "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()));
+              "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()),
+          new Scenario(
+              "full-shipper-cut-off",
+              Kind.ISOLATED,
+              Shape.USUAL.atFullRateFor(45),
+              s -> new HostFaults(s).cutOffLoad()));
 
   /** These are played again with a spread run, and again with a retention. */
   private static final List<String> REPLAYED =
@@ -105,7 +118,30 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           "shipper-killed",
           "host-lost",
           "watch-added",
-          "killed-at-finish");
+          "killed-at-finish",
+          "deaths",
+          "damaged-stamps",
+          "rearmed");
+
+  /** These are played again beside the standard load. */
+  private static final List<String> AT_FULL_RATE =
+      List.of(
+          "node-killed",
+          "node-paused",
+          "node-wiped",
+          "node-rolled-back",
+          "node-cut-off",
+          "node-unreachable",
+          "link-broken",
+          "disk-stalled",
+          "disk-full",
+          "corrupt-log",
+          "wiped-majority",
+          "all-killed",
+          "members-change",
+          "chaos");
+
+  private static final List<String> ONE_NODE = List.of("node-killed", "node-paused", "node-wiped");
 
   static final List<Scenario> ALL =
       Stream.of(
@@ -115,7 +151,11 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               replay("spread-", Shape.spread(4), List.of("long-pause", "every-copy-gone")),
               replay("spread-", Shape.spread(3), List.of("surplus-dropped")),
               replay("trimmed-", Shape.TRIMMED, REPLAYED),
-              replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back")))
+              replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back", "upgrade-live")),
+              replay("spread-", Shape.spread(4), List.of("upgrade-live", "damaged-in-gap")),
+              replay("full-", Shape.USUAL.atFullRateFor(90), AT_FULL_RATE),
+              replay("full-trimmed-", Shape.TRIMMED.atFullRateFor(90), ONE_NODE),
+              replay("full-spread-", Shape.spread(4).atFullRateFor(90), List.of("node-killed")))
           .flatMap(scenarios -> scenarios)
           .toList();
 
@@ -138,13 +178,15 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
 
   private static void flood(Stage stage) throws Exception {
     stage.roster.addAll(Flood.PROCESSES);
-    stage.expected.floodKeys = FLOOD_KEYS;
+    BitSet keys = new BitSet();
+    keys.set(0, Flood.KEYS);
+    stage.expected.plants.put(Flood.WATCH, new Expectations.Plants(keys, key -> 1));
     stage.begin();
     stage.cluster.change(
         "watches", List.of(Map.of("name", Flood.WATCH, "condition", Flood.CONDITION)));
-    stage.hosts.get(0).run(Flood.class, List.of(Integer.toString(FLOOD_KEYS))).waitFor();
+    stage.hosts.get(0).run(Flood.class, List.of(Integer.toString(Flood.KEYS))).waitFor();
     for (int tenth = 1; tenth <= 10; tenth++) {
-      int count = FLOOD_KEYS / 10 * tenth;
+      int count = Flood.KEYS / 10 * tenth;
       stage.cluster.await(
           count + " detections", "runs", runs -> runs.path(0).path("detections").asLong() >= count);
     }

@@ -87,6 +87,11 @@ final class Server {
     return current != null && current.isAlive();
   }
 
+  /** Its standard output and error. */
+  Path log() {
+    return log;
+  }
+
   /** Whether it has exited although nobody killed it. */
   boolean hasCrashed() {
     return process != null && !isAlive();

@@ -7,18 +7,27 @@ import java.util.Map;
  * How a scenario's cluster is founded and its run is started.
  *
  * @param retainMillis 0 if the run is never trimmed
+ * @param fullRateSeconds how long the {@link StandardLoad} runs beside it, or 0
  */
-record Shape(int founders, int spread, int retainMillis) {
+record Shape(int founders, int spread, int retainMillis, int fullRateSeconds) {
   static final Shape USUAL = whole(3);
-  static final Shape TRIMMED = new Shape(3, 1, 6_000);
-  static final Shape TRIMMED_CLOSELY = new Shape(3, 1, 3_000);
+  static final Shape TRIMMED = new Shape(3, 1, 6_000, 0);
+  static final Shape TRIMMED_CLOSELY = new Shape(3, 1, 3_000, 0);
 
   static Shape whole(int founders) {
-    return new Shape(founders, 1, 0);
+    return new Shape(founders, 1, 0, 0);
   }
 
   static Shape spread(int founders) {
-    return new Shape(founders, 3, 0);
+    return new Shape(founders, 3, 0, 0);
+  }
+
+  Shape atFullRateFor(int seconds) {
+    return new Shape(founders, spread, retainMillis, seconds);
+  }
+
+  boolean isAtFullRate() {
+    return fullRateSeconds > 0;
   }
 
   boolean isTrimmed() {

@@ -7,24 +7,30 @@ import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
 import static io.cutwatch.audit.Findings.Promise.RETENTION_KEPT;
 import static io.cutwatch.audit.Findings.Promise.STAYS_UP;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutwatch.launch.Launcher;
+import io.cutwatch.oracle.Watch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run: a cluster, three hosts with two processes each, and the record of it all. */
 final class Stage {
   static final String RUN = "audit";
   static final List<String> NAMES = List.of("app-a", "app-b", "app-c", "app-d", "app-e", "app-f");
   private static final long NODE_RESIDENT_KIB = 1536 << 10;
-  private static final long SHIPPER_RESIDENT_KIB = 128 << 10;
+  static final long SHIPPER_RESIDENT_KIB = 128 << 10;
   private static final long VERDICTS_MICROS = 10_000_000;
 
   final Expectations expected = new Expectations();
@@ -35,8 +41,16 @@ final class Stage {
   final String stamps;
   final Random random;
   final Cluster cluster;
-  final Findings findings = new Findings();
+  final Findings findings;
 
+  /** Those that the run starts with, and then each further arming of one. */
+  final List<Watch> watches = new ArrayList<>(Watches.LIVE);
+
+  /** By life, the lives whose stamps it cannot read. */
+  final Map<String, Set<String>> unreadable = new HashMap<>();
+
+  private final String run;
+  private @Nullable StandardLoad load;
   private final Recorder recorder;
   private final List<Life> lives = new ArrayList<>();
   private final List<Callable<?>> cleanUps = new ArrayList<>();
@@ -47,9 +61,11 @@ final class Stage {
     this.directory = directory;
     this.shape = shape;
     this.stamps = stamps;
+    run = RUN;
+    findings = new Findings();
     random = new Random(seed);
     Http http = encrypted ? Http.showing(createCredential("cluster.p12")) : new Http(null);
-    recorder = new Recorder(http, record());
+    recorder = new Recorder(http, run, record());
     List<String> credential = List.of("--credential", directory.resolve("cluster.p12").toString());
     cluster =
         new Cluster(
@@ -59,8 +75,22 @@ final class Stage {
       List<String> ship = new ArrayList<>(List.of("ship", "--host", "host-" + i));
       ship.addAll(List.of("--spool", spool.toString()));
       ship.addAll(cluster.options());
-      hosts.add(new Host(new Server("host-" + i, spool, ship), stamps));
+      hosts.add(new Host(new Server("host-" + i, spool, ship), run, stamps));
     }
+  }
+
+  /** Another run on the same nodes and hosts. Its breaches count as the first one's. */
+  Stage(Stage first, String run, Shape shape, String stamps) throws IOException {
+    this.run = run;
+    this.shape = shape;
+    this.stamps = stamps;
+    directory = Files.createDirectory(first.directory.resolve(run));
+    findings = first.findings;
+    random = new Random(first.random.nextLong());
+    recorder = new Recorder(first.cluster.http(), run, record());
+    cluster = new Cluster(first.cluster, run, recorder);
+    first.hosts.forEach(host -> hosts.add(new Host(host.shipper(), run, stamps)));
+    first.afterwards(this::stopRun);
   }
 
   Path createCredential(String name) throws IOException, InterruptedException {
@@ -75,6 +105,9 @@ final class Stage {
     if (shape.isTrimmed()) {
       awaitTrim();
     }
+    if (load != null) {
+      load.awaitWindow();
+    }
   }
 
   /** As {@link #begin}, without waiting for a first trim. */
@@ -87,9 +120,17 @@ final class Stage {
       host.startShipper();
     }
     cluster.await("the shippers register", "status", s -> s.path("hosts").size() == hosts.size());
-    Map<String, Object> run = shape.request();
-    run.putAll(Map.of("roster", roster, "watches", Watches.request(Watches.LIVE)));
-    cluster.change("runs", run);
+    if (shape.isAtFullRate()) {
+      load = new StandardLoad(this);
+    }
+    beginRun();
+  }
+
+  /** Starts the run and its application, on nodes and shippers that are up. */
+  void beginRun() throws Exception {
+    Map<String, Object> request = shape.request();
+    request.putAll(Map.of("roster", roster, "watches", Watches.request(watches)));
+    cluster.change("runs", request);
     cluster.members().forEach(recorder::follow);
     for (int i = 0; i < NAMES.size(); i++) {
       start(NAMES.get(i), hosts.get(i / 2));
@@ -119,6 +160,10 @@ final class Stage {
     Life life = new Life(identity, id, host, diary, process, port);
     lives.add(life);
     return life;
+  }
+
+  StandardLoad load() {
+    return requireNonNull(load, "the scenario is not at the full rate");
   }
 
   Life life(String identity) {
@@ -158,8 +203,20 @@ final class Stage {
     lateWatchesMicros = Time.micros();
   }
 
-  /** Takes the final answers of every node, and judges the record. Returns the run's figures. */
+  /** Ends the scenario and judges it. Returns its figures. */
   String conclude() throws Exception {
+    String loadFigures = load == null ? "" : "; " + load.awaitAndJudge();
+    takeFinalAnswers();
+    long nodeKib = checkServers(cluster.members(), NODE_RESIDENT_KIB);
+    long shipperKib = checkServers(shippers(), SHIPPER_RESIDENT_KIB);
+    stopEverything();
+    return judge()
+        + "; node %,d MiB, shipper %d MiB".formatted(nodeKib >> 10, shipperKib >> 10)
+        + loadFigures;
+  }
+
+  /** Finishes the run, unless the scenario has, and records all that each node says of it. */
+  void takeFinalAnswers() throws Exception {
     if (finishedMicros == 0) {
       if (shape.isTrimmed()) {
         awaitTrim();
@@ -183,19 +240,25 @@ final class Stage {
     }
     List<String> refusals = recorder.stop();
     findings.require(refusals.isEmpty(), STAYS_UP, refusals);
-    if (expected.floodKeys == 0) {
+    if (!expected.plants.containsKey(Flood.WATCH)) {
       verify();
     }
-    long nodeKib = checkServers(cluster.members(), NODE_RESIDENT_KIB);
-    long shipperKib = checkServers(shippers(), SHIPPER_RESIDENT_KIB);
-    stopEverything();
+  }
+
+  /** Holds the record to the truth, and returns the run's figures. */
+  String judge() throws IOException {
     List<String> nodes = cluster.members().stream().map(Server::name).toList();
     List<Truth.Diary> diaries =
         lives.stream()
-            .map(life -> new Truth.Diary(life.identity(), life.id(), life.diary()))
+            .map(
+                life ->
+                    new Truth.Diary(
+                        life.identity(),
+                        life.id(),
+                        life.diary(),
+                        unreadable.getOrDefault(life.id(), Set.of())))
             .toList();
-    return new Judge(new Truth(diaries), expected, findings).judge(record(), nodes)
-        + "; node %,d MiB, shipper %d MiB".formatted(nodeKib >> 10, shipperKib >> 10);
+    return new Judge(new Truth(diaries, watches), expected, findings).judge(record(), nodes);
   }
 
   /** The action runs after every process has been stopped. */
@@ -204,8 +267,7 @@ final class Stage {
   }
 
   void stopEverything() throws Exception {
-    recorder.stop();
-    lives.forEach(life -> life.process().destroyForcibly());
+    stopRun();
     for (Server server :
         Stream.concat(shippers().stream(), cluster.everyNode().stream()).toList()) {
       server.kill();
@@ -213,6 +275,11 @@ final class Stage {
     while (!cleanUps.isEmpty()) {
       cleanUps.remove(0).call();
     }
+  }
+
+  private List<String> stopRun() throws IOException {
+    lives.forEach(life -> life.process().destroyForcibly());
+    return recorder.stop();
   }
 
   private void finishPromptly() throws Exception {
@@ -225,13 +292,13 @@ final class Stage {
   }
 
   private void verify() throws Exception {
-    int status = cluster.command("verify", RUN);
+    int status = cluster.command("verify", run);
     boolean whole = expected.gaps.isEmpty() && !shape.isTrimmed();
     boolean proved = status == 0 || (status == 3 && !whole);
     findings.require(proved, PROOF_HOLDS, "verify exited with", status);
     if (shape.isTrimmed() && expected.gaps.isEmpty()) {
       // Its match is of the run's last second, which is kept.
-      status = cluster.command("verify", RUN, "--watch", "two-leads");
+      status = cluster.command("verify", run, "--watch", "two-leads");
       findings.require(status == 0, PROOF_HOLDS, "verify of kept history exited with", status);
     }
   }
@@ -249,7 +316,7 @@ final class Stage {
   void awaitTrim() throws Exception {
     long asked = act("await a trim");
     cluster.awaitRun(
-        "history is trimmed", run -> run.at("/retention/trimmed_micros").asLong() > asked);
+        "history is trimmed", ours -> ours.at("/retention/trimmed_micros").asLong() > asked);
   }
 
   /** The late watches must find all that follows their gap, and that must span the retention. */
@@ -265,7 +332,7 @@ final class Stage {
   }
 
   void awaitVerdicts() throws Exception {
-    String path = "settled?wait_ms=2000&run=" + RUN;
+    String path = "settled?wait_ms=2000&run=" + run;
     cluster.await("the verdicts are final", path, answer -> answer.path("settled").asBoolean());
     act("settled");
   }

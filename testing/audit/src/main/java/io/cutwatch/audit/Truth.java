@@ -1,6 +1,7 @@
 package io.cutwatch.audit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.FlagId;
@@ -25,8 +26,18 @@ import java.util.stream.Stream;
 
 /** What really happened, from the application's diaries, and the oracle's answers about it. */
 final class Truth {
-  /** What one {@link Life} wrote. */
-  record Diary(String identity, String life, Path file) {}
+  /**
+   * What one {@link Life} wrote.
+   *
+   * @param unreadable the lives whose stamps its probe cannot read
+   */
+  record Diary(String identity, String life, Path file, Set<String> unreadable) {}
+
+  /** No watch names this flag. A change stands for a damaged stamp, which is an event too. */
+  private static final FlagId DAMAGE = new FlagId("damage", null);
+
+  /** Lowering a flag that is never raised shows the process alive, and is no event. */
+  private static final Step.Op ALIVE = new Step.SetFlag(new FlagId("alive", null), false);
 
   private record Line(String note, Step step) {}
 
@@ -36,7 +47,8 @@ final class Truth {
   private final LongStream.Builder calls = LongStream.builder();
   private final long[] callNanos;
 
-  Truth(List<Diary> diaries) throws IOException {
+  /** A watch that was re-armed is given once for each arming. */
+  Truth(List<Diary> diaries, List<Watch> watches) throws IOException {
     Map<String, Queue<Line>> histories = new LinkedHashMap<>();
     for (Diary diary : diaries) {
       read(diary, histories.computeIfAbsent(diary.identity(), first -> new ArrayDeque<>()));
@@ -45,7 +57,7 @@ final class Truth {
     interleave(histories);
     List<String> identities = List.copyOf(histories.keySet());
     List<Watch> variants =
-        Stream.concat(Watches.LIVE.stream(), Watches.LATE.stream())
+        Stream.concat(watches.stream(), Watches.LATE.stream())
             .flatMap(watch -> Watches.variants(watch, identities).stream())
             .filter(variant -> variant.isValidFor(identities))
             .toList();
@@ -58,6 +70,20 @@ final class Truth {
   /** By watch, an answer for each of its {@link Watches#variants}. */
   Map<String, List<Answer>> answers() {
     return answers;
+  }
+
+  /** When the arming that this answer is about gave way to the next. */
+  long disarmedMicros(Answer answer) {
+    long armed = armedMicros(answer);
+    return answers.getOrDefault(Life.nameOf(answer.watch().name()), List.of()).stream()
+        .mapToLong(Truth::armedMicros)
+        .filter(next -> next > armed)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static long armedMicros(Answer answer) {
+    return requireNonNullElse(answer.watch().sinceMicros(), 0L);
   }
 
   int stepOf(String note) {
@@ -79,6 +105,7 @@ final class Truth {
 
   private void read(Diary diary, Queue<Line> history) throws IOException {
     int number = 0;
+    boolean damage = false;
     for (String line : Files.readAllLines(diary.file())) {
       String[] words = line.split(" ", -1);
       long micros = Long.parseLong(words[0]);
@@ -88,13 +115,20 @@ final class Truth {
       Step.Op op =
           switch (words[1]) {
             case "send" -> new Step.Send(words[2]);
-            case "recv" -> new Step.Receive(words[2]);
+            case "recv", "garbled" -> new Step.Receive(words[2]);
+            case "alive" -> ALIVE;
             default ->
                 new Step.SetFlag(
                     new FlagId(words[2], words[3].equals("-") ? null : words[3]),
                     Boolean.parseBoolean(words[4]));
           };
       history.add(new Line(diary.life() + ":" + number++, new Step(diary.identity(), op, micros)));
+      if (words[1].equals("garbled")
+          || (words[1].equals("recv") && diary.unreadable().contains(words[2].split(":", -1)[0]))) {
+        damage = !damage;
+        history.add(
+            new Line("", new Step(diary.identity(), new Step.SetFlag(DAMAGE, damage), micros)));
+      }
       calls.add(Long.parseLong(words[words.length - 1]));
     }
   }

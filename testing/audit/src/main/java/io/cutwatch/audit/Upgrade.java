@@ -41,13 +41,17 @@ final class Upgrade {
     stage.pass(2);
   }
 
-  /** One process gets the new probe, whose stamps the others cannot read. That must be a gap. */
+  /**
+   * One process gets the new probe, whose stamps the others cannot read. They must have gaps, and
+   * it must have none.
+   */
   void mixProbes() throws Exception {
     beginWithRelease();
     upgrade();
     long from = Time.micros();
+    List<Life> old = Stage.NAMES.stream().map(stage::life).toList();
     new HostFaults(stage).restart("app-e", 0);
-    stage.expected.stampsWereUnreadable = true;
+    old.forEach(life -> stage.unreadable.put(life.id(), Set.of(stage.life("app-e").id())));
     stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of()));
     Stage.NAMES.stream()
         .filter(name -> !name.equals("app-e"))

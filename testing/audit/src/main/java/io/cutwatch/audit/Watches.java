@@ -43,6 +43,9 @@ final class Watches {
    */
   static final List<Watch> LATE = List.of(pair("late-lock", "lock"), pair("late-safe", "safe"));
 
+  /** Only a scenario's own script sets this keyed flag. */
+  static final String OWNS = "owns";
+
   private Watches() {}
 
   static boolean isLate(String watch) {
@@ -79,13 +82,13 @@ final class Watches {
     }
     List<Watch> variants = new ArrayList<>();
     for (List<Term> terms : choices) {
-      String name = watch.name() + "~" + variants.size();
-      variants.add(new Watch(name, terms, watch.withinMicros(), null));
+      String name = watch.name() + "~" + watch.sinceMicros() + "~" + variants.size();
+      variants.add(watch.withName(name).withTerms(terms));
     }
     return variants;
   }
 
-  private static Watch pair(String name, String flag) {
+  static Watch pair(String name, String flag) {
     return watch(
         name,
         null,

@@ -2,10 +2,12 @@ package io.cutwatch.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.oracle.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,11 +104,50 @@ class JudgeTest {
     }
   }
 
+  @Test
+  void oneLongStallIsCaught() throws IOException {
+    String record = RECORD.replace("\"answeredMicros\":31", "\"answeredMicros\":1000023");
+    assertThat(breaches(record)).anyMatch(text -> text.startsWith("NO_STALL"));
+  }
+
+  @Test
+  void aGapThatNoFaultExplainsIsCaught() throws IOException {
+    String record =
+        RECORD.replace(
+            "\"verdict\"", "\"gaps\":[{\"process\":\"a\",\"reason\":\"x\"}],\"verdict\"");
+    assertThat(breaches(record)).anyMatch(text -> text.startsWith("GAPS_NAMED"));
+  }
+
+  /** The match begins at 22. An arming from 15 is due one with the second interval of a. */
+  @ParameterizedTest
+  @CsvSource({"23, ''", "15, EACH_ONCE"})
+  void aDetectionBelongsToTheArmingInWhichItBegan(long rearmedMicros, String promise)
+      throws IOException {
+    Watch rearmed = Watches.DOUBLE_LOCK.withLimits(null, null, false, rearmedMicros);
+    List<String> breaches = breaches(RECORD, List.of(Watches.DOUBLE_LOCK, rearmed));
+    if (promise.isEmpty()) {
+      assertThat(breaches).isEmpty();
+    } else {
+      assertThat(breaches).anyMatch(text -> text.startsWith(promise));
+      assertThat(breaches).anyMatch(text -> text.startsWith("NEVER_DROPPED"));
+    }
+  }
+
+  @Test
+  void aMatchBeyondTheWatchsLimitsIsAFalseAlarm() throws IOException {
+    Watch alive = Watches.DOUBLE_LOCK.withLimits(0L, null, true, null);
+    assertThat(breaches(RECORD, List.of(alive))).anyMatch(b -> b.startsWith("NO_FALSE_ALARM"));
+  }
+
   private List<String> breaches(String record) throws IOException {
+    return breaches(record, Watches.LIVE);
+  }
+
+  private List<String> breaches(String record, List<Watch> watches) throws IOException {
     Expectations expected = new Expectations();
     expected.wholeFromMicros = 50;
     Findings findings = new Findings();
-    Truth truth = new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)));
+    Truth truth = new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)), watches);
     new Judge(truth, expected, findings)
         .judge(Files.writeString(directory.resolve("record"), record), List.of("node"));
     // The record has no final report.
@@ -114,7 +155,8 @@ class JudgeTest {
   }
 
   private Truth.Diary diary(String identity, String life, String text) throws IOException {
-    return new Truth.Diary(identity, life, Files.writeString(directory.resolve(life), text));
+    return new Truth.Diary(
+        identity, life, Files.writeString(directory.resolve(life), text), Set.of());
   }
 
   private static String watch(String verdict) {
