@@ -1,10 +1,14 @@
 package io.cutwatch.launch;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -13,21 +17,48 @@ public final class FreePorts {
   private static final int PORTS_PER_NODE = 3;
   private static final int ATTEMPTS = 100;
 
-  // Below the ports of outgoing connections, which could take those of a node that is down.
-  private static final int LOWEST = 10_000;
-  private static final int HIGHEST = 32_000;
+  private static final Range CANDIDATES = new Range(10_000, 65_535);
+  private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final Range USUAL_OUTGOING = new Range(32_768, 65_535);
+
+  /** Ports, with both ends included. */
+  record Range(int lowest, int highest) {}
 
   private FreePorts() {}
 
   public static List<Address> forNodes(int count) {
+    int[] firstPorts = firstPorts(count * PORTS_PER_NODE, outgoing());
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count * PORTS_PER_NODE);
+      int first = firstPorts[ThreadLocalRandom.current().nextInt(firstPorts.length)];
       List<Address> nodes = from(first, count);
       if (nodes.stream().allMatch(FreePorts::areFreeFor)) {
         return nodes;
       }
     }
     throw new DebuggerException("found no free ports for " + count + " nodes");
+  }
+
+  /**
+   * Where so many ports in a row may begin. They avoid the range of outgoing connections, any of
+   * which could take the port of a node that is starting or down, unless that range leaves no room.
+   */
+  static int[] firstPorts(int ports, Range outgoing) {
+    int[] all =
+        IntStream.rangeClosed(CANDIDATES.lowest(), CANDIDATES.highest() - ports + 1).toArray();
+    int[] safe =
+        IntStream.of(all)
+            .filter(first -> first + ports <= outgoing.lowest() || first > outgoing.highest())
+            .toArray();
+    return safe.length > 0 ? safe : all;
+  }
+
+  /** The range from which this system gives ports to outgoing connections. Only Linux tells. */
+  static Range outgoing() {
+    try (Scanner ends = new Scanner(OUTGOING_RANGE, US_ASCII)) {
+      return new Range(ends.nextInt(), ends.nextInt());
+    } catch (IOException e) {
+      return USUAL_OUTGOING;
+    }
   }
 
   /** The addresses of nodes that take all the ports from {@code firstPort} up, free or not. */
