@@ -23,8 +23,6 @@ public record Run(
     long detections,
     int spread,
     @Nullable Retention retention) {
-  public static final int MAX_SPREAD = 1024;
-
   public Optional<Watch> findWatch(String watch) {
     return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();
   }

@@ -8,6 +8,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
+import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
@@ -198,7 +199,7 @@ final class RunRecord {
   }
 
   void raiseSpread(int wanted) {
-    Refusals.checkCount("shares", wanted, Run.MAX_SPREAD);
+    Refusals.checkCount("shares", wanted, Spread.MAX);
     spread = Math.max(spread, wanted);
   }
 

@@ -10,6 +10,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
+import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,7 +209,7 @@ class LedgerRulesTest {
     assertThat(view.run(RUN).spread()).isEqualTo(1);
     commit(new Command.RaiseSpread(RUN, 4));
     commit(new Command.RaiseSpread(RUN, 2));
-    refused(new Command.RaiseSpread(RUN, Run.MAX_SPREAD + 1), "at most");
+    refused(new Command.RaiseSpread(RUN, Spread.MAX + 1), "at most");
     assertThat(seen).containsOnly(4);
     assertThat(facts()).isEqualTo(before);
   }

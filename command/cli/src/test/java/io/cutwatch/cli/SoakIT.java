@@ -68,6 +68,9 @@ class SoakIT {
     JsonNode figures =
         rightAnswers("--stamps direct --seconds 9 --pause 1 --pairs 0 --faults nodes");
     assertThat(figures.get("faults").asInt()).isPositive();
+    assertThat(figures.get("delay_max_ms").asDouble())
+        .isPositive()
+        .isGreaterThanOrEqualTo(figures.get("fault_delay_max_ms").asDouble());
     assertThat(figures.get("stamp_bytes").asDouble()).isEqualTo(16);
   }
 
@@ -108,9 +111,12 @@ class SoakIT {
     "--seconds,0,--seconds must be",
     "--product,.,neither an unpacked release",
     "--alternate,0,--alternate must be",
+    "--spread,1025,--spread must be",
+    "--spread,-1,--spread must be",
+    "--retain,-1,--retain must be",
     "--agents,127.0.0.1:1,needs --cluster"
   })
-  void badOptionIsRefused(String option, String value, String cause) {
-    assertThat(Outcome.of("soak", option, value).expect(2).err()).contains(cause);
+  void badOptionIsRefusedBeforeAnyNodeStarts(String option, String value, String cause) {
+    assertThat(Outcome.of("soak", option, value).expect(2).err()).contains(cause).doesNotContain("starting");
   }
 }

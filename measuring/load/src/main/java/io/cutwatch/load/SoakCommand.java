@@ -11,6 +11,7 @@ import io.cutwatch.load.soak.TimeSeries;
 import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Spread;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -191,6 +192,8 @@ public final class SoakCommand implements Callable<Integer> {
     }
     int perJvm = Objects.requireNonNullElse(givenPerJvm, inMemory ? MAX_PER_JVM : 1);
     WorkloadOptions.requireWithin("--per-jvm", perJvm, 1, inMemory ? MAX_PER_JVM : 1000);
+    WorkloadOptions.requireWithin("--spread", spread, 0, Spread.MAX);
+    WorkloadOptions.requireWithin("--retain", retainSeconds, 0, Integer.MAX_VALUE);
     return new Soak.Plan(
         load,
         stamps,

@@ -4,6 +4,7 @@ import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
@@ -56,7 +57,7 @@ public final class Split {
       return 1;
     }
     int perShare = PROCESSES_PER_CORE * coresPerNode.getAsInt();
-    return Math.min(Math.min(most, Run.MAX_SPREAD), (processes + perShare - 1) / perShare);
+    return Math.min(Math.min(most, Spread.MAX), (processes + perShare - 1) / perShare);
   }
 
   /** Ids are given in turn, so this is even, and does not change as other watches come and go. */

@@ -26,6 +26,7 @@ import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.peers.NodeHealth;
@@ -88,7 +89,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void startRun(String run, RunStart start) {
-    Inputs.checkRange("the spread", start.spread(), 0, Run.MAX_SPREAD);
+    Inputs.checkRange("the spread", start.spread(), 0, Spread.MAX);
     int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
     List<String> roster = Inputs.roster(start.roster());
     List<WatchSpec> watches = Inputs.watches(start.watches());
