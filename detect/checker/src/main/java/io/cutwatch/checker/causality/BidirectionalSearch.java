@@ -6,7 +6,7 @@ import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Hearers;
 import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Window;
 import java.util.Arrays;
 
 /**
@@ -31,6 +31,7 @@ final class BidirectionalSearch {
   private static final int TURN_EFFORT = 30;
   private static final long MAX_SPAN = 1L << 40;
 
+  private static final int SIGN = Long.SIZE - 1;
   private static final int BACK = 0;
   private static final int FORTH = 1;
 
@@ -49,13 +50,8 @@ final class BidirectionalSearch {
    */
   private long[] marks = {};
 
-  /**
-   * For each timeline on the forward side, the time of the earlier process that it had heard of.
-   */
-  private long[] origins = {};
-
-  /** For each timeline on the forward side, the entry of its hearers at which to go on. */
-  private long[] nextHearers = {};
+  /** For each timeline and side, the entry of its window at which to go on. */
+  private long[] nextEntries = {};
 
   /** For each timeline on the backward side, the time at which to go on. */
   private long[] nextTimes = {};
@@ -63,6 +59,7 @@ final class BidirectionalSearch {
   private long base;
   private long earliest;
   private long latest;
+  private int target;
   private int maxTurns;
 
   /** No hearer has been missed so far. */
@@ -77,23 +74,25 @@ final class BidirectionalSearch {
   /**
    * A time of the target, at least {@code least}, that is in the past of the point; or else {@link
    * #NONE} or {@link #GAVE_UP}.
+   *
+   * @param lastReceive a guess at the last receive before the point
    */
-  long find(Timeline from, long time, Timeline target, long least, int mostTurns) {
+  long find(int from, long time, long lastReceive, int target, long least, int mostTurns) {
+    this.target = target;
     begin(Math.max(least, time - MAX_SPAN), time);
     long span = latest - earliest;
     forwardIsWhole = earliest == least;
-    marks[2 * from.number() + BACK] = base + span;
-    marks[2 * target.number() + FORTH] = base + span;
-    origins[target.number()] = 0;
-    backward.add(span, false, from.number());
-    forward.add(span, false, target.number());
+    marks[2 * from + BACK] = base + span;
+    marks[2 * target + FORTH] = base + span;
+    backward.add(span, false, from);
+    forward.add(span, false, target);
     for (int turn = 0; turn < Math.min(mostTurns, maxTurns); turn++) {
       int records = Math.min(MAX_TURN_RECORDS, FIRST_TURN_RECORDS << Math.min(2 * turn, 4));
       effort.spend(2L * (TURN_EFFORT + records));
       if (!hasNext(backward, BACK)) {
         return earliest == least ? NONE : GAVE_UP;
       }
-      long found = stepBack(records);
+      long found = stepBack(records, turn == 0 ? lastReceive : Window.NO_GUESS);
       if (found == 0 && hasNext(forward, FORTH)) {
         found = stepForth(records);
       } else if (found == 0 && forwardIsWhole) {
@@ -108,11 +107,10 @@ final class BidirectionalSearch {
 
   private void begin(long earliestTime, long latestTime) {
     int timelines = run.all().size();
-    if (timelines > origins.length) {
-      origins = new long[timelines + timelines / 4];
-      nextHearers = new long[origins.length];
-      nextTimes = new long[origins.length];
-      marks = new long[2 * origins.length];
+    if (timelines > nextTimes.length) {
+      nextTimes = new long[timelines + timelines / 4];
+      nextEntries = new long[2 * nextTimes.length];
+      marks = new long[2 * nextTimes.length];
       maxTurns = 24 + (int) Math.sqrt(timelines);
     }
     base += latest - earliest + 1;
@@ -128,6 +126,7 @@ final class BidirectionalSearch {
 
   /** Drops the points that a better one on their process has replaced. */
   private boolean hasNext(PointHeap points, int side) {
+    points.order();
     while (!points.isEmpty()
         && !points.isTopMarked()
         && marks[2 * points.topTimeline() + side] != base + points.topRank()) {
@@ -145,41 +144,37 @@ final class BidirectionalSearch {
   }
 
   /** Returns the time that was sought if the sides have met, or else 0. */
-  private long stepBack(int records) {
+  private long stepBack(int records, long guess) {
     int timeline = backward.topTimeline();
     long rank = backward.topRank();
-    long time =
-        backward.isTopMarked()
-            ? nextTimes[timeline]
-            : Math.min(earliest + rank, frontier.known(timeline));
+    boolean goesOn = backward.isTopMarked();
+    long time = goesOn ? nextTimes[timeline] : Math.min(earliest + rank, frontier.known(timeline));
     backward.removeTop();
     if (time <= earliest) {
       return 0;
     }
     ReceiveWindow receives = frontier.receives(timeline);
-    long next = receives.lastBy(time);
+    long next = receives.lastBy(time, goesOn ? nextEntries[2 * timeline + BACK] : guess);
     if (next <= receives.first()) {
       receives = run.numbered(timeline).receivesBy(time);
       next = receives.lastBy(time);
     }
+    backward.reserve(records + 1);
     int newProcesses = 0;
     for (long stop = Math.max(receives.first(), next - records); next > stop; next--) {
       long heard = receives.heard(next);
       int sender = Heard.timeline(heard);
       long room = Heard.time(heard) - earliest;
-      if (base + room > marks[2 * sender + BACK] && room >= 0) {
-        if (meets(room, marks[2 * sender + FORTH])) {
-          return origins[sender] == 0 ? Heard.time(heard) : origins[sender];
-        }
-        newProcesses += marks[2 * sender + BACK] < base ? 1 : 0;
-        marks[2 * sender + BACK] = base + room;
-        backward.add(room, false, sender);
+      if (meets(room, marks[2 * sender + FORTH])) {
+        return sender == target ? Heard.time(heard) : earliest;
       }
+      newProcesses += reach(backward, BACK, sender, room);
     }
     nextTimes[timeline] = receives.time(next);
+    nextEntries[2 * timeline + BACK] = next;
     if (receives.time(next) > earliest) {
       long room = receives.time(next) - earliest;
-      backward.add(rankToGoOn(rank, room, newProcesses, records), true, timeline);
+      backward.addMarkedLater(rankToGoOn(rank, room, newProcesses, records), timeline);
     }
     return 0;
   }
@@ -189,35 +184,46 @@ final class BidirectionalSearch {
     long rank = forward.topRank();
     long time = latest - (marks[2 * timeline + FORTH] - base);
     Hearers hearers = frontier.hearers(timeline);
-    long next = forward.isTopMarked() ? nextHearers[timeline] : hearers.firstFrom(time);
+    long next = forward.isTopMarked() ? nextEntries[2 * timeline + FORTH] : hearers.firstFrom(time);
     forward.removeTop();
+    forward.reserve(records + 1);
     int newProcesses = 0;
-    forwardIsWhole &= hearers.isWholeFrom(time);
     for (long stop = Math.min(hearers.end(), next + records); next < stop; next++) {
       long sentAt = hearers.sentAt(next);
-      long room = latest - hearers.receivedAt(next);
       int receiver = hearers.receiver(next);
-      if (base + room > marks[2 * receiver + FORTH] && (room | (sentAt - time)) >= 0) {
-        long origin = origins[timeline] == 0 ? sentAt : origins[timeline];
-        if (meets(room, marks[2 * receiver + BACK])) {
-          return origin;
-        }
-        newProcesses += marks[2 * receiver + FORTH] < base ? 1 : 0;
-        origins[receiver] = origin;
-        marks[2 * receiver + FORTH] = base + room;
-        forward.add(room, false, receiver);
+      // A message that was sent too early leaves no room.
+      long room = (latest - hearers.receivedAt(next)) | ((sentAt - time) >> SIGN);
+      if (meets(room, marks[2 * receiver + BACK])) {
+        return timeline == target ? sentAt : earliest;
       }
+      newProcesses += reach(forward, FORTH, receiver, room);
     }
+    forwardIsWhole &= hearers.isWholeFrom(time);
     if (next < hearers.end()) {
-      nextHearers[timeline] = next;
+      nextEntries[2 * timeline + FORTH] = next;
       long room = Math.max(0, latest - hearers.latestAt(next));
-      forward.add(rankToGoOn(rank, room, newProcesses, records), true, timeline);
+      forward.addMarkedLater(rankToGoOn(rank, room, newProcesses, records), timeline);
     }
     return 0;
   }
 
-  /** Whether a point with this room and the other side's best point on its process are in order. */
+  /**
+   * Keeps a point if it has room, and more than the side's best on its process. Returns 1 if it is
+   * the first there, or else 0. It uses signs, since each branch would go both ways at random.
+   */
+  private int reach(PointHeap points, int side, int timeline, long room) {
+    long before = marks[2 * timeline + side] - base;
+    long isBetter = ((before - room) & ~room) >> SIGN;
+    marks[2 * timeline + side] = base + (before ^ ((before ^ room) & isBetter));
+    points.addLaterIf((int) -isBetter, room, timeline);
+    return (int) ((isBetter & before) >>> SIGN);
+  }
+
+  /**
+   * Whether a point with this room and the other side's best point on its process are in order. No
+   * room is above the span, so neither one below 0 nor a forgotten mark can make it up.
+   */
   private boolean meets(long room, long otherMark) {
-    return otherMark >= base && room + (otherMark - base) >= latest - earliest;
+    return room + (otherMark - base) >= latest - earliest;
   }
 }

@@ -3,10 +3,10 @@ package io.cutwatch.checker.causality;
 import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Window;
 
 /**
  * Quick ways to show that one point follows another, for the commonest question: whether a key's
@@ -19,10 +19,10 @@ public final class Handoffs {
   private static final int QUICK_TURNS = 12;
   private static final int ANSWER_BITS = 14;
 
+  private final RunIndex run;
   private final BidirectionalSearch search;
   private final Cones cones;
   private final ClockEntries clockEntries;
-  private final Frontier frontier;
 
   /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
   private final long[] answers = new long[2 << ANSWER_BITS];
@@ -30,7 +30,7 @@ public final class Handoffs {
   public Handoffs(RunIndex run, Effort effort) {
     search = new BidirectionalSearch(run, effort);
     clockEntries = new ClockEntries(run, effort);
-    frontier = run.frontier();
+    this.run = run;
     cones = new Cones(run, effort);
   }
 
@@ -45,29 +45,32 @@ public final class Handoffs {
 
   /** Whether the records read so far put the target's time in the past of the point. */
   public boolean follows(Timeline from, long time, Timeline target, long least) {
-    return ask(from, time, target, least, Integer.MAX_VALUE);
+    return follows(from.number(), time, Window.NO_GUESS, target.number(), least);
+  }
+
+  /** The same by the timelines' numbers, with a guess at the last receive before the point. */
+  public boolean follows(int from, long time, long lastReceive, int target, long least) {
+    return ask(from, time, lastReceive, target, least, Integer.MAX_VALUE);
   }
 
   /**
    * As {@link #follows}, but false unless that is quick to show. A no costs far more than a yes.
    */
   public boolean plainlyFollows(Timeline from, long time, Timeline target, long least) {
-    return ask(from, time, target, least, QUICK_TURNS);
+    return ask(from.number(), time, Window.NO_GUESS, target.number(), least, QUICK_TURNS);
   }
 
-  private boolean ask(Timeline from, long time, Timeline target, long least, int turns) {
+  private boolean ask(int from, long time, long lastReceive, int target, long least, int turns) {
     if (from == target || least >= time) {
       return from == target && least <= time;
     }
-    if (least == 0 || wasShownEarlier(from, time, target, least)) {
+    if (isKnown(from, time, target, least)) {
       return true;
     }
-    long found = from.isDirect() ? search.find(from, time, target, least, turns) : GAVE_UP;
-    if (found == GAVE_UP && (turns > QUICK_TURNS || !from.isDirect())) {
-      Cone past = cones.of(from, time);
-      if (clockEntries.reaches(past, time, target, least)) {
-        found = Math.max(least, past.reached(target));
-      }
+    boolean direct = run.frontier().isDirect(from);
+    long found = direct ? search.find(from, time, lastReceive, target, least, turns) : GAVE_UP;
+    if (found == GAVE_UP && (turns > QUICK_TURNS || !direct)) {
+      found = searchCone(run.numbered(from), time, run.numbered(target), least);
     }
     if (found > 0) {
       learn(from, time, target, found);
@@ -75,24 +78,33 @@ public final class Handoffs {
     return found > 0;
   }
 
-  /** Loads what a question will need into the processor's cache. The result means nothing. */
-  public long touch(Timeline from, int target, long least) {
-    return answers[slot(from.number(), target)] + frontier.hearers(target).touchFrom(least);
+  private long searchCone(Timeline from, long time, Timeline target, long least) {
+    Cone past = cones.of(from, time);
+    return clockEntries.reaches(past, time, target, least)
+        ? Math.max(least, past.reached(target))
+        : GAVE_UP;
   }
 
   /** The point has this time of the target in its past. */
-  private void learn(Timeline from, long time, Timeline target, long found) {
-    int slot = slot(from.number(), target.number());
-    answers[slot] = Heard.of(from.number(), time);
-    answers[slot + 1] = Heard.of(target.number(), found);
+  private void learn(int from, long time, int target, long found) {
+    int slot = slot(from, target);
+    answers[slot] = Heard.of(from, time);
+    answers[slot + 1] = Heard.of(target, found);
   }
 
-  private boolean wasShownEarlier(Timeline from, long time, Timeline target, long least) {
-    int slot = slot(from.number(), target.number());
-    return Heard.timeline(answers[slot]) == from.number()
-        && Heard.time(answers[slot]) <= time
-        && Heard.timeline(answers[slot + 1]) == target.number()
-        && Heard.time(answers[slot + 1]) >= least;
+  /** Whether it is known with no search that the point follows the target's time. */
+  boolean isKnown(int from, long time, int target, long least) {
+    int slot = slot(from, target);
+    return least == 0
+        || (Heard.timeline(answers[slot]) == from
+            && Heard.time(answers[slot]) <= time
+            && Heard.timeline(answers[slot + 1]) == target
+            && Heard.time(answers[slot + 1]) >= least);
+  }
+
+  /** Loads what {@link #isKnown} will read into the processor's cache. The result means nothing. */
+  long touch(int from, int target) {
+    return answers[slot(from, target)];
   }
 
   private static int slot(int from, int target) {

@@ -11,8 +11,12 @@ final class PointHeap {
   private long[] heap = new long[64];
   private int size;
 
+  /** The entries from {@link #size} up to here are in no order yet. */
+  private int end;
+
   void clear() {
     size = 0;
+    end = 0;
   }
 
   boolean isEmpty() {
@@ -20,10 +24,40 @@ final class PointHeap {
   }
 
   void add(long rank, boolean marked, int timeline) {
-    if (size == heap.length) {
-      heap = Arrays.copyOf(heap, 2 * size);
+    reserve(1);
+    heap[end++] = entry(rank, timeline) | (marked ? MARK : 0);
+    order();
+  }
+
+  /** Call before adding so many entries later. */
+  void reserve(int entries) {
+    if (end + entries >= heap.length) {
+      heap = Arrays.copyOf(heap, 2 * (end + entries));
     }
-    raise(size++, rank << (TIMELINE_BITS + 1) | (marked ? MARK : 0) | timeline);
+  }
+
+  /**
+   * Adds an entry if {@code wanted} is 1, and not if it is 0, with no branch. Call {@link #order}
+   * before looking at the top: a search that has found what it sought need not.
+   */
+  void addLaterIf(int wanted, long rank, int timeline) {
+    heap[end] = entry(rank, timeline);
+    end += wanted;
+  }
+
+  /** The same for a marked entry. */
+  void addMarkedLater(long rank, int timeline) {
+    heap[end++] = entry(rank, timeline) | MARK;
+  }
+
+  void order() {
+    for (; size < end; size++) {
+      raise(size, heap[size]);
+    }
+  }
+
+  private static long entry(long rank, int timeline) {
+    return rank << (TIMELINE_BITS + 1) | timeline;
   }
 
   int topTimeline() {
@@ -40,6 +74,7 @@ final class PointHeap {
 
   void removeTop() {
     int last = --size;
+    end = last;
     int hole = 0;
     // The hole goes all the way down, by arithmetic: which child is greater cannot be predicted.
     for (int child = 1; child < last; child = 2 * hole + 1) {

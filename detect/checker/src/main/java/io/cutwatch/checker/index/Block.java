@@ -80,8 +80,10 @@ final class Block {
         case HistoryDecoder.HEARD ->
             receives.add(record.heardAt(), declared.heard(record.argument(), record.sentAt()));
         case NOTE -> note = record.text();
-        case RAISE, LOWER, RAISE_KEY, LOWER_KEY ->
-            events.addChange(type, declared.flag(type, record.argument()), record, note != null);
+        case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> {
+          int flag = declared.flag(type, record.argument());
+          events.addChange(type, flag, Key.ofChange(flag, record), record, note != null);
+        }
         case DAMAGE, GAP, RESUME, RESTART ->
             events.addEvent(type, record, note != null, wallBefore);
         case SKIP -> events.addSkip(record);

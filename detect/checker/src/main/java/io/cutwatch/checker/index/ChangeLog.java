@@ -1,93 +1,154 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.history.HistoryDecoder;
+
 /**
- * The latest events of one kind, in the order in which they were read. A share follows the logs of
+ * The latest events of one flag, in the order in which they were read. A share follows the logs of
  * its own flags and keys, so it never visits a history for the sake of others.
  *
  * <pre>
- * entry:  timeline and position; type and time; wall time; the key's number
+ * entry:  timeline and position; type and time; wall time; last receive; the key's number;
+ *         then the words of a key that has no number
  * </pre>
  */
 public final class ChangeLog {
-  static final int WIDTH = 4;
+  static final int PLACE = 0;
+  static final int TYPE_AND_TIME = 1;
+  static final int WALL = 2;
+  static final int LAST_RECEIVE = 3;
+  static final int KEY_NUMBER = 4;
+  static final int KEY_TEXT = 5;
 
   /** It has room for so many of the largest steps. */
-  private static final int STEPS_KEPT = 4;
+  private static final int STEPS_KEPT = 3;
 
-  private static final int MAX_ENTRIES = 1 << 16;
+  private static final int MAX_WORDS = 1 << 19;
 
-  private long[] words = new long[16 * WIDTH];
+  private final int flag;
+  private long[] words = new long[64];
+
+  // Counted in words.
   private long first;
   private long end;
-  private long step;
   private long endAtStep;
 
-  void add(long stepNumber, long[] entry, int at) {
+  private long entries;
+  private long step;
+
+  ChangeLog(int flag) {
+    this.flag = flag;
+  }
+
+  void add(long stepNumber, long[] entry, int at, int length) {
     if (step != stepNumber) {
       step = stepNumber;
       endAtStep = end;
     }
-    int capacity = words.length / WIDTH;
-    if (STEPS_KEPT * (end - endAtStep) > capacity && capacity < MAX_ENTRIES) {
+    while (STEPS_KEPT * (end + length - endAtStep) > words.length && words.length < MAX_WORDS) {
       grow();
     }
-    write(words, slot(end++), entry[at], entry[at + 1], entry[at + 2], entry[at + 3]);
-    first = Math.max(first, end - words.length / WIDTH);
-  }
-
-  static void write(long[] into, int at, long place, long typeAndTime, long wall, long key) {
-    into[at] = place;
-    into[at + 1] = typeAndTime;
-    into[at + 2] = wall;
-    into[at + 3] = key;
+    long[] ring = words;
+    for (int i = 0; i < length; i++) {
+      ring[((int) end + i) & (ring.length - 1)] = entry[at + i];
+    }
+    end += length;
+    entries++;
+    first = Math.max(first, end - ring.length);
   }
 
   private void grow() {
     long[] larger = new long[2 * words.length];
-    for (long entry = first; entry < end; entry++) {
-      int to = (int) (WIDTH * entry) & (larger.length - 1);
-      System.arraycopy(words, slot(entry), larger, to, WIDTH);
+    for (long word = first; word < end; word++) {
+      larger[(int) word & (larger.length - 1)] = word(word);
     }
     words = larger;
   }
 
-  private int slot(long entry) {
-    return (int) (WIDTH * entry) & (words.length - 1);
+  private long word(long index) {
+    return words[(int) index & (words.length - 1)];
   }
 
-  /** The oldest entry that it still has. */
-  public long first() {
-    return first;
-  }
+  /** Reads the entries that were added after it was made. The getters describe the latest. */
+  public final class Reader {
+    private long entry;
+    private long next = end;
+    private long passed = entries;
 
-  /** The number of the next entry to be added. */
-  public long end() {
-    return end;
-  }
+    Reader() {}
 
-  public int timeline(long entry) {
-    return Heard.timeline(words[slot(entry)]);
-  }
+    /** Whether an entry that it has not read has been overwritten. Only skipping helps then. */
+    public boolean hasMissed() {
+      return next < first;
+    }
 
-  public long position(long entry) {
-    return Heard.time(words[slot(entry)]);
-  }
+    public long unread() {
+      return entries - passed;
+    }
 
-  /** RAISE, LOWER, or that of a record which changes no flag. */
-  public int type(long entry) {
-    return Heard.timeline(words[slot(entry) + 1]);
-  }
+    public void skipAll() {
+      next = end;
+      passed = entries;
+    }
 
-  public long time(long entry) {
-    return Heard.time(words[slot(entry) + 1]);
-  }
+    /** Moves on to the next entry, or returns false if there is none. */
+    public boolean next() {
+      if (next == end) {
+        return false;
+      }
+      entry = next;
+      next += KEY_TEXT + (hasText() ? Key.wordCount(word(entry + KEY_TEXT)) : 0);
+      passed++;
+      return true;
+    }
 
-  public long wall(long entry) {
-    return words[slot(entry) + 2];
-  }
+    private boolean hasText() {
+      return word(entry + KEY_NUMBER) == HistoryDecoder.TEXT_KEY;
+    }
 
-  /** Of a keyed flag: {@link Key#number}. */
-  public long keyNumber(long entry) {
-    return words[slot(entry) + 3];
+    public int flag() {
+      return flag;
+    }
+
+    public int timeline() {
+      return Heard.timeline(word(entry + PLACE));
+    }
+
+    public long position() {
+      return Heard.time(word(entry + PLACE));
+    }
+
+    /** RAISE, LOWER, or that of a record which changes no flag. */
+    public int type() {
+      return Heard.timeline(word(entry + TYPE_AND_TIME));
+    }
+
+    public long time() {
+      return Heard.time(word(entry + TYPE_AND_TIME));
+    }
+
+    public long wall() {
+      return word(entry + WALL);
+    }
+
+    /** The entry of the process's {@link ReceiveWindow} that came last before the event. */
+    public long lastReceive() {
+      return word(entry + LAST_RECEIVE);
+    }
+
+    /** As {@link Key#route}, for a keyed flag, but without making the key. */
+    public int route() {
+      return Key.route(word(entry + (hasText() ? KEY_TEXT + Key.DIGEST : KEY_NUMBER)));
+    }
+
+    public Key key() {
+      if (!hasText()) {
+        return FlagNames.isKeyed(flag) ? Key.of(word(entry + KEY_NUMBER)) : Key.NONE;
+      }
+      long[] text = new long[(int) (next - entry - KEY_TEXT)];
+      for (int i = 0; i < text.length; i++) {
+        text[i] = word(entry + KEY_TEXT + i);
+      }
+      return Key.ofWords(text);
+    }
   }
 }

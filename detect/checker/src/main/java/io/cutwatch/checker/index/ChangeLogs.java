@@ -14,34 +14,28 @@ public final class ChangeLogs {
   private @Nullable ChangeLog[] logs = {};
   private long steps;
 
-  /** It has the events that are read from now on. Shards may call this at once. */
-  public synchronized ChangeLog follow(int flag, int bucket) {
+  /** It gets the events that are read from now on. Shards may call this at once. */
+  public synchronized ChangeLog.Reader follow(int flag, int bucket) {
     int index = BUCKETS * flag + bucket;
     if (index >= logs.length) {
       logs = Arrays.copyOf(logs, 2 * index + 1);
     }
     ChangeLog log = logs[index];
     if (log == null) {
-      log = new ChangeLog();
+      log = new ChangeLog(flag);
       logs[index] = log;
     }
-    return log;
+    return log.new Reader();
   }
 
   void beginStep() {
     steps++;
   }
 
-  /** Adds events, each as its key's route and its flag in one word, then a log's entry. */
-  void add(long[] events, int words) {
-    for (int i = 0; i < words; i += 1 + ChangeLog.WIDTH) {
-      int route = (int) (events[i] >>> Integer.SIZE);
-      long index = (long) BUCKETS * (int) events[i] + route % BUCKETS;
-      ChangeLog log = index < logs.length ? logs[(int) index] : null;
-      if (log != null) {
-        log.add(steps, events, i + 1);
-      }
-    }
+  /** Null if nobody follows it. */
+  @Nullable ChangeLog of(int flag, int keyRoute) {
+    long index = (long) BUCKETS * flag + keyRoute % BUCKETS;
+    return index < logs.length ? logs[(int) index] : null;
   }
 
   /** Rises whenever events may have been added. */

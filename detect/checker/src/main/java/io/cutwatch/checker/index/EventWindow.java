@@ -44,15 +44,16 @@ final class EventWindow extends Window {
   }
 
   /** Adds the change of a flag that was just read. */
-  void addChange(int type, int flag, HistoryDecoder record, boolean noted) {
+  void addChange(int type, int flag, Key key, HistoryDecoder record, boolean noted) {
     long kind = kind(type == RAISE || type == RAISE_KEY ? RAISE : LOWER, flag, noted);
     long detail = 0;
     if (FlagNames.isKeyed(flag)) {
-      Key key = Key.of(record);
       kind |= (long) key.route() << Integer.SIZE;
       detail = key.number();
       if (key.wordCount() > 0) {
-        texts = texts == null ? new KeyTexts(budget) : texts;
+        if (texts == null) {
+          texts = new KeyTexts(budget);
+        }
         detail = texts.add(key);
         kind |= TEXT_KEY;
       }
@@ -138,22 +139,6 @@ final class EventWindow extends Window {
     return (int) (words[slot(index) + KIND] >>> Integer.SIZE);
   }
 
-  /**
-   * Copies the latest event as an entry of a {@link ChangeLog}, with its flag and route before it.
-   */
-  void copyLatest(int timeline, long[] into, int at) {
-    int slot = slot(end - 1);
-    boolean text = (words[slot + KIND] & TEXT_KEY) != 0;
-    into[at] = (long) route(end - 1) << Integer.SIZE | flag(end - 1);
-    ChangeLog.write(
-        into,
-        at + 1,
-        Heard.of(timeline, words[slot + POSITION]),
-        Heard.of(type(end - 1), words[slot + TIME]),
-        words[slot + WALL],
-        text ? HistoryDecoder.TEXT_KEY : words[slot + DETAIL]);
-  }
-
   boolean hasNote(long index) {
     return (words[slot(index) + KIND] & HAS_NOTE) != 0;
   }
@@ -178,6 +163,6 @@ final class EventWindow extends Window {
 
   /** Loads the place of the next entry into the processor's cache. The result means nothing. */
   long touch() {
-    return touchAhead(16) + (texts == null ? 0 : texts.touchAhead(24));
+    return touchAhead() + (texts == null ? 0 : texts.touchAhead());
   }
 }

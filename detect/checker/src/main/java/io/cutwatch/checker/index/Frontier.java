@@ -11,6 +11,7 @@ public final class Frontier {
 
   private final WindowBudget budget;
   private long[] known = {};
+  private boolean[] direct = {};
   private Hearers[] hearers = {};
   private ReceiveWindow[] receives = {};
 
@@ -28,6 +29,7 @@ public final class Frontier {
     if (timeline == known.length) {
       int length = 2 * timeline + 2;
       known = Arrays.copyOf(known, length);
+      direct = Arrays.copyOf(direct, length);
       hearers = Arrays.copyOf(hearers, length);
       receives = Arrays.copyOf(receives, length);
       firstDangling = Arrays.copyOf(firstDangling, length);
@@ -45,17 +47,24 @@ public final class Frontier {
     return receives[timeline];
   }
 
-  void readThrough(int timeline, long time) {
-    known[timeline] = time;
+  /** Notes how far the timeline has been read. */
+  void update(Timeline timeline) {
+    known[timeline.number()] = timeline.known();
+    direct[timeline.number()] = timeline.isDirect();
+  }
+
+  /** As {@link Timeline#isDirect}, with no cache miss on the timeline. */
+  public boolean isDirect(int timeline) {
+    return direct[timeline];
   }
 
   /**
    * Takes in receives: for each a {@link Heard} word of its receiver, then one of its sender. Call
-   * {@link #readThrough} first for all that was read with them, so that few seem to dangle. Threads
-   * may call this at once, for different senders.
+   * {@link #update} first for all that was read with them, so that few seem to dangle. Threads may
+   * call this at once, for different senders.
    */
-  void heard(long[] pairs, int from, int to) {
-    for (int i = from; i < to; i += 2) {
+  void heard(long[] pairs, int words) {
+    for (int i = 0; i < words; i += 2) {
       int sender = Heard.timeline(pairs[i + 1]);
       long sentAt = Heard.time(pairs[i + 1]);
       hearers[sender].add(sentAt, pairs[i]);

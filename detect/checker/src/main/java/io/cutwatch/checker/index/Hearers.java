@@ -42,9 +42,9 @@ public final class Hearers extends Window {
     }
   }
 
-  /** Loads what {@link #firstFrom} will need. The result means nothing. */
-  public long touchFrom(long time) {
-    return touchNear(time - 1);
+  /** A better guess at {@link #firstFrom} than the last, which is at first {@link #NO_GUESS}. */
+  public long approachFirstFrom(long guess, long time) {
+    return approach(guess, time - 1);
   }
 
   void restore(long heard, long hearer) {
@@ -66,11 +66,6 @@ public final class Hearers extends Window {
   /** Whether it has every receive of this time or later that has been read. */
   public boolean isWholeFrom(long time) {
     return time > Math.max(lastOmitted, latestAt(first()));
-  }
-
-  /** Loads the place of the next entry into the processor's cache. The result means nothing. */
-  long touch() {
-    return latestAt(end);
   }
 
   @Override

@@ -18,8 +18,6 @@ public abstract sealed class IndexedRecords permits Timeline {
   /** A long scan looks for a summary this often. */
   private static final int RECEIVES_BETWEEN_SUMMARIES = 512;
 
-  private static final int MAX_TOUCHED_WORDS = 256;
-
   final RunIndex run;
   private final long history;
   private final Supply supply;
@@ -60,8 +58,7 @@ public abstract sealed class IndexedRecords permits Timeline {
    */
   long touch(int comingBytes) {
     // A receive takes about three bytes, and two words.
-    int words = Math.min(MAX_TOUCHED_WORDS, comingBytes * 2 / 3);
-    return declared.peers.length + receives.touchAhead(words) + events.touch();
+    return declared.peers.length + receives.touchAhead(comingBytes * 2 / 3) + events.touch();
   }
 
   /** Loads the objects through which {@link #touch} goes. The result means nothing. */
@@ -115,8 +112,8 @@ public abstract sealed class IndexedRecords permits Timeline {
     noted = true;
   }
 
-  void addChange(int type, int flag, HistoryDecoder record) {
-    events.addChange(type, flag, record, noted);
+  void addChange(int type, int flag, Key key, HistoryDecoder record) {
+    events.addChange(type, flag, key, record, noted);
     noted = false;
   }
 

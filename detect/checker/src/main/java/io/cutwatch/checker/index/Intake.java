@@ -74,13 +74,13 @@ final class Intake {
   void offer(Pieces pieces) {
     boolean kept = pages.isEmpty() || queuedMemory < memoryBytes;
     Timeline[] timelines = new Timeline[pieces.count()];
-    for (int i = 0; i < timelines.length; i++) {
-      timelines[i] = run.timeline(pieces.histories()[i]);
-    }
     int[] numbers = new int[timelines.length];
+    for (int i = 0; i < timelines.length; i++) {
+      numbers[i] = run.numberOf(pieces.histories()[i]);
+      timelines[i] = run.numbered(numbers[i]);
+    }
     long bytes = 0;
     for (int i = 0; i < timelines.length; i++) {
-      numbers[i] = timelines[i].number();
       Supply supply = timelines[i].supply();
       long end = pieces.offsets()[i] + pieces.lengths()[i];
       bytes += pieces.lengths()[i];
@@ -191,7 +191,7 @@ final class Intake {
     tasks.runAll(scatterers.subList(0, parts));
     long words = 0;
     for (Skimmer skimmer : chosen) {
-      int receives = skimmer.receiveCount();
+      long receives = skimmer.receivesRead;
       records += receives + skimmer.eventsRead;
       words += (long) (ReceiveWindow.WIDTH + Hearers.WIDTH) * receives;
       words += EventWindow.WIDTH * skimmer.eventsRead;

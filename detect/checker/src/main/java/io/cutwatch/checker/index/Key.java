@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Key {
   private static final int LENGTH = 0;
-  private static final int DIGEST = 1;
+  static final int DIGEST = 1;
   private static final int TEXT = 2;
   private static final long[] NO_WORDS = {};
   private static final int MAX_DIGITS = 19;
@@ -51,11 +51,15 @@ public final class Key {
     return ofWords(pack(utf8, 0, utf8.length));
   }
 
-  /** The key of the keyed change that was just read. */
-  static Key of(HistoryDecoder record) {
-    if (record.keyNumber() != HistoryDecoder.TEXT_KEY) {
-      return of(record.keyNumber());
+  /** The key of the change of this flag that was just read. */
+  static Key ofChange(int flag, HistoryDecoder record) {
+    if (!FlagNames.isKeyed(flag)) {
+      return NONE;
     }
+    return record.keyNumber() == HistoryDecoder.TEXT_KEY ? ofText(record) : of(record.keyNumber());
+  }
+
+  private static Key ofText(HistoryDecoder record) {
     byte[] bytes = record.keyBytes();
     int length = record.keyLength();
     long[] words = pack(bytes, record.keyOffset(), length);
@@ -141,12 +145,24 @@ public final class Key {
   }
 
   public long hash(long seed) {
-    return Hashes.mix(seed * 0x9e3779b97f4a7c15L + (words.length == 0 ? number : words[DIGEST]));
+    return hash(seed, numberOrDigest());
+  }
+
+  private long numberOrDigest() {
+    return number >= 0 ? number : words[DIGEST];
+  }
+
+  private static long hash(long seed, long numberOrDigest) {
+    return Hashes.mix(seed * 0x9e3779b97f4a7c15L + numberOrDigest);
   }
 
   /** Decides which share of a watch has this key. */
   public int route() {
-    return (int) (hash(0) >>> (Integer.SIZE + 1));
+    return route(numberOrDigest());
+  }
+
+  static int route(long numberOrDigest) {
+    return (int) (hash(0, numberOrDigest) >>> (Integer.SIZE + 1));
   }
 
   @Override

@@ -41,6 +41,11 @@ public final class ReceiveWindow extends Window {
     return lastAtMost(time);
   }
 
+  /** The same, from an entry that is likely to be it, or from {@link #NO_GUESS}. */
+  public long lastBy(long time, long guess) {
+    return guess > first() && guess < end ? lastAtMost(0, time, guess) : lastAtMost(time);
+  }
+
   /** The window has every receive after this time, as far as it reaches. */
   public long startTime() {
     return time(first());

@@ -11,9 +11,11 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class RunIndex {
   public record FirstRaise(Timeline timeline, int flag, long time) {}
 
   private static final int HISTORIES_PER_STRIDE = 640;
+  private static final int NO_NUMBER = -1;
 
   private final Base base;
   private final HistorySource source;
@@ -38,9 +41,13 @@ public final class RunIndex {
   private final ChangeLogs changes = new ChangeLogs();
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
-  private final Long2ObjectHashMap<Timeline> byHistory = new Long2ObjectHashMap<>();
 
-  /** Timelines that are not yet in {@link #byHistory}, which skimmers read with no lock. */
+  /** The same as {@link #timelines}. Taking one from a list would load it, to check its class. */
+  private Timeline[] byNumber = {};
+
+  private final Long2LongHashMap numbers = new Long2LongHashMap(NO_NUMBER);
+
+  /** Timelines that are not yet in {@link #numbers}, which skimmers read with no lock. */
   private final Long2ObjectHashMap<Timeline> fresh = new Long2ObjectHashMap<>();
 
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
@@ -103,7 +110,7 @@ public final class RunIndex {
   /** Call before each step of the watches. */
   public void review(long nowNanos) {
     if (!fresh.isEmpty()) {
-      byHistory.putAll(fresh);
+      fresh.values().forEach(each -> numbers.put(each.history(), each.number()));
       fresh.clear();
       fresh.compact();
     }
@@ -157,8 +164,13 @@ public final class RunIndex {
   }
 
   public Timeline timeline(long history) {
-    Timeline timeline = byHistory.get(history);
-    return timeline != null ? timeline : freshTimeline(history);
+    int number = (int) numbers.get(history);
+    return number != NO_NUMBER ? byNumber[number] : freshTimeline(history);
+  }
+
+  int numberOf(long history) {
+    int number = (int) numbers.get(history);
+    return number != NO_NUMBER ? number : freshTimeline(history).number();
   }
 
   private synchronized Timeline freshTimeline(long history) {
@@ -168,6 +180,10 @@ public final class RunIndex {
         throw new IllegalStateException("a run can have " + Heard.MAX_TIMELINES + " histories");
       }
       timeline = new Timeline(this, history, timelines.size());
+      if (timeline.number() == byNumber.length) {
+        byNumber = Arrays.copyOf(byNumber, 2 * timeline.number() + 2);
+      }
+      byNumber[timeline.number()] = timeline;
       timelines.add(timeline);
       fresh.put(history, timeline);
       frontier.add(timeline.number(), timeline.recentReceives());
@@ -176,7 +192,7 @@ public final class RunIndex {
   }
 
   public Timeline numbered(int number) {
-    return timelines.get(number);
+    return byNumber[number];
   }
 
   public List<Timeline> all() {

@@ -4,8 +4,7 @@ import java.util.List;
 
 /** Tells some of the senders who heard from them in one pass. No two have the same sender. */
 final class Scatterer implements Runnable {
-  private static final int GROUP_SENDERS = 1 << SortedReceives.GROUP_BITS;
-  private static final int MAX_TOUCHED_WORDS = 64;
+  private static final int GROUP_SENDERS = 1 << ReceivesBySender.GROUP_BITS;
 
   private final Frontier frontier;
   private final int number;
@@ -28,30 +27,32 @@ final class Scatterer implements Runnable {
 
   @Override
   public void run() {
-    for (int group = number; group < SortedReceives.groups(timelines); group += skimmers.size()) {
+    for (int group = number; group < ReceivesBySender.groups(timelines); group += skimmers.size()) {
       int words = 0;
       for (Skimmer skimmer : skimmers) {
-        words += skimmer.receives.end(group) - skimmer.receives.start(group);
+        words += skimmer.receives.size(group);
       }
       if (words >= Hearers.WIDTH * GROUP_SENDERS) {
-        touch(group * GROUP_SENDERS, Math.min(MAX_TOUCHED_WORDS, words / GROUP_SENDERS));
+        touch(group * GROUP_SENDERS);
       }
       for (Skimmer skimmer : skimmers) {
-        SortedReceives receives = skimmer.receives;
-        frontier.heard(receives.words(), receives.start(group), receives.end(group));
+        ReceivesBySender receives = skimmer.receives;
+        if (receives.size(group) > 0) {
+          frontier.heard(receives.words(group), receives.size(group));
+        }
       }
     }
   }
 
   /** First the windows and then their entries, so that the misses of each kind overlap. */
-  private void touch(int firstSender, int wordsEach) {
+  private void touch(int firstSender) {
     int end = Math.min(timelines, firstSender + GROUP_SENDERS);
     long sum = 0;
     for (int sender = firstSender; sender < end; sender++) {
-      sum += frontier.hearers(sender).touch();
+      sum += frontier.hearers(sender).end();
     }
     for (int sender = firstSender; sender < end; sender++) {
-      sum += frontier.hearers(sender).touchAhead(wordsEach);
+      sum += frontier.hearers(sender).touchAhead();
     }
     touched = sum;
   }

@@ -1,9 +1,14 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Pieces;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,14 +50,13 @@ final class Skimmer implements Runnable {
   private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
   private Work work = Work.NONE;
 
-  // The receives of this pass. Those from `unresolved` on still have the history's own numbers.
+  // The latest receives, which are unresolved: they have their history's own numbers for senders.
   private int[] peers = new int[2 * RECEIVES_AT_ONCE];
   private long[] pairs = new long[2 * peers.length];
   private int count;
-  private int unresolved;
 
-  /** The same, once the pass is read. */
-  final SortedReceives receives = new SortedReceives();
+  /** The receives of this pass, once they are resolved. */
+  final ReceivesBySender receives = new ReceivesBySender();
 
   /** The own pieces of a page that are to be read together. */
   private final int[] batch = new int[TOUCHED_TOGETHER];
@@ -65,15 +69,13 @@ final class Skimmer implements Runnable {
   private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
   private int unresolvedRuns;
 
-  /** The events of this pass, for the {@link ChangeLogs}. */
-  private long[] changes = new long[64];
-
-  private int changeWords;
+  private final NewChanges changes;
 
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
 
   long bytesRead;
+  long receivesRead;
   long eventsRead;
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
@@ -82,12 +84,12 @@ final class Skimmer implements Runnable {
   Skimmer(RunIndex run, int number) {
     this.run = run;
     this.number = number;
+    changes = new NewChanges(run.changes());
   }
 
   void assign(Work next) {
     work = next;
-    count = 0;
-    unresolved = 0;
+    receivesRead = 0;
     bytesRead = 0;
     eventsRead = 0;
     missed.clear();
@@ -95,6 +97,7 @@ final class Skimmer implements Runnable {
 
   @Override
   public void run() {
+    receives.clear();
     work.pages().forEach(this::readPage);
     for (Timeline timeline : work.slightlyBehind()) {
       if (isOwn(timeline.number()) && timeline.supply().unreadBytes() > 0) {
@@ -108,7 +111,6 @@ final class Skimmer implements Runnable {
       }
     }
     resolve();
-    receives.sort(pairs, count, run.all().size());
     work = Work.NONE;
   }
 
@@ -227,10 +229,15 @@ final class Skimmer implements Runnable {
       peers[count] = timeline.declared.peer(record.argument());
       pairs[2 * count] = record.heardAt();
       pairs[2 * count++ + 1] = record.sentAt();
+    } else if (type >= RAISE && type <= LOWER_KEY) {
+      int flag = timeline.declared.flag(type, record.argument());
+      Key key = Key.ofChange(flag, record);
+      timeline.change(type, flag, key, record);
+      log(timeline, type == RAISE || type == RAISE_KEY ? RAISE : LOWER, flag, key);
     } else if (type != HistoryDecoder.INCOMPLETE) {
       timeline.take(type, record, offsetOfIndex0 + record.offset());
-      if (record.position() > timeline.position() && type != HistoryFormat.SKIP) {
-        logChange(timeline);
+      if (record.position() > timeline.position() && type != SKIP) {
+        log(timeline, type, FlagNames.NONE, Key.NONE);
       }
     }
     return type != HistoryDecoder.INCOMPLETE;
@@ -243,12 +250,10 @@ final class Skimmer implements Runnable {
     }
   }
 
-  private void logChange(Timeline timeline) {
-    if (changeWords + 1 + ChangeLog.WIDTH > changes.length) {
-      changes = Arrays.copyOf(changes, 2 * changes.length);
-    }
-    timeline.recentEvents().copyLatest(timeline.number(), changes, changeWords);
-    changeWords += 1 + ChangeLog.WIDTH;
+  private void log(Timeline timeline, int type, int flag, Key key) {
+    int unresolved = count - (unresolvedRuns == 0 ? 0 : unresolvedEnds[unresolvedRuns - 1]);
+    long lastReceive = timeline.recentReceives().end() + unresolved - 1;
+    changes.add(timeline.number(), type, flag, key, record, lastReceive);
     eventsRead++;
   }
 
@@ -263,14 +268,16 @@ final class Skimmer implements Runnable {
 
   /** Finds the senders of the latest receives: of several histories, so that the misses overlap. */
   private void resolve() {
-    for (int i = 0, from = unresolved; i < unresolvedRuns; from = unresolvedEnds[i++]) {
+    for (int i = 0, from = 0; i < unresolvedRuns; from = unresolvedEnds[i++]) {
       touched += unresolvedOf[i].declared.touch(peers, from, unresolvedEnds[i]);
     }
-    for (int i = 0; i < unresolvedRuns; unresolved = unresolvedEnds[i++]) {
-      if (unresolved < unresolvedEnds[i]) {
-        resolve(unresolvedOf[i], unresolved, unresolvedEnds[i]);
+    for (int i = 0, from = 0; i < unresolvedRuns; from = unresolvedEnds[i++]) {
+      if (from < unresolvedEnds[i]) {
+        resolve(unresolvedOf[i], from, unresolvedEnds[i]);
       }
     }
+    receivesRead += count;
+    count = 0;
     unresolvedRuns = 0;
   }
 
@@ -282,8 +289,7 @@ final class Skimmer implements Runnable {
     for (int i = from; i < to; i++) {
       long heard = declared.hear(peers[i], pairs[2 * i + 1]);
       window.add(pairs[2 * i], heard);
-      pairs[2 * i] |= receiver;
-      pairs[2 * i + 1] = heard;
+      receives.add(receiver | pairs[2 * i], heard);
     }
   }
 
@@ -291,14 +297,9 @@ final class Skimmer implements Runnable {
   void publishProgress() {
     Frontier frontier = run.frontier();
     for (Timeline timeline : grown) {
-      frontier.readThrough(timeline.number(), timeline.known());
+      frontier.update(timeline);
     }
     grown.clear();
-    run.changes().add(changes, changeWords);
-    changeWords = 0;
-  }
-
-  int receiveCount() {
-    return count;
+    changes.moveToLogs();
   }
 }

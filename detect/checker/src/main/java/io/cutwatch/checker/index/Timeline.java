@@ -3,8 +3,6 @@ package io.cutwatch.checker.index;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
@@ -54,12 +52,11 @@ public final class Timeline extends IndexedRecords {
     breaks = new Breaks(run.scratch());
   }
 
-  /** Takes any record but a receive. It ends at this offset. */
+  /** Takes any record but a receive or the change of a flag. It ends at this offset. */
   void take(int type, HistoryDecoder record, long endOffset) {
     switch (type) {
-      case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type, record);
       case OPEN -> open(record, endOffset);
-      case PEER -> declared.addPeer(run.timeline(record.id()).number());
+      case PEER -> declared.addPeer(run.numberOf(record.id()));
       case FLAG -> declared.addFlag(run.flagNames().declare(record.text()));
       case NOTE -> expectNotedEvent();
       case DAMAGE -> {
@@ -90,10 +87,9 @@ public final class Timeline extends IndexedRecords {
     run.opened(this);
   }
 
-  private void change(int type, HistoryDecoder record) {
-    int flag = declared.flag(type, record.argument());
+  void change(int type, int flag, Key key, HistoryDecoder record) {
     boolean raised = type == RAISE || type == RAISE_KEY;
-    addChange(type, flag, record);
+    addChange(type, flag, key, record);
     if (raised && changeCount(flag, true) == 0) {
       run.raisedFirst(new RunIndex.FirstRaise(this, flag, record.time()));
     }
@@ -245,7 +241,7 @@ public final class Timeline extends IndexedRecords {
     changes = in.nextLongs();
     breaks.load(in);
     run.frontier().load(in, number);
-    run.frontier().readThrough(number, known());
+    run.frontier().update(this);
     run.frontier().setReceives(number, recentReceives());
   }
 }

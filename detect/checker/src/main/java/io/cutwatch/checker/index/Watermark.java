@@ -114,9 +114,9 @@ public final class Watermark {
         || run.numbered(timeline).supply().unreadBytes() > 0;
   }
 
-  public boolean isReady(Timeline timeline, long time) {
-    int number = timeline.number();
-    return time <= orderedThrough || (number < readyThrough.length && time <= readyThrough[number]);
+  public boolean isReady(int timeline, long time) {
+    return time <= orderedThrough
+        || (timeline < readyThrough.length && time <= readyThrough[timeline]);
   }
 
   /** Whether all that has been confirmed has been read, and is ready. */

@@ -8,9 +8,13 @@ package io.cutwatch.checker.index;
  * thread may add while none reads, and any number may read while none adds.
  */
 public abstract class Window {
+  /** In place of an entry that a search might start from. */
+  public static final long NO_GUESS = -1;
+
   static final int MIN_ENTRIES = 4;
 
   private static final int LINE_WORDS = 8;
+  private static final int MAX_TOUCHED_WORDS = 256;
   private static final int DENSITY_ENTRIES = 1024;
   private static final int MAX_REFINEMENTS = 3;
 
@@ -21,6 +25,7 @@ public abstract class Window {
   long end;
   private long oldestKept;
   private float density;
+  private int endAtTouch;
 
   /** While {@link #end} is below this, an entry can be added with no question asked. */
   private long freeUntil;
@@ -62,12 +67,20 @@ public abstract class Window {
   final long touchAhead(int count) {
     int from = ((int) end & mask) * width;
     long sum = 0;
-    for (int at = from, to = Math.min(words.length, from + count + LINE_WORDS);
+    for (int at = from,
+            to = Math.min(words.length, from + Math.min(MAX_TOUCHED_WORDS, count) + LINE_WORDS);
         at < to;
         at += LINE_WORDS) {
       sum += words[at];
     }
     return sum;
+  }
+
+  /** The same for as many words as were added since the last such call. */
+  final long touchAhead() {
+    int added = (int) end - endAtTouch;
+    endAtTouch = (int) end;
+    return touchAhead(added * width);
   }
 
   /** Call before adding so many entries. They may still overwrite each other. */
@@ -168,9 +181,24 @@ public abstract class Window {
     return Math.max(first(), end - 1 - (long) ((highest() - bound) * density));
   }
 
-  /** Loads what {@link #lastAtMost(long)} will try first. The result means nothing. */
-  final long touchNear(long bound) {
-    long probe = Math.min(end - 1, guess(bound));
-    return words[((int) (probe - 2) & mask) * width] + words[((int) (probe + 2) & mask) * width];
+  /**
+   * Takes one step of {@link #lastAtMost(long)} from a guess, which may be {@link #NO_GUESS}, and
+   * returns a better one. Taken for many windows in turn, the steps' cache misses overlap.
+   */
+  final long approach(long guess, long bound) {
+    if (guess == NO_GUESS) {
+      return Math.min(end - 1, guess(bound));
+    }
+    long off = (long) ((bound - words[((int) guess & mask) * width]) * density);
+    return Math.max(first(), Math.min(end - 1, guess + Math.min(off, mask)));
+  }
+
+  /** Loads some entries from this one on into the processor's cache. The result means nothing. */
+  public final long touch(long from, int entries) {
+    long sum = 0;
+    for (int word = 0; word < entries * width; word += LINE_WORDS) {
+      sum += words[((int) from * width + word) & (words.length - 1)];
+    }
+    return sum;
   }
 }

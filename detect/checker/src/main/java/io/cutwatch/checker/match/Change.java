@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Window;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.probe.internal.HistoryFormat;
@@ -13,30 +14,45 @@ import io.cutwatch.probe.internal.HistoryFormat;
 /**
  * An event that changes a flag, or all of a process's flags.
  *
+ * @param timeline the process's number, so that reading it is no cache miss
  * @param flag {@link FlagNames#NONE} if it lowers them all
+ * @param lastReceive the process's last receive before it, or {@link Window#NO_GUESS}
  */
 record Change(
-    Timeline process, long position, long time, long wall, int flag, Key key, boolean raises) {
+    Timeline process,
+    int timeline,
+    long position,
+    long time,
+    long wall,
+    int flag,
+    Key key,
+    boolean raises,
+    long lastReceive) {
+
   static Change at(Timeline process, EventCursor event) {
     return new Change(
         process,
+        process.number(),
         event.position(),
         event.time(),
         event.wall(),
         event.flag(),
         event.key(),
-        event.raises());
+        event.raises(),
+        Window.NO_GUESS);
   }
 
-  static Change logged(Timeline process, int flag, ChangeLog log, long entry) {
-    long position = log.position(entry);
-    Key key = Key.NONE;
-    if (FlagNames.isKeyed(flag)) {
-      long number = log.keyNumber(entry);
-      key = number >= 0 ? Key.of(number) : new EventCursor(process, position - 1).key();
-    }
-    boolean raises = log.type(entry) == HistoryFormat.RAISE;
-    return new Change(process, position, log.time(entry), log.wall(entry), flag, key, raises);
+  static Change logged(Timeline process, ChangeLog.Reader log) {
+    return new Change(
+        process,
+        log.timeline(),
+        log.position(),
+        log.time(),
+        log.wall(),
+        log.flag(),
+        log.key(),
+        log.type() == HistoryFormat.RAISE,
+        log.lastReceive());
   }
 
   boolean clearsFlags() {
@@ -44,23 +60,20 @@ record Change(
   }
 
   void save(Saver out) {
-    out.put(process.number())
-        .put(position)
-        .put(time)
-        .put(wall)
-        .put(flag)
-        .put(key.text())
-        .put(raises);
+    out.put(timeline).put(position).put(time).put(wall).put(flag).put(key.text()).put(raises);
   }
 
   static Change load(Loader in, RunIndex run) {
+    int timeline = in.nextInt();
     return new Change(
-        run.numbered(in.nextInt()),
+        run.numbered(timeline),
+        timeline,
         in.nextLong(),
         in.nextLong(),
         in.nextLong(),
         in.nextInt(),
         Key.of(in.nextText()),
-        in.nextBoolean());
+        in.nextBoolean(),
+        Window.NO_GUESS);
   }
 }

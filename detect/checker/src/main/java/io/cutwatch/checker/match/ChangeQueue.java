@@ -32,8 +32,8 @@ final class ChangeQueue {
   }
 
   /** Notices what has been read since the last call. */
-  void poll(long nowNanos, Watermark watermark) {
-    events.poll(watermark);
+  void poll(long nowNanos) {
+    events.poll();
     allowance.earn(nowNanos);
   }
 
@@ -48,7 +48,7 @@ final class ChangeQueue {
     int early = watermark.isOverdue() && !run.facts().finished() ? allowance.eventsLeft() : 0;
     int drawn = 0;
     for (; drawn < BATCH && (events.hasReady() || (drawn < early && events.hasEarly())); drawn++) {
-      Change change = events.take(watermark);
+      Change change = events.take();
       if (change != null) {
         batch.add(change);
       }

@@ -135,7 +135,7 @@ final class Elimination {
   }
 
   private boolean isReady(Intervals head) {
-    return watch.run().watermark().isReady(head.timeline(), head.start());
+    return watch.run().watermark().isReady(head.timeline().number(), head.start());
   }
 
   Starts starts() {

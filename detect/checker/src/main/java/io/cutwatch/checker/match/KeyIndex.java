@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.causality.SearchPrefetch;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -23,10 +24,9 @@ final class KeyIndex {
   private final Succession succession;
   private final Turns turns;
   private final Prefetch prefetch;
+  private final Prefetch notes;
+  private final SearchPrefetch searches;
   private final Numbering numbering = new Numbering();
-
-  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
-  private long touched;
 
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
@@ -42,6 +42,8 @@ final class KeyIndex {
     Shard shard = watch.shard();
     groups = new Groups(shard.scratch());
     prefetch = new Prefetch(shard.scratch());
+    notes = new Prefetch(shard.scratch());
+    searches = new SearchPrefetch(shard.handoffs(), shard.run().frontier());
     tracks = new Tracks(shard, groups, plan.choosesKeys());
     lastMiss = new LastMiss(shard.run(), groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
@@ -66,21 +68,23 @@ final class KeyIndex {
     }
     prefetch.follow(0);
     prefetch.load(0, Groups.TEXT + keyWords);
+    notes.clear();
     for (int i = 0; i < changes.size(); i++) {
       if (changes.get(i).raises()) {
-        touched += turns.touchQuestion(prefetch.address(i), changes.get(i).process());
+        turns.predictQuestion(prefetch.address(i), changes.get(i), searches);
+        notes.add(turns.predictNote(prefetch.address(i)));
       }
     }
-    prefetch.follow(Turns.NOTES);
-    prefetch.load(0, Turns.CHUNK_WORDS);
+    notes.load(0, 1);
+    searches.load();
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */
   long raise(Change rise) {
-    Timeline process = rise.process();
+    int process = rise.timeline();
     int flag = rise.flag();
     long time = rise.time();
-    newcomer.arrive(process, time);
+    newcomer.arrive(rise);
     long group = groups.find(flag, rise.key());
     group = group == NULL ? groups.create(flag, rise.key()) : group;
     BitSet against = rivals.get(flag);
@@ -92,7 +96,7 @@ final class KeyIndex {
     if (turns.enterInTracks(group) && against != null && !against.get(flag)) {
       succession.turnsInterrupted(group);
     }
-    long track = tracks.findOrCreate(group, process.number());
+    long track = tracks.findOrCreate(group, process);
     if (tracks.isUp(track)) {
       return NULL;
     }
@@ -112,7 +116,7 @@ final class KeyIndex {
     BitSet twins = otherTwins.getOrDefault(rise.flag(), NO_FLAGS);
     for (int flag = twins.nextSetBit(0); flag >= 0; flag = twins.nextSetBit(flag + 1)) {
       long group = groups.find(flag, rise.key());
-      if (group == NULL || turns.followsOthers(group, rise.process())) {
+      if (group == NULL || turns.followsOthers(group, rise.timeline())) {
         return true;
       }
     }
@@ -122,7 +126,7 @@ final class KeyIndex {
   private boolean followsOtherRivals(Change rise, BitSet against) {
     for (int flag = against.nextSetBit(0); flag >= 0; flag = against.nextSetBit(flag + 1)) {
       long group = flag == rise.flag() ? NULL : groups.find(flag, rise.key());
-      if (group != NULL && !turns.followsOthers(group, rise.process())) {
+      if (group != NULL && !turns.followsOthers(group, rise.timeline())) {
         return false;
       }
     }
@@ -131,10 +135,10 @@ final class KeyIndex {
 
   /** Tells {@code fell} of the track, if it was up. */
   void lower(Change fall, LongConsumer fell) {
-    Timeline process = fall.process();
+    int process = fall.timeline();
     long group = groups.find(fall.flag(), fall.key());
     if (group != NULL && !turns.end(group, process, fall.time())) {
-      long track = groups.track(group, process.number());
+      long track = groups.track(group, process);
       if (tracks.isUp(track)) {
         tracks.toggle(track, fall.time(), fall.wall());
         fell.accept(track);

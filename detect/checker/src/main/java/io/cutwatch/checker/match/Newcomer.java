@@ -1,35 +1,50 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import io.cutwatch.checker.index.Window;
 
 /** The rise of a flag that a matcher is looking at, and what it rules out. */
 final class Newcomer {
+  private final RunIndex run;
   private final WallLimits limits;
   private final Tracks tracks;
   private final LastMiss lastMiss;
   private final Handoffs handoffs;
-  private @Nullable Timeline process;
+  private int process;
+  private long lastReceive;
   private long start;
   private long wall;
 
   Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss) {
     this.lastMiss = lastMiss;
     this.tracks = tracks;
+    run = watch.run();
     limits = watch.limits();
     handoffs = watch.handoffs();
   }
 
   void arrive(Timeline timeline, long time) {
-    process = timeline;
+    process = timeline.number();
     start = time;
     wall = limits.wallAt(timeline, time);
+    lastReceive = Window.NO_GUESS;
+  }
+
+  void arrive(Change change) {
+    process = change.timeline();
+    start = change.time();
+    wall = limits.wallAt(change.process(), start);
+    lastReceive = change.lastReceive();
   }
 
   boolean follows(Timeline timeline, long time) {
-    return handoffs.follows(Objects.requireNonNull(process), start, timeline, time);
+    return follows(timeline.number(), time);
+  }
+
+  boolean follows(int timeline, long time) {
+    return handoffs.follows(process, start, lastReceive, timeline, time);
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */
@@ -54,7 +69,7 @@ final class Newcomer {
   /** It came too late for this holder of a group's key, which let go at that time. */
   void missed(long group, int holder, long end) {
     if (start > 0) {
-      lastMiss.missed(Objects.requireNonNull(process).number(), start, group, holder, end);
+      lastMiss.missed(process, start, group, holder, end);
     }
   }
 
@@ -64,7 +79,7 @@ final class Newcomer {
   }
 
   Timeline process() {
-    return Objects.requireNonNull(process);
+    return run.numbered(process);
   }
 
   long wall() {

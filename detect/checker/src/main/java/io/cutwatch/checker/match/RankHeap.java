@@ -12,6 +12,10 @@ final class RankHeap {
     return size == 0;
   }
 
+  long topRank() {
+    return ranks[0];
+  }
+
   /** In no order. */
   int[] removeAll() {
     int[] all = Arrays.copyOf(numbers, size);

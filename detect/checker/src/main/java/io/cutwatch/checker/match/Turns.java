@@ -2,10 +2,9 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.causality.SearchPrefetch;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
@@ -33,9 +32,9 @@ final class Turns {
   private static final int COUNT = Groups.TURNS;
   private static final int LATEST = Groups.TURNS + 1;
   private static final int LATEST_END = Groups.TURNS + 2;
-  static final int NOTES = Groups.TURNS + 3;
+  private static final int NOTES = Groups.TURNS + 3;
 
-  static final int CHUNK_WORDS = 16;
+  private static final int CHUNK_WORDS = 16;
   private static final int PER_CHUNK = CHUNK_WORDS - 1;
 
   /** A turn that does not fit these goes straight into its track. */
@@ -50,7 +49,6 @@ final class Turns {
 
   private final RunIndex run;
   private final Scratch scratch;
-  private final Handoffs handoffs;
   private final Tracks tracks;
   private final Succession succession;
   private final Newcomer newcomer;
@@ -64,7 +62,6 @@ final class Turns {
     this.succession = succession;
     this.newcomer = newcomer;
     scratch = shard.scratch();
-    handoffs = shard.handoffs();
   }
 
   /**
@@ -72,7 +69,7 @@ final class Turns {
    *
    * @param rivals whether an overlap with one of them could have been a match
    */
-  boolean begin(long group, Timeline holder, long time, boolean rivals) {
+  boolean begin(long group, int holder, long time, boolean rivals) {
     long count = scratch.get(group + COUNT);
     boolean follows = count == 0 ? succession.followsAll(group) : followsLatest(group, rivals);
     if (!follows || open.size() == MAX_OPEN) {
@@ -83,26 +80,34 @@ final class Turns {
       count = 0;
     }
     scratch.set(group + COUNT, count + 1);
-    scratch.set(group + LATEST, Heard.of(holder.number(), time));
+    scratch.set(group + LATEST, Heard.of(holder, time));
     scratch.set(group + LATEST_END, 0);
     open.add(group);
     return true;
   }
 
   /**
-   * Loads what {@link #begin} would need to compare a rise with the latest turn, if that is at this
-   * address, which may be anything. The result means nothing.
+   * Tells {@code searches} what {@link #begin} would ask about a rise, if its group is at this
+   * address, which may be anything.
    */
-  long touchQuestion(long group, Timeline riser) {
-    long end = scratch.peek(group + LATEST_END);
+  void predictQuestion(long group, Change rise, SearchPrefetch searches) {
     int holder = Heard.timeline(scratch.peek(group + LATEST));
-    return end <= 0 || holder >= run.all().size() ? 0 : handoffs.touch(riser, holder, end);
+    long end = scratch.peek(group + LATEST_END);
+    if (scratch.peek(group + COUNT) > 0 && holder < run.all().size()) {
+      // A turn that is still open is about to end.
+      long least = end > 0 ? end : rise.time() - 1;
+      searches.expect(rise.timeline(), rise.time(), rise.lastReceive(), holder, least);
+    }
+  }
+
+  /** The address at which {@link #begin} would note the latest turn, or else anything. */
+  long predictNote(long group) {
+    return scratch.peek(group + NOTES) + 1 + (scratch.peek(group + COUNT) - 1) % PER_CHUNK;
   }
 
   /** Ends the latest turn, and returns true, if that is this holder's. */
-  boolean end(long group, Timeline holder, long time) {
-    if (scratch.get(group + COUNT) == 0
-        || Heard.timeline(scratch.get(group + LATEST)) != holder.number()) {
+  boolean end(long group, int holder, long time) {
+    if (scratch.get(group + COUNT) == 0 || Heard.timeline(scratch.get(group + LATEST)) != holder) {
       return false;
     }
     if (open.remove(group)) {
@@ -112,18 +117,17 @@ final class Turns {
   }
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
-  boolean followsOthers(long group, Timeline process) {
+  boolean followsOthers(long group, int process) {
     if (scratch.get(group + COUNT) == 0) {
       return succession.followsAll(group);
     }
-    return Heard.timeline(scratch.get(group + LATEST)) == process.number()
-        || followsLatest(group, true);
+    return Heard.timeline(scratch.get(group + LATEST)) == process || followsLatest(group, true);
   }
 
   private boolean followsLatest(long group, boolean rivals) {
     int holder = Heard.timeline(scratch.get(group + LATEST));
     long end = scratch.get(group + LATEST_END);
-    boolean follows = end != 0 && newcomer.follows(run.numbered(holder), end);
+    boolean follows = end != 0 && newcomer.follows(holder, end);
     if (follows && rivals) {
       newcomer.missed(group, holder, end);
     }

@@ -80,7 +80,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public boolean step(long nowNanos, Watermark watermark) {
-    changes.poll(nowNanos, watermark);
+    changes.poll(nowNanos);
     dormantVersion = mayRest() ? run.version() : -1;
     // A checker that was restored is told the roster again.
     if (isDormant() || (needsRoster && run.facts().roster() == null)) {
@@ -208,7 +208,7 @@ final class VariableMatcher implements Matcher {
   private void lower(Change fall) {
     index.lower(fall, fell);
     if (proposer.wantsFalls(fall.flag())) {
-      index.newcomer().arrive(fall.process(), fall.time());
+      index.newcomer().arrive(fall);
       proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
     }
   }
