@@ -5,8 +5,10 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.DetectionCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -121,10 +123,14 @@ public sealed interface Command {
    */
   record AbandonHost(String run, String host) implements Command {}
 
-  /** Made by {@link Ledger#record}. */
+  /** Those of an instance that has one already, or of a watch that is gone, are dropped. */
   record RecordDetections(String run, long watchId, List<Encoded> detections) implements Command {
     /** A detection as it is stored, so that no node has to decode it in order to keep it. */
-    public record Encoded(String instance, byte[] bytes) {}
+    public record Encoded(String instance, byte[] bytes) {
+      public static Encoded of(Detection detection) {
+        return new Encoded(detection.instance(), DetectionCodec.encode(detection));
+      }
+    }
   }
 
   /** Made by {@link DetectionBatches}. If a part is refused, the others stand. */

@@ -68,21 +68,17 @@ final class DetectionTable {
 
   /** Adds the detections of instances that have none, in one write. The caller counts them. */
   void add(List<Part> parts) {
-    List<byte[]> keys = new ArrayList<>();
-    parts.forEach(part -> keys.addAll(part.keys));
-    boolean[] known = table.containsEach(keys);
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
     Set<ByteBuffer> seen = new HashSet<>();
     Map<RunRecord, Long> sequences = new HashMap<>();
     Map<WatchRecord, Long> ordinals = new HashMap<>();
-    int next = 0;
     for (Part part : parts) {
       long sequence = sequences.getOrDefault(part.run, part.run.detections);
       long ordinal = ordinals.getOrDefault(part.watch, part.watch.detections);
-      for (Encoded found : part.detections) {
-        byte[] key = keys.get(next);
-        if (!known[next++] && seen.add(ByteBuffer.wrap(key))) {
-          part.fresh.add(found);
+      for (int i = 0; i < part.keys.size(); i++) {
+        byte[] key = part.keys.get(i);
+        if (table.get(key) == null && seen.add(ByteBuffer.wrap(key))) {
+          part.fresh.add(part.detections.get(i));
           entries.add(Map.entry(key, bytes(sequence + part.fresh.size())));
         }
       }

@@ -1,8 +1,6 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.Detection;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,14 +23,6 @@ public interface Ledger extends AutoCloseable {
 
   default CompletableFuture<Void> submit(Command command) {
     return submit(UUID.randomUUID(), command);
-  }
-
-  /**
-   * Commits detections in their order, in pieces small enough not to hold up other watches. Those
-   * of an instance that has one already, or of a watch that is gone, are dropped.
-   */
-  default CompletableFuture<Void> record(String run, long watchId, List<Detection> detections) {
-    return new DetectionFeed(this, run, watchId, detections).start();
   }
 
   /** Completes once {@link #view} has everything that any node had shown when this was called. */

@@ -329,13 +329,18 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
-  public synchronized boolean isSettled(String run, long watchId, String instance) {
-    RunRecord record = catalog.runs.get(run);
-    if (record == null) {
-      return catalog.deletedRuns.contains(run);
+  public boolean isSettled(String run, long watchId, String instance) {
+    long runId;
+    synchronized (this) {
+      RunRecord record = catalog.runs.get(run);
+      if (record == null) {
+        return catalog.deletedRuns.contains(run);
+      } else if (record.isGone(watchId)) {
+        return true;
+      }
+      runId = record.id;
     }
-    return record.isGone(watchId)
-        || detections.sequenceOfInstance(record.id, watchId, instance) > 0;
+    return detections.sequenceOfInstance(runId, watchId, instance) > 0;
   }
 
   @Override

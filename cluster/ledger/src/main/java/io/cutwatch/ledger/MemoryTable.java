@@ -18,15 +18,6 @@ final class MemoryTable implements Table {
   }
 
   @Override
-  public boolean[] containsEach(List<byte[]> keys) {
-    boolean[] found = new boolean[keys.size()];
-    for (int i = 0; i < found.length; i++) {
-      found[i] = values.containsKey(keys.get(i));
-    }
-    return found;
-  }
-
-  @Override
   public byte @Nullable [] first(byte[] from, byte[] to) {
     Map.Entry<byte[], byte[]> entry = values.subMap(from, true, to, false).firstEntry();
     return entry == null ? null : entry.getValue();

@@ -24,11 +24,6 @@ final class SpillingTable implements Table {
   }
 
   @Override
-  public boolean[] containsEach(List<byte[]> keys) {
-    return current.containsEach(keys);
-  }
-
-  @Override
   public byte @Nullable [] first(byte[] from, byte[] to) {
     return current.first(from, to);
   }

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 public interface Table extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
 
-  /** Whether each key has a value. */
-  boolean[] containsEach(List<byte[]> keys);
-
   /** The value of the first key in [from, to). */
   byte @Nullable [] first(byte[] from, byte[] to);
 

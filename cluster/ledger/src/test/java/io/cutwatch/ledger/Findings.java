@@ -1,5 +1,7 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.ledger.Command.RecordDetections;
+import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.ArrayList;
@@ -7,11 +9,35 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** Made-up detections, each a function of its number. */
 public final class Findings {
+  private static final int PIECE_BYTES = 64 << 10;
+
   private Findings() {}
+
+  /** Commits them in their order, in pieces as a checker would. */
+  public static CompletableFuture<Void> record(
+      Ledger ledger, String run, long watchId, List<Detection> detections) {
+    List<List<Encoded>> pieces = new ArrayList<>();
+    int bytes = PIECE_BYTES;
+    for (Detection detection : detections) {
+      if (bytes >= PIECE_BYTES) {
+        pieces.add(new ArrayList<>());
+        bytes = 0;
+      }
+      Encoded encoded = Encoded.of(detection);
+      pieces.get(pieces.size() - 1).add(encoded);
+      bytes += encoded.bytes().length;
+    }
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (List<Encoded> piece : pieces) {
+      done = done.thenCompose(unused -> ledger.submit(new RecordDetections(run, watchId, piece)));
+    }
+    return done;
+  }
 
   public static List<Detection> range(String watch, long from, long to) {
     return LongStream.range(from, to).mapToObj(n -> of(watch, n, 2, true)).toList();

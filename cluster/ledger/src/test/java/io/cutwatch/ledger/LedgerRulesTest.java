@@ -91,7 +91,7 @@ class LedgerRulesTest {
     record(Findings.range("both", 0, 3));
     commit(new Command.RemoveWatches(RUN, List.of("both")));
     commit(new Command.AddWatches(RUN, List.of(BOTH)));
-    ledger.record(RUN, old, Findings.range("both", 3, 5)).join();
+    Findings.record(ledger, RUN, old, Findings.range("both", 3, 5)).join();
     assertThat(both().verdict()).isEqualTo(Verdict.INCOMPLETE);
     record(Findings.range("both", 0, 1));
     assertThat(view.detections(RUN, "both", 0, 10))
@@ -262,7 +262,7 @@ class LedgerRulesTest {
   }
 
   private void record(List<Detection> detections) {
-    ledger.record(RUN, both().id(), detections).join();
+    Findings.record(ledger, RUN, both().id(), detections).join();
   }
 
   private Command conclusion(int share, int shares, Gap... gaps) {

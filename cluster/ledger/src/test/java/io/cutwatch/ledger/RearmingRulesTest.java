@@ -34,10 +34,10 @@ class RearmingRulesTest {
     commit(new Command.RearmWatch("r", "w", 5, start - 1));
     commit(new Command.RearmWatch("r", "w", 6, start));
 
-    ledger.record("r", 1, List.of(found)).join();
+    Findings.record(ledger, "r", 1, List.of(found)).join();
     assertThat(watch().detections()).isZero();
-    ledger.record("r", 2, List.of(found)).join();
-    ledger.record("r", 2, List.of(found)).join();
+    Findings.record(ledger, "r", 2, List.of(found)).join();
+    Findings.record(ledger, "r", 2, List.of(found)).join();
     assertThat(ledger.view().detections("r", "w", 0, 10))
         .extracting(
             RecordedDetection::sequence, RecordedDetection::watchId, RecordedDetection::detection)

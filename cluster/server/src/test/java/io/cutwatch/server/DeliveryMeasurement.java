@@ -148,7 +148,7 @@ final class DeliveryMeasurement {
         long watch = next % WATCHES;
         Detection found = Findings.of("w" + watch, next++, width, true);
         foundNanos.put(found.instance(), System.nanoTime());
-        cluster.ledger(follower).record(RUN, watch + 1, List.of(found));
+        Findings.record(cluster.ledger(follower), RUN, watch + 1, List.of(found));
       }
       dueNanos += MILLISECONDS.toNanos(tickMillis);
       Thread.sleep(Math.max(0, (dueNanos - System.nanoTime()) / 1_000_000));

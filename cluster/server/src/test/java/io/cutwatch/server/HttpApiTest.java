@@ -104,7 +104,7 @@ class HttpApiTest {
     cluster.client.startRun("wide", RunStart.watching(watch));
     List<Detection> found =
         IntStream.range(0, 3).mapToObj(i -> Findings.of("w", i, 100, true)).toList();
-    cluster.ledger(0).record("wide", 1, found).join();
+    Findings.record(cluster.ledger(0), "wide", 1, found).join();
 
     List<Reported> packed = cluster.client.detections("wide", null, 0, 10);
     assertThat(packed).extracting(Reported::detection).isEqualTo(found);

@@ -17,7 +17,7 @@ public interface Findings {
     return hasRoom();
   }
 
-  /** Whether a detection of the instance is known to be committed, by any checker. */
+  /** Whether a detection of the instance is known to be committed, by any checker. Thread-safe. */
   default boolean isCommitted(String watch, String instance) {
     return false;
   }

@@ -3,7 +3,7 @@ package io.cutwatch.checker;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 
-/** Lets one shard at a time through to a receiver that is not thread-safe. */
+/** Lets one shard at a time through to a receiver that is not thread-safe, but for look-ups. */
 record SerialFindings(Findings receiver) implements Findings {
   @Override
   public synchronized boolean hasRoom() {
@@ -16,7 +16,7 @@ record SerialFindings(Findings receiver) implements Findings {
   }
 
   @Override
-  public synchronized boolean isCommitted(String watch, String instance) {
+  public boolean isCommitted(String watch, String instance) {
     return receiver.isCommitted(watch, instance);
   }
 

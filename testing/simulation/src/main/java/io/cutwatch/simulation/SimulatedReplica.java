@@ -6,6 +6,7 @@ import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.Detection;
+import io.cutwatch.wire.DetectionCodec;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,9 @@ final class SimulatedReplica implements Ledger {
 
   @Override
   public CompletableFuture<Void> submit(UUID request, Command command) {
+    if (command instanceof Command.RecordDetections piece) {
+      checkDetections(piece);
+    }
     if (world.bug == PlantedBug.CHECKPOINT_AHEAD_OF_DETECTION
         && command instanceof Command.RecordDetections) {
       node.life.after(world.random.nextLong(UNSAFE_MILLIS), () -> world.ledger.apply(command));
@@ -46,14 +50,13 @@ final class SimulatedReplica implements Ledger {
   /**
    * After a base, an instance that was detected before it may be found again, with a later match.
    */
-  @Override
-  public CompletableFuture<Void> record(String run, long watchId, List<Detection> detections) {
-    for (Detection found : detections) {
-      if (world.trimming.base.isEmpty() || !world.ledger.isSettled(watchId, found)) {
+  private void checkDetections(Command.RecordDetections piece) {
+    for (Command.RecordDetections.Encoded encoded : piece.detections()) {
+      Detection found = DetectionCodec.decode(encoded.instance(), encoded.bytes());
+      if (world.trimming.base.isEmpty() || !world.ledger.isSettled(piece.watchId(), found)) {
         world.promises.checkDetection(found);
       }
     }
-    return Ledger.super.record(run, watchId, detections);
   }
 
   @Override

@@ -2,44 +2,48 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a checker's findings to the ledger. Each watch has its own queue, with one batch on its
+ * Carries a checker's findings to the ledger. Each watch has its own queue, with one piece on its
  * way at a time: so a conclusion never overtakes a detection, and a flood holds up only its own
- * watch. For the checker's thread alone.
+ * watch. The first racer's findings do not wait for the end of a step: a watch's first leaves at
+ * once, and each commit sends the next piece. Thread-safe.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks handle every outcome.
 public final class Outbox implements Findings, AutoCloseable {
-  /** In entries of cuts and clocks, which are what a detection's size depends on. */
-  private static final int WATCH_LIMIT = 20_000;
+  /** A piece is small enough for other commands to get in between. */
+  static final int PIECE_BYTES = 128 << 10;
 
-  private static final int TOTAL_LIMIT = 20 * WATCH_LIMIT;
+  /** What a waiting finding takes of the heap, beside its stored form. */
+  private static final int OVERHEAD_BYTES = 160;
 
-  /** An entry takes about a tenth of this. */
-  private static final int GRANTED_BYTES_PER_ENTRY = 640;
+  private static final int WATCH_BYTES = 8 * PIECE_BYTES;
+  private static final int TOTAL_BYTES = 16 * WATCH_BYTES;
+  private static final int GRANT_DIVISOR = 10;
 
   /** In a flood commits are slower, and sending it all a second time would slow them further. */
-  private static final int FLOOD_WEIGHT = WATCH_LIMIT / 4;
+  private static final int FLOOD_BYTES = WATCH_BYTES / 4;
 
   private static final long FLOOD_PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
@@ -48,19 +52,32 @@ public final class Outbox implements Findings, AutoCloseable {
   private final String run;
   private final BooleanSupplier isFirst;
   private final Function<Detection, @Nullable Runnable> timer;
-  private final IdentityHashMap<Record, Runnable> timed = new IdentityHashMap<>();
   private final Runnable wake;
-  private final Map<String, Waiting> byWatch = new HashMap<>();
+  private final Map<String, Waiting> byWatch = new ConcurrentHashMap<>();
   private final Set<Waiting> pending = new LinkedHashSet<>();
-  private long totalLimit = TOTAL_LIMIT;
-  private long totalWeight;
+  private volatile long totalLimit = TOTAL_BYTES;
+  private volatile long totalBytes;
+
+  /** The checker has been told that there is no room. */
+  private volatile boolean refused;
+
+  /** Something that the checker waits for has been committed since the last {@link #pump}. */
+  private boolean relieved;
+
+  /** It has either a detection or a conclusion. */
+  private record Finding(
+      @Nullable Encoded detection, @Nullable Conclusion conclusion, @Nullable Runnable committed) {
+    int bytes() {
+      return OVERHEAD_BYTES + (detection == null ? 0 : detection.bytes().length);
+    }
+  }
 
   /**
    * Makes an outbox with no watches.
    *
    * @param isFirst if not, a flood is left to another checker for as long as that gets on with it
    * @param timer given a detection, returns what to run once this outbox has committed it, if any
-   * @param wake called, on any thread, when a batch has been committed or has failed
+   * @param wake called, on any thread, when the checker should step or {@link #pump}
    */
   Outbox(
       Ledger ledger,
@@ -77,7 +94,7 @@ public final class Outbox implements Findings, AutoCloseable {
 
   /** Takes no more than a small part of the checker's memory. */
   public void fitInto(long grantedBytes) {
-    totalLimit = Math.min(TOTAL_LIMIT, 1 + grantedBytes / GRANTED_BYTES_PER_ENTRY);
+    totalLimit = Math.min(TOTAL_BYTES, 1 + grantedBytes / GRANT_DIVISOR);
   }
 
   boolean isOpen(String watch) {
@@ -104,13 +121,18 @@ public final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public boolean hasRoom() {
-    return totalWeight < totalLimit;
+    return totalBytes < totalLimit || refuse();
   }
 
   @Override
   public boolean hasRoom(String watch) {
-    long weight = waiting(watch).weight;
-    return weight == 0 || (weight < WATCH_LIMIT && hasRoom());
+    long bytes = waiting(watch).bytes;
+    return bytes == 0 || (bytes < WATCH_BYTES ? hasRoom() : refuse());
+  }
+
+  private boolean refuse() {
+    refused = true;
+    return false;
   }
 
   @Override
@@ -126,44 +148,55 @@ public final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public void detected(String watch, Detection detection) {
-    waiting(watch).add(detection);
-    Runnable whenCommitted = timer.apply(detection);
-    if (whenCommitted != null) {
-      timed.put(detection, whenCommitted);
+    Encoded encoded = Encoded.of(detection);
+    Waiting waiting = waiting(watch);
+    boolean due;
+    synchronized (this) {
+      boolean quiet = !pending.contains(waiting);
+      waiting.add(new Finding(encoded, null, timer.apply(detection)));
+      due = quiet || waiting.bytes >= PIECE_BYTES;
+    }
+    if (due && isFirst.getAsBoolean()) {
+      waiting.send();
     }
   }
 
   @Override
-  public void concluded(Conclusion conclusion) {
-    waiting(conclusion.watch()).add(conclusion);
+  public synchronized void concluded(Conclusion conclusion) {
+    waiting(conclusion.watch()).add(new Finding(null, conclusion, null));
   }
 
-  /** Sends what can be sent. Returns whether something was found committed, which makes room. */
+  /** Sends what can be sent. Returns whether something that the checker waits for was committed. */
   boolean pump(long nowNanos) {
-    boolean committed = false;
-    for (Waiting waiting : pending) {
-      committed |= waiting.collect(nowNanos);
-      committed |= waiting.dropWhatOthersCommitted(nowNanos);
-      waiting.send(nowNanos);
+    List<Waiting> all;
+    synchronized (this) {
+      all = List.copyOf(pending);
+      all.forEach(waiting -> waiting.review(nowNanos));
     }
-    pending.removeIf(waiting -> waiting.queue.isEmpty());
-    return committed;
+    all.forEach(Waiting::send);
+    synchronized (this) {
+      pending.removeIf(waiting -> waiting.queue.isEmpty());
+      boolean result = relieved;
+      relieved = false;
+      return result;
+    }
   }
 
   boolean isFlooded() {
-    return totalWeight > FLOOD_WEIGHT;
+    return totalBytes > FLOOD_BYTES;
   }
 
   boolean isEmpty() {
-    return totalWeight == 0;
+    return totalBytes == 0;
   }
 
   /** A test of whether all that has been handed over by now is committed. */
-  public BooleanSupplier mark() {
-    List<Map.Entry<Waiting, Long>> marks =
-        pending.stream()
-            .map(waiting -> Map.entry(waiting, waiting.done + waiting.queue.size()))
-            .toList();
+  public synchronized BooleanSupplier mark() {
+    List<Map.Entry<Waiting, Long>> marks = new ArrayList<>();
+    for (Waiting waiting : pending) {
+      waiting.marked = waiting.done + waiting.queue.size();
+      marks.add(Map.entry(waiting, waiting.marked));
+    }
     return () -> marks.stream().allMatch(mark -> mark.getKey().done >= mark.getValue());
   }
 
@@ -176,120 +209,157 @@ public final class Outbox implements Findings, AutoCloseable {
     return Objects.requireNonNull(byWatch.get(watch), watch);
   }
 
-  private static int weigh(Record finding) {
-    int weight = 1;
-    if (finding instanceof Detection detection) {
-      for (CutEntry entry : detection.cut()) {
-        weight += 2 + entry.clock().size();
-      }
-    }
-    return weight;
-  }
-
+  /** The outbox's lock guards it, and is never held while the ledger takes a command. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the lock's holder writes.
   private final class Waiting {
     private final long watchId;
 
-    /** Detections and conclusions. The first {@code sent} of them are on their way. */
-    private final Queue<Record> queue = new ArrayDeque<>();
+    /** The first {@code sent} of them are on their way. */
+    private final Queue<Finding> queue = new ArrayDeque<>();
 
-    private @Nullable CompletableFuture<Void> batch;
     private int sent;
-    private long done;
-    private long weight;
+    private @Nullable CompletableFuture<Void> piece;
+    private @Nullable Throwable failure;
+    private volatile long done;
+    private volatile long bytes;
+    private long marked;
     private boolean leftToFirst;
-    private @Nullable Long notBeforeNanos;
+    private @Nullable Long heldUntilNanos;
 
     Waiting(long watchId) {
       this.watchId = watchId;
     }
 
-    void add(Record finding) {
+    void add(Finding finding) {
       queue.add(finding);
       pending.add(this);
-      addWeight(weigh(finding));
+      bytes += finding.bytes();
+      totalBytes += finding.bytes();
     }
 
-    boolean collect(long nowNanos) {
-      if (batch == null || !batch.isDone()) {
-        return false;
+    /** Decides how long the queue is held: after a failure, or while a rival works through it. */
+    void review(long nowNanos) {
+      if (failure instanceof BadInputException) {
+        throw new IllegalStateException("the ledger refused a finding", failure);
+      } else if (failure != null) {
+        failure = null;
+        heldUntilNanos = nowNanos + RETRY_NANOS;
       }
-      CompletableFuture<Void> outcome = batch;
-      batch = null;
-      try {
-        outcome.join();
-      } catch (CompletionException | CancellationException e) {
-        if (e.getCause() instanceof BadInputException) {
-          throw new IllegalStateException("the ledger refused a finding", e);
-        }
-        notBeforeNanos = nowNanos + RETRY_NANOS;
-        return false;
-      }
-      drop(sent);
-      leftToFirst = false;
-      return true;
-    }
-
-    /** The wait starts anew while another checker is working through the same detections. */
-    boolean dropWhatOthersCommitted(long nowNanos) {
-      if (batch != null) {
-        return false;
-      }
-      long doneBefore = done;
-      while (queue.peek() instanceof Detection next
-          && ledger.view().isSettled(run, watchId, next.instance())) {
-        drop(1);
-      }
-      boolean dropped = done > doneBefore;
-      boolean leave = weight > FLOOD_WEIGHT && !isFirst.getAsBoolean();
+      boolean dropped = sent == 0 && dropWhatOthersCommitted();
+      boolean leave = bytes > FLOOD_BYTES && !isFirst.getAsBoolean();
       if (leave && (dropped || !leftToFirst)) {
-        notBeforeNanos = nowNanos + FLOOD_PATIENCE_NANOS;
+        heldUntilNanos = nowNanos + FLOOD_PATIENCE_NANOS;
+      } else if (heldUntilNanos != null && nowNanos - heldUntilNanos >= 0) {
+        heldUntilNanos = null;
       }
       leftToFirst = leave;
-      return dropped;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // collect() reads the outcome
-    void send(long nowNanos) {
-      boolean early = notBeforeNanos != null && nowNanos - notBeforeNanos < 0;
-      if (batch != null || queue.isEmpty() || early) {
-        return;
+    /** Racers go in much the same order, so it stops at the first that is new. */
+    private boolean dropWhatOthersCommitted() {
+      long doneBefore = done;
+      for (Finding next; (next = queue.peek()) != null && isSettled(next.detection()); ) {
+        drop();
       }
-      if (queue.peek() instanceof Conclusion conclusion) {
-        sent = 1;
-        batch = ledger.submit(new Command.Conclude(run, watchId, conclusion));
+      return done > doneBefore;
+    }
+
+    private boolean isSettled(@Nullable Encoded detection) {
+      return detection != null && ledger.view().isSettled(run, watchId, detection.instance());
+    }
+
+    void send() {
+      for (Command next; (next = takePiece()) != null; ) {
+        CompletableFuture<Void> outcome = ledger.submit(next);
+        if (!outcome.isDone()) {
+          keep(outcome);
+          outcome.whenComplete((ignored, cause) -> sendAfter(cause));
+          return;
+        }
+        ended(outcome.<@Nullable Throwable>handle((ignored, cause) -> cause).join());
+      }
+    }
+
+    private void keep(CompletableFuture<Void> outcome) {
+      synchronized (Outbox.this) {
+        piece = outcome;
+      }
+    }
+
+    private void sendAfter(@Nullable Throwable cause) {
+      boolean awaited = ended(cause);
+      if (isFirst.getAsBoolean()) {
+        send();
       } else {
-        List<Detection> detections =
-            queue.stream()
-                .takeWhile(Detection.class::isInstance)
-                .map(Detection.class::cast)
-                .toList();
-        sent = detections.size();
-        batch = ledger.record(run, watchId, detections);
-        detections.stream().map(timed::get).filter(Objects::nonNull).forEach(batch::thenRun);
+        awaited |= bytes > 0;
       }
-      batch.whenComplete((ignored, failure) -> wake.run());
+      if (awaited) {
+        wake.run();
+      }
+    }
+
+    private @Nullable Command takePiece() {
+      synchronized (Outbox.this) {
+        if (sent > 0 || failure != null || heldUntilNanos != null) {
+          return null;
+        }
+        dropWhatOthersCommitted();
+        List<Encoded> detections = new ArrayList<>();
+        int pieceBytes = 0;
+        for (Finding next : queue) {
+          if (next.conclusion() != null && detections.isEmpty()) {
+            sent = 1;
+            return new Command.Conclude(run, watchId, next.conclusion());
+          } else if (next.detection() == null || pieceBytes >= PIECE_BYTES) {
+            break;
+          }
+          detections.add(next.detection());
+          pieceBytes += next.bytes();
+        }
+        sent = detections.size();
+        return sent == 0 ? null : new Command.RecordDetections(run, watchId, detections);
+      }
+    }
+
+    /** Takes the outcome of the piece, and returns whether the checker should hear of it. */
+    private boolean ended(@Nullable Throwable cause) {
+      synchronized (Outbox.this) {
+        if (cause != null) {
+          failure = cause instanceof CompletionException ? cause.getCause() : cause;
+        }
+        for (int left = cause == null ? sent : 0; left > 0; left--) {
+          Runnable committed = drop().committed();
+          if (committed != null) {
+            committed.run();
+          }
+        }
+        sent = 0;
+        piece = null;
+        return relieved || cause != null;
+      }
     }
 
     void discard() {
-      if (batch != null) {
-        batch.cancel(false);
-        batch = null;
+      CompletableFuture<Void> open;
+      synchronized (Outbox.this) {
+        while (!queue.isEmpty()) {
+          drop();
+        }
+        sent = 0;
+        open = piece;
       }
-      drop(queue.size());
+      if (open != null) {
+        open.cancel(false);
+      }
     }
 
-    private void drop(int count) {
-      for (int i = 0; i < count; i++) {
-        Record finding = queue.remove();
-        timed.remove(finding);
-        addWeight(-weigh(finding));
-      }
-      done += count;
-    }
-
-    private void addWeight(int change) {
-      weight += change;
-      totalWeight += change;
+    private Finding drop() {
+      Finding finding = queue.remove();
+      bytes -= finding.bytes();
+      totalBytes -= finding.bytes();
+      relieved |= ++done <= marked || refused;
+      refused = false;
+      return finding;
     }
   }
 }

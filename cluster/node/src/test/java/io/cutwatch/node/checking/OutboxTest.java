@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
   private final HeldLedger ledger = new HeldLedger();
-  private final Outbox outbox = new Outbox(ledger, "r", () -> true, found -> null, () -> {});
+  private int wakes;
+  private final Outbox outbox = new Outbox(ledger, "r", () -> true, found -> null, () -> wakes++);
   private long nowNanos;
 
   @BeforeEach
@@ -56,7 +58,45 @@ class OutboxTest {
     ledger.commitNext();
     ledger.commitNext();
     assertThat(ledger.view().run("r").watch("quiet").detections()).isEqualTo(1);
-    assertThat(outbox.hasRoom("loud")).isFalse();
+    assertThat(ledger.view().run("r").watch("loud").detections()).isEqualTo(1);
+  }
+
+  @Test
+  void aDetectionWaitsForNoStepAndItsCommitCausesNone() {
+    outbox.detected(detection("quiet", 0));
+    ledger.commitNext();
+    assertThat(outbox.isEmpty()).isTrue();
+    assertThat(wakes).isZero();
+  }
+
+  @Test
+  void aFloodDrainsInFullPiecesDuringAStepAndWakesACheckerThatHadNoRoom() {
+    int found = 0;
+    while (outbox.hasRoom("loud")) {
+      outbox.detected(detection("loud", found++));
+    }
+    int pieces = 0;
+    for (; !ledger.held.isEmpty(); pieces++) {
+      assertThat(ledger.held).hasSize(1);
+      ledger.commitNext();
+    }
+    assertThat(ledger.view().run("r").watch("loud").detections()).isEqualTo(found);
+    assertThat(pieces).isBetween(8, 10);
+    assertThat(wakes).isPositive();
+    assertThat(outbox.pump(0)).isTrue();
+  }
+
+  @Test
+  void aLedgerThatCommitsAtOnceIsStillGivenFullPieces() {
+    var direct = new Outbox(ledger.real, "r", () -> true, found -> null, () -> {});
+    direct.open("loud", ledger.view().run("r").watch("loud").id());
+    long before = ledger.view().version();
+    for (int instance = 0; instance < 2_000; instance++) {
+      direct.detected(detection("loud", instance));
+    }
+    direct.pump(0);
+    assertThat(ledger.view().run("r").detections()).isEqualTo(2_000);
+    assertThat(ledger.view().version() - before).isLessThanOrEqualTo(5);
   }
 
   @Test
@@ -75,7 +115,7 @@ class OutboxTest {
   @Test
   void whatAnotherCheckerHasCommittedIsNotSentAgain() {
     long id = ledger.view().run("r").watch("loud").id();
-    ledger.real.record("r", id, List.of(detection("loud", 1))).join();
+    commitAsRival(id, detection("loud", 1));
     outbox.detected(detection("loud", 1));
     pump();
     assertThat(ledger.held).isEmpty();
@@ -91,13 +131,17 @@ class OutboxTest {
       second.detected(detection("loud", instance));
     }
     second.pump(0);
-    ledger.real.record("r", id, List.of(detection("loud", 0))).join();
+    commitAsRival(id, detection("loud", 0));
     second.pump(patience - 1);
     second.pump(2 * patience - 2);
     assertThat(ledger.held).isEmpty();
 
     second.pump(2 * patience - 1);
     assertThat(((Command.RecordDetections) ledger.commitNext()).detections()).isNotEmpty();
+  }
+
+  private void commitAsRival(long id, Detection found) {
+    ledger.real.submit(new Command.RecordDetections("r", id, List.of(Encoded.of(found)))).join();
   }
 
   private void pump() {

@@ -1,6 +1,5 @@
 package io.cutwatch.server.raft;
 
-import io.cutwatch.ledger.Codec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +26,7 @@ final class Barriers {
 
   static Request.Append newBarrier() {
     UUID request = UUID.randomUUID();
-    return new Request.Append(request, Codec.encode(new LogEntry(request, null)), false);
+    return new Request.Append(request, new LogEntry(request, null).encode(), false);
   }
 
   CompletableFuture<Void> await() {

@@ -2,6 +2,7 @@ package io.cutwatch.server.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cutwatch.server.raft.Request.Checked;
 import io.cutwatch.wire.Address;
@@ -42,6 +43,7 @@ final class EarlyElection {
       Comparator.comparing(Checked::last).thenComparing(Checked::follower);
 
   private final Rpc rpc;
+  private final PingTimes pings = new PingTimes();
   private final AtomicBoolean rehearsed = new AtomicBoolean();
   private final AtomicBoolean checking = new AtomicBoolean();
 
@@ -55,9 +57,9 @@ final class EarlyElection {
     if (leader == null || !checking.compareAndSet(false, true)) {
       return;
     }
-    var check = new Check(voter, leader);
+    var check = new Check(voter, leader).timed();
     check
-        .after(OWN_PING_MILLIS)
+        .after(OWN_PING_MILLIS, check.patienceNanos)
         .thenCompose(
             own ->
                 own.silent()
@@ -77,7 +79,7 @@ final class EarlyElection {
       var never = new Request.Stand(leader.id(), new Position(-1, -1));
       Address self = voter.identity().seat().address();
       check
-          .after(OWN_PING_MILLIS)
+          .after(OWN_PING_MILLIS, check.patienceNanos)
           .thenCompose(own -> poll(check).thenApply(others -> choose(voter.voters(), own, others)))
           .thenCompose(ignored -> rpc.call(self, never, Boolean.class, CALL_PATIENCE));
     }
@@ -89,11 +91,12 @@ final class EarlyElection {
             .followedLeader()
             .filter(seat -> seat.id().equals(request.leader()))
             .orElseThrow(() -> new IOException("this voter does not follow that leader"));
-    return new Check(voter, leader).after(OTHERS_PING_MILLIS);
+    return new Check(voter, leader).after(OTHERS_PING_MILLIS, request.patienceNanos());
   }
 
   private CompletableFuture<List<Checked>> poll(Check own) {
-    var request = new Request.CheckLeader(own.leader.id());
+    var request = new Request.CheckLeader(own.leader.id(), own.patienceNanos);
+    long patienceNanos = MILLISECONDS.toNanos(POLL_MILLIS) + own.patienceNanos;
     List<CompletableFuture<Checked>> answers = new ArrayList<>();
     for (Seat seat : own.voter.voters().all()) {
       if (!seat.equals(own.leader) && !seat.equals(own.voter.identity().seat())) {
@@ -101,7 +104,7 @@ final class EarlyElection {
         answers.add(
             rpc.call(seat.address(), request, Checked.class, CALL_PATIENCE)
                 .exceptionally(failure -> none)
-                .completeOnTimeout(none, POLL_MILLIS, MILLISECONDS));
+                .completeOnTimeout(none, patienceNanos, NANOSECONDS));
       }
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
@@ -141,6 +144,8 @@ final class EarlyElection {
   private final class Check {
     final Voter voter;
     final Seat leader;
+    private final long askedNanos = System.nanoTime();
+    final long patienceNanos = pings.patienceNanos(askedNanos);
     private final long appendsBefore;
     private final CompletableFuture<Boolean> leads;
 
@@ -153,9 +158,21 @@ final class EarlyElection {
               .exceptionally(failure -> false);
     }
 
+    Check timed() {
+      leads.thenAccept(
+          elected -> {
+            if (elected) {
+              long nowNanos = System.nanoTime();
+              pings.answered(nowNanos - askedNanos, nowNanos);
+            }
+          });
+      return this;
+    }
+
     /** Sooner, if the ping is answered or refused. */
-    CompletableFuture<Checked> after(long millis) {
-      return leads.copy().completeOnTimeout(false, millis, MILLISECONDS).thenApply(any -> soFar());
+    CompletableFuture<Checked> after(long millis, long leastNanos) {
+      long nanos = Math.max(MILLISECONDS.toNanos(millis), leastNanos);
+      return leads.copy().completeOnTimeout(false, nanos, NANOSECONDS).thenApply(any -> soFar());
     }
 
     Checked soFar() {

@@ -1,6 +1,9 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.server.transport.Frame;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Encoder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -54,8 +58,13 @@ final class Forwarder {
     if (batch.isEmpty()) {
       return;
     }
-    var request = new Request.AppendAll(batch.stream().map(Waiting::append).toList());
-    rpc.call(node, request, Boolean.class, PATIENCE)
+    var body = new Encoder();
+    for (Waiting item : batch) {
+      UUID request = item.append.request();
+      body.number(request.getMostSignificantBits()).number(request.getLeastSignificantBits());
+      body.bytes(item.append.entry()).flag(item.append.relay());
+    }
+    rpc.call(node, new Frame(Frame.Kind.FORWARD, body.toBytes()), PATIENCE)
         .whenComplete(
             (ignored, failure) -> {
               endCall(line);
@@ -68,6 +77,15 @@ final class Forwarder {
               }
               sendWaiting(node, line);
             });
+  }
+
+  /** The entries of a call, at its other end. */
+  static List<Request.Append> read(Frame call) {
+    List<Request.Append> appends = new ArrayList<>();
+    for (var in = new Decoder(call.body()); in.hasMore(); ) {
+      appends.add(new Request.Append(new UUID(in.number(), in.number()), in.bytes(), in.flag()));
+    }
+    return appends;
   }
 
   private synchronized List<Waiting> startCall(Line line) {

@@ -1,6 +1,5 @@
 package io.cutwatch.server.raft;
 
-import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.ConclusionBatches;
 import io.cutwatch.ledger.DetectionBatches;
@@ -120,7 +119,7 @@ public final class RaftLedger implements Ledger {
   }
 
   private CompletableFuture<Void> commit(UUID request, Command command) {
-    byte[] entry = Codec.encode(new LogEntry(request, command));
+    byte[] entry = new LogEntry(request, command).encode();
     if (entry.length > LogEntry.MAX_BYTES) {
       return CompletableFuture.failedFuture(
           new BadInputException(

@@ -34,9 +34,23 @@ final class Reception implements Acceptor.Handler {
 
   @Override
   public byte[] answer(Frame frame) throws IOException, InterruptedException {
-    return frame.kind() == Frame.Kind.REQUEST
-        ? Rpc.serve(frame, this::answer)
-        : supervisor.requireOffice().voter().answer(frame);
+    return switch (frame.kind()) {
+      case REQUEST -> Rpc.serve(frame, this::answer);
+      case FORWARD -> appendAll(Forwarder.read(frame));
+      default -> supervisor.requireOffice().voter().answer(frame);
+    };
+  }
+
+  private byte[] appendAll(List<Request.Append> appends) throws IOException, InterruptedException {
+    Voter voter = supervisor.requireOffice().voter();
+    List<CompletableFuture<Boolean>> commits = new ArrayList<>();
+    for (Request.Append append : appends) {
+      commits.add(append(append, voter));
+    }
+    for (CompletableFuture<Boolean> commit : commits) {
+      Rpc.outcome(commit);
+    }
+    return new byte[0];
   }
 
   private CompletableFuture<?> answer(Request request) throws IOException, InterruptedException {
@@ -47,13 +61,6 @@ final class Reception implements Acceptor.Handler {
     Voter voter = office.voter();
     if (request instanceof Request.Append append) {
       return append(append, voter);
-    } else if (request instanceof Request.AppendAll all) {
-      List<CompletableFuture<Boolean>> commits = new ArrayList<>();
-      for (Request.Append append : all.appends()) {
-        commits.add(append(append, voter));
-      }
-      return CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new))
-          .thenApply(done -> true);
     } else if (request instanceof Request.Collect collect) {
       if (!collect.group().equals(voter.identity().group())) {
         throw new IOException("this is another cluster");

@@ -1,6 +1,5 @@
 package io.cutwatch.server.raft;
 
-import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerState;
 import io.cutwatch.os.CheckedFile;
@@ -59,7 +58,7 @@ final class Replica implements AutoCloseable {
       applied = index;
       return;
     }
-    LogEntry entry = Codec.decode(bytes, LogEntry.class);
+    LogEntry entry = LogEntry.decode(bytes);
     Command command = entry.command();
     Optional<String> refusal =
         command == null ? Optional.empty() : state.apply(entry.request(), command);

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Request.Greet.class),
   @JsonSubTypes.Type(Request.Append.class),
-  @JsonSubTypes.Type(Request.AppendAll.class),
   @JsonSubTypes.Type(Request.Collect.class),
   @JsonSubTypes.Type(Request.Ping.class),
   @JsonSubTypes.Type(Request.CheckLeader.class),
@@ -33,9 +32,6 @@ sealed interface Request {
    */
   record Append(UUID request, byte[] entry, boolean relay) implements Request {}
 
-  /** Answered with true once all of the entries are committed. */
-  record AppendAll(List<Append> appends) implements Request {}
-
   /**
    * The leader asks a follower for the entries that it has sent in vain. The follower waits a while
    * for some, then answers {@link Collected}.
@@ -48,8 +44,12 @@ sealed interface Request {
   /** Answered with whether the voter has this id and leads. It waits for no lock or disk. */
   record Ping(String leader) implements Request {}
 
-  /** Asks a follower to ping its leader, which has this id. Answered with {@link Checked}. */
-  record CheckLeader(String leader) implements Request {}
+  /**
+   * Asks a follower to ping its leader, which has this id. Answered with {@link Checked}.
+   *
+   * @param patienceNanos it waits at least so long for the leader
+   */
+  record CheckLeader(String leader, long patienceNanos) implements Request {}
 
   /**
    * The answer to {@link CheckLeader}.

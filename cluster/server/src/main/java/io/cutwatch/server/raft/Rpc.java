@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends and serves {@link Request}s, on the port and the connections that Raft uses too. */
@@ -44,12 +45,20 @@ final class Rpc implements AutoCloseable {
 
   /** Takes a thread for as long as the call lasts. */
   <T> CompletableFuture<T> call(Address node, Request request, Class<T> answer, Duration silence) {
+    return inBackground(() -> await(node, request, answer, silence));
+  }
+
+  CompletableFuture<byte[]> call(Address node, Frame request, Duration silence) {
+    return inBackground(() -> dialer.call(dial.apply(node), request, silence));
+  }
+
+  private <T> CompletableFuture<T> inBackground(CheckedSupplier<T, IOException> call) {
     var reply = new CompletableFuture<T>();
     try {
       threads.execute(
           () -> {
             try {
-              reply.complete(await(node, request, answer, silence));
+              reply.complete(call.get());
             } catch (IOException | RuntimeException e) {
               reply.completeExceptionally(e);
             }
@@ -67,9 +76,12 @@ final class Rpc implements AutoCloseable {
 
   /** Answers a frame that holds a request. */
   static byte[] serve(Frame frame, Handler handler) throws IOException, InterruptedException {
+    return Codec.encode(outcome(handler.handle(Codec.decode(frame.body(), Request.class))));
+  }
+
+  static Object outcome(CompletableFuture<?> answer) throws IOException, InterruptedException {
     try {
-      CompletableFuture<?> answer = handler.handle(Codec.decode(frame.body(), Request.class));
-      return Codec.encode(answer.get(LONGEST_ANSWER.toMillis(), TimeUnit.MILLISECONDS));
+      return answer.get(LONGEST_ANSWER.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -26,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -167,10 +168,10 @@ final class Voter implements AutoCloseable {
   }
 
   Optional<Address> leader() {
-    return Optional.ofNullable(division.getInfo().getLeaderId())
-        .filter(id -> division.getInfo().isAlive())
-        .flatMap(id -> voters().find(id.toString()))
-        .map(Seat::address);
+    RaftPeerId id = division.getInfo().getLeaderId();
+    return id == null || !division.getInfo().isAlive()
+        ? Optional.empty()
+        : voters().find(id.toString()).map(Seat::address);
   }
 
   /** It has this id and has won an election, though it may not be ready for entries yet. */
@@ -277,8 +278,10 @@ final class Voter implements AutoCloseable {
 
   /** Completes once the entry is committed. Fails unless this voter leads. */
   CompletableFuture<Boolean> append(byte[] entry) throws IOException {
+    // The server would only hand the request to its division, on another thread, and wait.
+    var direct = (RaftClientAsynchronousProtocol) division;
     return succeeded(
-        server.submitClientRequestAsync(
+        direct.submitClientRequestAsync(
             RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(server.getId())

@@ -30,7 +30,16 @@ record Voters(List<Seat> current, List<Seat> previous) {
   }
 
   Optional<Seat> find(String id) {
-    return all().stream().filter(seat -> seat.id().equals(id)).findFirst();
+    return find(current, id).or(() -> find(previous, id));
+  }
+
+  private static Optional<Seat> find(List<Seat> seats, String id) {
+    for (Seat seat : seats) {
+      if (seat.id().equals(id)) {
+        return Optional.of(seat);
+      }
+    }
+    return Optional.empty();
   }
 
   boolean isQuorum(Set<String> ids) {

@@ -10,11 +10,14 @@ import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A table in RocksDB, in about 64 MiB of memory however large it grows. Its directory is scratch:
  * it starts empty, and only what {@link #save} writes is durable.
+ *
+ * <p>A call of RocksDB with cold caches takes 0.1 ms. So a filter answers for most absent keys, and
+ * small writes gather in the heap, where those who wait for a new detection then find it.
  */
 public final class DiskTable implements Table {
   private static final Logger LOG = LoggerFactory.getLogger(DiskTable.class);
@@ -54,6 +60,17 @@ public final class DiskTable implements Table {
   /** Less is left to the compactions that come anyway. */
   private static final long WORTH_RECLAIMING_BYTES = 1 << 20;
 
+  private static final int GATHERED_ENTRIES = 256;
+  private static final int GATHERED_BYTES = 256 << 10;
+
+  private volatile KeyFilter keys = new KeyFilter();
+
+  /** An entry leaves it only once it is in the database. Changes hold {@link #gathering}. */
+  private final Map<ByteBuffer, byte[]> gathered = new ConcurrentHashMap<>();
+
+  private final Object gathering = new Object();
+  private final LongAdder calls = new LongAdder();
+  private long gatheredBytes;
   private final Path files;
   private final Cache cache;
   private final Filter filter;
@@ -91,9 +108,6 @@ public final class DiskTable implements Table {
             .setAvoidFlushDuringShutdown(true)
             .setAllowFAllocate(false)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
-            // Nearly every instance that is looked up is new.
-            .setMemtablePrefixBloomSizeRatio(0.05)
-            .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
@@ -111,21 +125,20 @@ public final class DiskTable implements Table {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>use(db -> db.get(key));
-  }
-
-  @Override
-  public boolean[] containsEach(List<byte[]> keys) {
-    List<byte[]> values = keys.isEmpty() ? List.of() : use(db -> db.multiGetAsList(keys));
-    boolean[] found = new boolean[keys.size()];
-    for (int i = 0; i < found.length; i++) {
-      found[i] = values.get(i) != null;
+    if (!keys.mayHave(key)) {
+      return null;
     }
-    return found;
+    byte[] recent = gathered.get(ByteBuffer.wrap(key));
+    return recent != null ? recent : this.<byte @Nullable []>use(db -> db.get(key));
   }
 
   @Override
   public byte @Nullable [] first(byte[] from, byte[] to) {
+    byte[] recent = gathered.get(ByteBuffer.wrap(from));
+    if (recent != null) {
+      return recent;
+    }
+    write(List.of());
     Optional<byte[]> value =
         use(
             db -> {
@@ -142,20 +155,47 @@ public final class DiskTable implements Table {
 
   @Override
   public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
-    use(
-        db -> {
-          try (var batch = new WriteBatch()) {
-            for (Map.Entry<byte[], byte[]> entry : entries) {
-              batch.put(entry.getKey(), entry.getValue());
+    synchronized (gathering) {
+      for (Map.Entry<byte[], byte[]> entry : entries) {
+        keys.add(entry.getKey());
+        gatheredBytes += entry.getValue().length;
+      }
+      if (gathered.size() + entries.size() > GATHERED_ENTRIES || gatheredBytes > GATHERED_BYTES) {
+        write(entries);
+      } else {
+        entries.forEach(entry -> gathered.put(ByteBuffer.wrap(entry.getKey()), entry.getValue()));
+      }
+    }
+  }
+
+  /** Writes what has gathered, and then these. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole key.
+  private void write(List<Map.Entry<byte[], byte[]>> entries) {
+    synchronized (gathering) {
+      if (gathered.isEmpty() && entries.isEmpty()) {
+        return;
+      }
+      use(
+          db -> {
+            try (var batch = new WriteBatch()) {
+              for (Map.Entry<ByteBuffer, byte[]> entry : gathered.entrySet()) {
+                batch.put(entry.getKey().array(), entry.getValue());
+              }
+              for (Map.Entry<byte[], byte[]> entry : entries) {
+                batch.put(entry.getKey(), entry.getValue());
+              }
+              db.write(unlogged, batch);
             }
-            db.write(unlogged, batch);
-          }
-          return db;
-        });
+            return db;
+          });
+      gathered.clear();
+      gatheredBytes = 0;
+    }
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
+    write(List.of());
     use(
         db -> {
           db.deleteRange(unlogged, from, to);
@@ -202,6 +242,7 @@ public final class DiskTable implements Table {
   /** Writes a durable copy, mostly of hard links, into a directory that must not exist yet. */
   public void save(Path target) {
     shrunk = false;
+    write(List.of());
     use(
         db -> {
           try (var flush = new FlushOptions();
@@ -215,6 +256,14 @@ public final class DiskTable implements Table {
 
   /** Replaces the content with a saved copy, whose checksums it verifies, or with nothing. */
   public void restore(@Nullable Path saved) {
+    synchronized (gathering) {
+      gathered.clear();
+      gatheredBytes = 0;
+      reopen(saved);
+    }
+  }
+
+  private void reopen(@Nullable Path saved) {
     lock.writeLock().lock();
     try {
       closeDatabase();
@@ -230,6 +279,7 @@ public final class DiskTable implements Table {
       }
       database = RocksDB.open(options, files.toString());
       database.verifyChecksum();
+      learnKeys(database);
       failed = false;
     } catch (IOException | RocksDBException e) {
       throw failure(e);
@@ -238,7 +288,29 @@ public final class DiskTable implements Table {
     }
   }
 
+  private void learnKeys(RocksDB db) throws RocksDBException {
+    if (db.getLongProperty("rocksdb.estimate-num-keys") > KeyFilter.CAPACITY) {
+      keys.fill();
+      return;
+    }
+    var restored = new KeyFilter();
+    try (var once = new ReadOptions();
+        RocksIterator cursor = db.newIterator(once.setFillCache(false))) {
+      for (cursor.seekToFirst(); cursor.isValid(); cursor.next()) {
+        restored.add(cursor.key());
+      }
+      cursor.status();
+    }
+    keys = restored;
+  }
+
+  /** How often RocksDB has been asked to read or write. */
+  long calls() {
+    return calls.sum();
+  }
+
   private <T extends @Nullable Object> T use(Use<T> use) {
+    calls.increment();
     lock.readLock().lock();
     try {
       if (database == null) {

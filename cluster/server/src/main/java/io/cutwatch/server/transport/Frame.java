@@ -30,12 +30,14 @@ public record Frame(Kind kind, byte[] body) {
     ANSWER,
     /** Its body is the cause, in UTF-8. */
     FAILURE,
-    /** Any of the ledger's own requests. The rest are Raft's. */
+    /** Any of the ledger's own requests. The next four are Raft's. */
     REQUEST,
     APPEND,
     SNAPSHOT,
     VOTE,
-    START_ELECTION
+    START_ELECTION,
+    /** Entries for the leader, answered with nothing once they are committed. */
+    FORWARD
   }
 
   /** Writes a stretch of bytes. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -14,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -40,8 +42,17 @@ final class PromptAppender extends LogAppenderBase {
   private static final int PROMPT_RETRIES = 3;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(60);
 
+  private static final int MOST_VOTERS_FOR_A_PAIR = 3;
+
+  /** In all, about what a second call would take. */
+  private static final int SYNC_LOOKS = 4;
+
+  private static final long SYNC_LOOK_NANOS = 400_000;
+  private static final int SLOW_DISK_ENTRIES = 8;
+
   private final AwaitForSignal wakeUp = new KeptSignal();
   private volatile boolean calling;
+  private long tooSlowAt = -SLOW_DISK_ENTRIES;
   private long announced = RaftLog.INVALID_LOG_INDEX;
 
   PromptAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
@@ -124,9 +135,17 @@ final class PromptAppender extends LogAppenderBase {
       return true;
     }
     resetHeartbeatTrigger();
-    announced = committed;
+    announced = Math.max(announced, committed);
+    if (followerCompletesMajority(request)) {
+      request = request.toBuilder().setLeaderCommit(lastIndexOf(request)).build();
+    }
     AppendEntriesReplyProto reply = call(request);
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
+      // It refuses entries that it has committed, as when its answer to them was lost.
+      if (request.getEntriesCount() > 0 && reply.getFollowerCommit() >= lastIndexOf(request)) {
+        matched(lastIndexOf(request));
+        return true;
+      }
       long first =
           request.getEntriesCount() == 0
               ? RaftLog.INVALID_LOG_INDEX
@@ -142,11 +161,50 @@ final class PromptAppender extends LogAppenderBase {
     getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
     // A heartbeat's reply proves no match: what the follower holds may not be synced.
     if (request.getEntriesCount() > 0) {
-      getFollower().updateMatchIndex(reply.getMatchIndex());
-      getFollower().updateNextIndex(reply.getMatchIndex() + 1);
-      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+      announced = Math.max(announced, Math.min(request.getLeaderCommit(), reply.getMatchIndex()));
+      matched(reply.getMatchIndex());
     }
     return true;
+  }
+
+  private void matched(long index) {
+    getFollower().updateMatchIndex(index);
+    getFollower().updateNextIndex(index + 1);
+    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+  }
+
+  /**
+   * Among three voters, entries that the leader has synced are committed as soon as one follower
+   * has too. The follower can be told so in advance, which spares a second call: Ratis moves its
+   * commit no further than it has synced. As ever, only an entry of this term counts (Raft, 5.4.2).
+   */
+  private boolean followerCompletesMajority(AppendEntriesRequestProto request) {
+    int count = request.getEntriesCount();
+    if (count == 0 || request.getEntries(count - 1).getTerm() != request.getLeaderTerm()) {
+      return false;
+    }
+    RaftConfiguration voters = getServer().getRaftConf();
+    return voters.getLogEntryIndex() <= getRaftLog().getLastCommittedIndex()
+        && voters.getPreviousPeers().isEmpty()
+        && voters.getCurrentPeers().size() <= MOST_VOTERS_FOR_A_PAIR
+        && voters.getPeer(getFollowerId()) != null
+        && voters.getPeer(getServer().getId()) != null
+        && awaitOwnSync(lastIndexOf(request));
+  }
+
+  /** Ratis signals no sync. A disk that was too slow last time is not waited for again at once. */
+  private boolean awaitOwnSync(long index) {
+    int looks = index - tooSlowAt > SLOW_DISK_ENTRIES ? SYNC_LOOKS : 0;
+    for (int left = looks; left > 0 && getRaftLog().getFlushIndex() < index; left--) {
+      LockSupport.parkNanos(SYNC_LOOK_NANOS);
+    }
+    boolean synced = getRaftLog().getFlushIndex() >= index;
+    tooSlowAt = synced || looks == 0 ? tooSlowAt : index;
+    return synced;
+  }
+
+  private static long lastIndexOf(AppendEntriesRequestProto request) {
+    return request.getEntries(request.getEntriesCount() - 1).getIndex();
   }
 
   private AppendEntriesReplyProto call(AppendEntriesRequestProto request) throws IOException {

@@ -5,6 +5,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -36,7 +37,7 @@ public final class RaftAnswers implements Acceptor.Handler {
         checkRecipient(request.getServerRequest());
         // Ratis ignores a vote that shows an empty log, for fear of a wiped disk. Here that would
         // be another member, so this is a founder that is only behind, and may be needed.
-        yield server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+        yield vote(request).toBuilder().clearLastEntry().build().toByteArray();
       }
       case START_ELECTION -> {
         var request = StartLeaderElectionRequestProto.parseFrom(frame.body());
@@ -58,6 +59,16 @@ public final class RaftAnswers implements Acceptor.Handler {
     }
     synchronized (appending) {
       return server.appendEntries(request);
+    }
+  }
+
+  /**
+   * Not during a batch: Ratis accepts one under its lock, but adds it to the log afterwards. A vote
+   * in between could elect a candidate that lacks what this member then acknowledges.
+   */
+  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    synchronized (appending) {
+      return server.requestVote(request);
     }
   }
 

@@ -25,7 +25,7 @@ class DeletedRunTest extends ClusterFixture {
     var watch = new WatchSpec("w", "ALL up@*", null);
     cluster.done(ledger.submit(new Command.StartRun("big", null, List.of(), List.of(watch), 1)));
     for (int i = 0; i < 450; i++) {
-      cluster.done(ledger.record("big", 1, List.of(Findings.of("w", i, 170, true))));
+      cluster.done(Findings.record(ledger, "big", 1, List.of(Findings.of("w", i, 170, true))));
     }
     File directory = cluster.directory(0).toFile();
     cluster.until(() -> bytes(directory, ".*/sm/\\d+_\\d+/.*sst") > 20 << 20);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.server.raft.Request.Checked;
 import io.cutwatch.wire.Address;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,20 @@ class EarlyElectionTest {
       checks.acquire(3);
       assertThat(outcome).isNotDone();
     }
+  }
+
+  @Test
+  void slowAnswersLengthenTheWaitForAWhileButAPauseDoesNot() {
+    long usual = Duration.ofMillis(10).toNanos();
+    var pings = new PingTimes();
+    pings.answered(usual / 10, 0);
+    pings.answered(PingTimes.LONGEST_NANOS + 1, 0);
+    assertThat(pings.patienceNanos(0)).isEqualTo(usual / 5);
+    pings.answered(8 * usual, 0);
+    pings.answered(usual, 0);
+    assertThat(pings.patienceNanos(0)).isEqualTo(16 * usual);
+    assertThat(pings.patienceNanos(PingTimes.HALF_LIFE_NANOS)).isEqualTo(8 * usual);
+    assertThat(pings.patienceNanos(4 * PingTimes.HALF_LIFE_NANOS)).isEqualTo(usual);
   }
 
   private static Optional<String> choose(Voters voters, Checked own, Checked... others) {

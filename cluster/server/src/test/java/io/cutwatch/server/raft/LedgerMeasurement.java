@@ -92,7 +92,7 @@ final class LedgerMeasurement {
         };
     reader.addListener(listener);
     long start = System.nanoTime();
-    cluster.node(from).record(RUN, QUIET_WATCH_ID, one).join();
+    Findings.record(cluster.node(from), RUN, QUIET_WATCH_ID, one).join();
     long end = shown.join();
     reader.removeListener(listener);
     return (end - start) / 1000;
@@ -106,9 +106,11 @@ final class LedgerMeasurement {
         CompletableFuture.runAsync(
             () -> {
               for (int n = 0; n < BULK; n += 2000) {
-                cluster
-                    .node(via)
-                    .record(RUN, TestCluster.WATCH_ID, Findings.range(WATCH, n, n + 2000))
+                Findings.record(
+                        cluster.node(via),
+                        RUN,
+                        TestCluster.WATCH_ID,
+                        Findings.range(WATCH, n, n + 2000))
                     .join();
               }
             });

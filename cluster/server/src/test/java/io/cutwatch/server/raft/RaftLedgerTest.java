@@ -75,7 +75,7 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.found(3);
     List<Detection> wide =
         List.of(Findings.of(WATCH, 1, 1000, true), Findings.of(WATCH, 2, 10_000, false));
-    cluster.done(cluster.node(1).record(RUN, TestCluster.WATCH_ID, wide));
+    cluster.done(Findings.record(cluster.node(1), RUN, TestCluster.WATCH_ID, wide));
     cluster.done(cluster.node(2).barrier());
     for (int i = 0; i < wide.size(); i++) {
       Detection found = cluster.node(2).view().detections(RUN, i, 1).get(0).detection();

@@ -217,7 +217,9 @@ final class TestCluster implements AutoCloseable {
 
   /** Commits the next detections. */
   void record(int via, int count) {
-    done(node(via).record(RUN, WATCH_ID, Findings.range(WATCH, recorded, recorded + count)));
+    done(
+        Findings.record(
+            node(via), RUN, WATCH_ID, Findings.range(WATCH, recorded, recorded + count)));
     recorded += count;
   }
 

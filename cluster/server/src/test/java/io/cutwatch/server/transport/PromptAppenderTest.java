@@ -6,10 +6,14 @@ import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
@@ -49,7 +53,7 @@ class PromptAppenderTest {
       Stream.generate(DialerTest::freeAddress).distinct().limit(2).toList();
   private final RaftPeer leader = peer("leader", addresses.get(0));
   private final RaftPeer follower = peer("follower", addresses.get(1));
-  private final RaftGroup group = RaftGroup.valueOf(RaftGroupId.randomId(), leader, follower);
+  private RaftGroup group = RaftGroup.valueOf(RaftGroupId.randomId(), leader, follower);
   private final RaftProperties properties = new RaftProperties();
   private final Dialer dialer = new Dialer(null);
   private final CountDownLatch snapshotSent = new CountDownLatch(1);
@@ -137,6 +141,95 @@ class PromptAppenderTest {
     }
   }
 
+  /** The follower refuses a call that left before the leader's sync, so no disk is too slow. */
+  @Test
+  void aFollowerThatCompletesTheMajorityIsToldOfTheCommitWithTheEntry() throws Exception {
+    var told = new AtomicLong(-1);
+    var callsAfterwards = new AtomicInteger();
+    Appending onlyWithItsCommit =
+        request -> {
+          if (request.getEntriesCount() == 0) {
+            callsAfterwards.addAndGet(told.get() > 0 ? 1 : 0);
+          } else if (request.getEntries(0).getIndex() > 0) {
+            if (request.getLeaderCommit() < request.getEntries(0).getIndex()) {
+              throw new IllegalStateException("call again once it is synced");
+            }
+            told.set(request.getLeaderCommit());
+          }
+          return acknowledge(request, Long.MAX_VALUE);
+        };
+    keepTheFirstLeader();
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    try (var unused = follow(onlyWithItsCommit);
+        RaftServer server = startLeader()) {
+      RaftServer.Division division = server.getDivision(group.getGroupId());
+      until(() -> division.getInfo().isLeaderReady());
+      for (long index = 1; index <= 5; index++) {
+        appendAFullSegment(server, index);
+        until(
+            () ->
+                division.getInfo().getLastAppliedIndex()
+                    == division.getRaftLog().getNextIndex() - 1);
+      }
+      assertThat(told).hasValue(5);
+      assertThat(callsAfterwards).hasValue(0);
+    }
+  }
+
+  /** As when the follower's answer was lost. Ratis then refuses the entry, as one that it has. */
+  @Test
+  void anEntryThatTheFollowerHasCommittedIsCommittedHereToo() throws Exception {
+    Appending hasCommittedIt =
+        request ->
+            request.getEntriesCount() == 0 || request.getEntries(0).getIndex() == 0
+                ? acknowledge(request, Long.MAX_VALUE)
+                : AppendEntriesReplyProto.newBuilder()
+                    .setTerm(request.getLeaderTerm())
+                    .setResult(AppendResult.INCONSISTENCY)
+                    .setFollowerCommit(1)
+                    .setNextIndex(2);
+    keepTheFirstLeader();
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    try (var unused = follow(hasCommittedIt);
+        RaftServer server = startLeader()) {
+      RaftServer.Division division = server.getDivision(group.getGroupId());
+      until(() -> division.getInfo().isLeaderReady());
+      appendAFullSegment(server, 1);
+      until(() -> division.getRaftLog().getLastCommittedIndex() > 0);
+      assertThat(division.getInfo().getFollowerMatchIndices()).containsExactly(1);
+    }
+  }
+
+  /** A leader and one follower of five are no majority, so nothing is committed in advance. */
+  @Test
+  void amongFiveVotersNoFollowerIsToldOfACommitInAdvance() throws Exception {
+    List<RaftPeer> voters = new ArrayList<>(List.of(leader, follower));
+    Stream.of("third", "fourth", "fifth").forEach(id -> voters.add(peer(id, addresses.get(1))));
+    group = RaftGroup.valueOf(group.getGroupId(), voters);
+    var commits = new LinkedBlockingQueue<Long>();
+    Appending onlyTheFirstEntry =
+        request -> {
+          if (request.getEntriesCount() > 0 && request.getEntries(0).getIndex() > 0) {
+            commits.add(request.getLeaderCommit());
+            throw new IllegalStateException("it is not stored");
+          }
+          return acknowledge(request, 0);
+        };
+    keepTheFirstLeader();
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    try (var unused = follow(onlyTheFirstEntry);
+        RaftServer server = startLeader()) {
+      RaftServer.Division division = server.getDivision(group.getGroupId());
+      until(() -> division.getInfo().isLeaderReady());
+      appendAFullSegment(server, 1);
+      until(() -> division.getRaftLog().getFlushIndex() == 1);
+      commits.clear();
+      for (int call = 0; call < 12; call++) {
+        assertThat(commits.take()).isZero();
+      }
+    }
+  }
+
   private static void until(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);
@@ -209,7 +302,9 @@ class PromptAppenderTest {
 
   private byte[] grant(RequestVoteRequestProto request) {
     var success =
-        RaftRpcReplyProto.newBuilder().setReplyId(follower.getId().toByteString()).setSuccess(true);
+        RaftRpcReplyProto.newBuilder()
+            .setReplyId(request.getServerRequest().getReplyId())
+            .setSuccess(true);
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(success)
         .setTerm(request.getCandidateTerm())

@@ -1,0 +1,72 @@
+package io.cutwatch.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.os.Daemons;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RaftAnswersTest {
+  private static final RaftPeerId SELF = RaftPeerId.valueOf("self");
+
+  private final RaftRpcRequestProto header =
+      RaftRpcRequestProto.newBuilder().setReplyId(SELF.toByteString()).build();
+  private final List<String> events = new CopyOnWriteArrayList<>();
+  private final RaftAnswers answers = new RaftAnswers(server(), 0);
+  private final FutureTask<byte[]> vote = new FutureTask<>(this::askForVote);
+
+  /** Or the vote could go by a log that lacks what is then acknowledged. */
+  @Test
+  void aVoteWaitsForABatchThatIsBeingAppended() throws Exception {
+    var batch =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header)
+            .addEntries(LogEntryProto.getDefaultInstance());
+    answers.answer(new Frame(Frame.Kind.APPEND, batch.build().toByteArray()));
+    vote.get();
+    assertThat(events).containsExactly("appended", "voted");
+  }
+
+  private byte[] askForVote() throws Exception {
+    var request = RequestVoteRequestProto.newBuilder().setServerRequest(header);
+    return answers.answer(new Frame(Frame.Kind.VOTE, request.build().toByteArray()));
+  }
+
+  private RaftServer server() {
+    return (RaftServer)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {RaftServer.class},
+            (server, method, arguments) ->
+                switch (method.getName()) {
+                  case "appendEntries" -> appendWhileAVoteComes();
+                  case "requestVote" -> {
+                    events.add("voted");
+                    yield RequestVoteReplyProto.getDefaultInstance();
+                  }
+                  default -> SELF;
+                });
+  }
+
+  private AppendEntriesReplyProto appendWhileAVoteComes() throws InterruptedException {
+    Thread voting = Daemons.start("voting", vote);
+    while (voting.isAlive() && voting.getState() != Thread.State.BLOCKED) {
+      Thread.sleep(1);
+    }
+    events.add("appended");
+    return AppendEntriesReplyProto.getDefaultInstance();
+  }
+}
