@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param bases oldest first, and never empty. History before the first has been trimmed
  */
 public record Retention(long retainMillis, List<StoredBase> bases) {
-  /** A shorter retention would leave no time to make a base, and to start a checker at it. */
+  /** A shorter retention would leave no time to make a base. */
   public static final long MIN_MILLIS = 1_000;
 
   /** A hundred years, so that it fits a wall time in microseconds. */
@@ -41,18 +41,12 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
     return bases.stream().filter(base -> base.number() == number).findAny().orElse(null);
   }
 
-  /** Whether a checker that started at this base may check the watch, and miss nothing kept. */
-  public boolean serves(long number, Watch watch) {
-    StoredBase base = find(number);
-    return base != null && (base.covers(watch) || base.equals(oldest()));
-  }
-
   /** Whether a watch was added since the newest base, and so needs all the history there is. */
   public boolean hasLatecomer(List<Watch> watches) {
     return !watches.stream().allMatch(newest()::covers);
   }
 
-  /** Where the checking of these watches starts, and what the next base is made from. */
+  /** What the next base is made from: for a late watch, it must count all history that is kept. */
   public StoredBase startFor(List<Watch> watches) {
     return hasLatecomer(watches) ? oldest() : newest();
   }

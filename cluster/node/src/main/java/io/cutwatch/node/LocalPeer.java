@@ -84,13 +84,13 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public Offer offer(Job job, long base) {
-    return snapshots.offer(job, base).join();
+  public Offer offer(Job job) {
+    return snapshots.offer(job).join();
   }
 
   @Override
-  public byte[] chunk(Job job, long base, long lease, long pages, long offset) {
-    return snapshots.chunk(job, base, lease, pages, offset);
+  public byte[] chunk(Job job, long lease, long pages, long offset) {
+    return snapshots.chunk(job, lease, pages, offset);
   }
 
   @Override

@@ -101,8 +101,7 @@ public final class Node implements AutoCloseable {
                 ledger.view(),
                 store,
                 data.checkers(),
-                (job, base, worst) ->
-                    Donors.among(peers(), plans.likelyDonors(job), job, base, worst),
+                (job, worst) -> Donors.among(peers(), plans.likelyDonors(job), job, worst),
                 scheduler,
                 background,
                 true));

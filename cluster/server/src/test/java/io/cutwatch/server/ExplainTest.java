@@ -68,7 +68,7 @@ class ExplainTest {
               .map(
                   n ->
                       new Workspace(
-                          Job.whole("r").directory(cluster.directory(n).resolve("checkers"), 0)))
+                          Job.whole("r").directory(cluster.directory(n).resolve("checkers"))))
               .toList();
       for (boolean withSnapshots : new boolean[] {true, false}) {
         NODES.parallelStream().forEach(cluster::stop);

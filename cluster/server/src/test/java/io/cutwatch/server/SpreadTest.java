@@ -145,7 +145,7 @@ class SpreadTest {
     try (var peers = new Peers(first, new RemotePeer(new HttpNode(first, null)), List::of, null)) {
       eventually(
           "a racer offers its snapshot",
-          () -> Donors.among(peers, cluster.addresses, share, 0, Peer.Index.BEHIND) != null);
+          () -> Donors.among(peers, cluster.addresses, share, Peer.Index.BEHIND) != null);
     }
   }
 

@@ -52,13 +52,13 @@ class StateTransferTest {
       cluster.startShipper();
       cluster.client.startRun(RUN, RunStart.watching(List.of(CLASH)));
       Peer donor = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
-      var kept = new Workspace(JOB.directory(cluster.directory(0).resolve("checkers"), 0));
+      var kept = new Workspace(JOB.directory(cluster.directory(0).resolve("checkers")));
       try (Probe a = cluster.probe(RUN, "a");
           Probe b = cluster.probe(RUN, "b");
           var peers = new Peers(Address.parse("127.0.0.1:1"), donor, () -> nodes, null)) {
         clash(cluster, 1, a, b);
         storeSnapshot(donor, kept);
-        Donors.Found found = Donors.among(peers, nodes, JOB, 0, Peer.Index.BEHIND);
+        Donors.Found found = Donors.among(peers, nodes, JOB, Peer.Index.BEHIND);
         for (int number = 2; number < 5; number++) {
           clash(cluster, number, a, b);
           storeSnapshot(donor, kept);
@@ -79,7 +79,7 @@ class StateTransferTest {
   /** An offer waits only so long for the snapshot that it asks for. */
   private static void storeSnapshot(Peer donor, Workspace kept) {
     long before = kept.storedMicros();
-    donor.offer(JOB, 0);
+    donor.offer(JOB);
     eventually("a snapshot is stored", () -> kept.storedMicros() != before);
   }
 

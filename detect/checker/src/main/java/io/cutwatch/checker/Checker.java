@@ -1,6 +1,9 @@
 package io.cutwatch.checker;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.KeptBases;
+import io.cutwatch.checker.base.TrimmedUnreadException;
+import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
@@ -32,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,7 @@ public final class Checker {
   private final List<ShardTask> shards = new ArrayList<>();
   private final Findings findings;
   private final Map<String, SharedWatch> watches = new LinkedHashMap<>();
+  private KeptBases bases;
   private long memoryBytes;
   private boolean busy;
   private List<Gap> gaps = List.of();
@@ -70,8 +75,9 @@ public final class Checker {
     }
   }
 
-  private Checker(Base base, Resources resources, @Nullable Loader saved, Findings findings) {
+  private Checker(KeptBases bases, Resources resources, @Nullable Loader saved, Findings findings) {
     this.findings = new SerialFindings(findings);
+    this.bases = bases;
     runner = resources.runner();
     file = new ScratchFile(resources.file());
     int shardCount =
@@ -88,40 +94,108 @@ public final class Checker {
       file.load(saved);
     }
     Scratch scratch = saved == null ? ofIndex.newScratch() : ofIndex.scratch(0);
-    run = new RunIndex(base, resources.source(), scratch, 8 * sixteenth);
+    run = new RunIndex(bases.oldest(), resources.source(), scratch, 8 * sixteenth);
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
   }
 
   /** Makes a checker that reads no history before the base, which may be {@link Base#START}. */
   public static Checker at(Base base, Resources resources, Findings findings) {
-    Checker checker = new Checker(base, resources, null, findings);
+    return at(KeptBases.of(base), resources, findings);
+  }
+
+  /** Makes a checker that reads all history after the oldest base. */
+  public static Checker at(KeptBases bases, Resources resources, Findings findings) {
+    Checker checker = new Checker(bases, resources, null, findings);
     checker.run.takePreludes();
     return checker;
   }
 
+  /** As {@link #restore(byte[], KeptBases, Resources, Findings)}, for a run with one base. */
+  public static Checker restore(byte[] state, Base base, Resources resources, Findings findings) {
+    return restore(state, KeptBases.of(base), resources, findings);
+  }
+
   /**
-   * Goes on from the snapshot of a checker that started at this base. Tell it again how long the
-   * histories are, and the run's facts.
+   * Goes on from the snapshot of a checker that had these bases, or earlier ones. Tell it again how
+   * long the histories are, and the run's facts.
    *
+   * @throws UnknownBaseException if it had later ones
    * @throws RuntimeException if the snapshot is unusable; start afresh then
    */
-  public static Checker restore(byte[] state, Base base, Resources resources, Findings findings) {
+  public static Checker restore(
+      byte[] state, KeptBases bases, Resources resources, Findings findings) {
     Loader in = new Loader(state);
-    Checker checker = new Checker(base, resources, in, findings);
+    Checker checker = new Checker(bases, resources, in, findings);
     checker.load(in);
     checker.run.takePreludes();
     return checker;
   }
 
   private void load(Loader in) {
+    long oldest = in.nextLong();
+    if (oldest > bases.oldest().number() || in.nextLong() > bases.newest().number()) {
+      throw new UnknownBaseException();
+    }
+    boolean trimmed = oldest < bases.oldest().number();
     run.load(in);
+    if (trimmed) {
+      run.trimTo(bases.oldest());
+    }
     for (int left = in.nextInt(); left > 0; left--) {
       Assignment assignment = Assignment.load(in);
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
-      var watch =
-          new SharedWatch(assignment, tasks, pager -> pager.scratch(in.nextLong()), findings);
+      var watch = newWatch(assignment, tasks, pager -> pager.scratch(in.nextLong()));
       watches.put(assignment.key(), watch);
       watch.shares.forEach(share -> share.load(in));
+    }
+    if (trimmed) {
+      restart(stragglers(bases.oldest()));
+    }
+  }
+
+  private SharedWatch newWatch(
+      Assignment assignment, List<ShardTask> tasks, Function<Pager, Scratch> scratches) {
+    return new SharedWatch(assignment, tasks, scratches, bases.of(assignment.arming()), findings);
+  }
+
+  public KeptBases bases() {
+    return bases;
+  }
+
+  /**
+   * Goes by later bases from now on, and frees what lies before them over the next steps. The
+   * answers are those of a checker that starts there. The newest base's cut must have all of the
+   * last one's. Any survey that is under way is of no use afterwards.
+   *
+   * @throws TrimmedUnreadException if it has yet to read some history before the oldest base
+   */
+  public void rebase(KeptBases later) {
+    List<Assignment> stragglers = List.of();
+    if (later.oldest().number() > bases.oldest().number()) {
+      run.requireReadThrough(later.oldest());
+      stragglers = stragglers(later.oldest());
+      run.trimTo(later.oldest());
+    }
+    bases = later;
+    for (SharedWatch watch : watches.values()) {
+      watch.shares.forEach(share -> share.rebase(later.of(watch.assignment.arming())));
+    }
+    restart(stragglers);
+    run.invalidate();
+  }
+
+  /** The watches that are still within the cut, which only another checker can have got past. */
+  private List<Assignment> stragglers(Base trimmed) {
+    return watches.values().stream()
+        .filter(watch -> !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
+        .map(watch -> watch.assignment)
+        .toList();
+  }
+
+  private void restart(List<Assignment> stragglers) {
+    for (Assignment assignment : stragglers) {
+      removeWatch(assignment.key());
+      addWatch(assignment);
     }
   }
 
@@ -184,7 +258,7 @@ public final class Checker {
       ShardTask emptiest = Collections.min(shards, Comparator.comparingInt(ShardTask::size));
       List<ShardTask> tasks =
           assignment.dividesByKey() ? shards.subList(0, parts()) : List.of(emptiest);
-      var watch = new SharedWatch(assignment, tasks, Pager::newScratch, findings);
+      var watch = newWatch(assignment, tasks, Pager::newScratch);
       removeWatch(assignment.key());
       watches.put(assignment.key(), watch);
     }
@@ -221,6 +295,7 @@ public final class Checker {
     run.review(nowNanos);
     shards.forEach(shard -> shard.setTime(nowNanos));
     runner.runAll(shards);
+    file.pagers().forEach(Pager::releaseSome);
     busy = shards.stream().anyMatch(ShardTask::isBusy);
     if (run.facts().finished() && !run.hasBacklog()) {
       concludeWhatIsSettled();
@@ -318,7 +393,7 @@ public final class Checker {
   }
 
   private void save(Saver out) {
-    run.save(out);
+    run.save(out.put(bases.oldest().number()).put(bases.newest().number()));
     out.put(watches.size());
     for (SharedWatch watch : watches.values()) {
       watch.assignment.save(out);

@@ -1,5 +1,6 @@
 package io.cutwatch.checker;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.scratch.Pager;
@@ -25,12 +26,13 @@ final class SharedWatch {
       Assignment assignment,
       List<ShardTask> tasks,
       Function<Pager, Scratch> scratches,
+      Base base,
       Findings findings) {
     this.assignment = assignment;
     this.tasks = tasks;
     for (ShardTask task : tasks) {
       Assignment part = assignment.part(shares.size(), tasks.size());
-      shares.add(new WatchChecker(task.shard(scratches.apply(task.pager)), part, findings));
+      shares.add(new WatchChecker(task.shard(scratches.apply(task.pager)), part, base, findings));
     }
     for (int i = 0; i < shares.size(); i++) {
       tasks.get(i).add(shares.get(i));

@@ -1,6 +1,5 @@
 package io.cutwatch.simulation;
 
-import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.MemoryAccount;
@@ -43,14 +42,10 @@ final class SimulatedChecking {
 
   private record Keeper(World world, SimulatedNode node, Histories histories)
       implements Resumption.Keeper {
-    @Override
-    public long firstBase(Run run) {
-      return node.base;
-    }
 
     @Override
-    public Resumption of(Job job, long base, Runnable wake) {
-      return new SimulatedResumption(world, node, base, histories, wake);
+    public Resumption of(Job job, Runnable wake) {
+      return new SimulatedResumption(world, node, histories, wake);
     }
 
     @Override
@@ -60,11 +55,11 @@ final class SimulatedChecking {
 
     @Override
     public boolean hasSaved(Job job) {
-      return node.workspaces.values().stream().anyMatch(each -> each.manifest != null);
+      return node.workspace.manifest != null;
     }
 
     @Override
-    public void release(Job job, long base) {}
+    public void release(Job job) {}
 
     @Override
     public void erase(String run) {}

@@ -9,8 +9,6 @@ import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Page;
 import java.io.IOException;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +23,7 @@ final class SimulatedNode {
   Life life;
   FakeDisk disk;
 
-  /** By the number of their base. */
-  final Map<Long, SimulatedResumption.Workspace> workspaces = new TreeMap<>();
+  SimulatedResumption.Workspace workspace = new SimulatedResumption.Workspace();
 
   /** The numbers of the newest base that it knows, and of the one that it has trimmed to. */
   int base;
@@ -148,15 +145,13 @@ final class SimulatedNode {
   void losePower() {
     life.end();
     disk = disk.afterPowerLoss();
-    for (SimulatedResumption.Workspace each : workspaces.values()) {
-      each.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
-    }
+    workspace.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
     disk = replacement;
-    workspaces.clear();
+    workspace = new SimulatedResumption.Workspace();
   }
 
   private void dieAndRestart() {

@@ -3,11 +3,12 @@ package io.cutwatch.simulation;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.base.TrimmedUnreadException;
+import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
-import io.cutwatch.model.Detection;
 import io.cutwatch.node.checking.Resumption;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.snapshots.Manifest;
@@ -71,26 +72,23 @@ final class SimulatedResumption implements Resumption {
   private final Queue<Map<Long, Long>> samples = new ArrayDeque<>();
   private final World world;
   private final SimulatedNode node;
-  private final long number;
-  private final Base base;
+
   private final Workspace workspace;
   private final Histories histories;
   private final Runnable wake;
   private @Nullable Open open;
   private @Nullable NeedsSurvey survey;
   private @Nullable Draft draft;
+  private KeptBases surveyed = KeptBases.of(Base.START);
   private boolean lastBegun;
   private long sampledMillis;
 
-  SimulatedResumption(
-      World world, SimulatedNode node, long number, Histories histories, Runnable wake) {
+  SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
     this.world = world;
     this.node = node;
     this.histories = histories;
     this.wake = wake;
-    this.number = number;
-    base = world.trimming.bases.get((int) number);
-    workspace = node.workspaces.computeIfAbsent(number, absent -> new Workspace());
+    workspace = node.workspace;
   }
 
   @Override
@@ -101,9 +99,9 @@ final class SimulatedResumption implements Resumption {
     Manifest saved = workspace.manifest;
     Checker checker;
     if (saved == null) {
-      checker = Checker.at(base, resources, supplies.outbox());
+      checker = Checker.at(bases(), resources, supplies.outbox());
     } else {
-      checker = Checker.restore(saved.state(), base, resources, supplies.outbox());
+      checker = Checker.restore(saved.state(), bases(), resources, supplies.outbox());
       saved.watchIds().forEach(supplies.outbox()::open);
     }
     var writer = new SnapshotWriter(this::store, workspace, this::onDisk, wake);
@@ -134,12 +132,13 @@ final class SimulatedResumption implements Resumption {
   }
 
   @Override
-  public boolean admits(Run run, Watch watch) {
-    return true;
+  public KeptBases bases() {
+    return new KeptBases(
+        world.trimming.bases.get(node.trimmed), world.trimming.bases.get(node.base));
   }
 
   @Override
-  public boolean step(Run run, boolean busy, boolean asked, long nowNanos) {
+  public boolean step(Run run, boolean busy, long nowNanos) {
     Open current = Objects.requireNonNull(open);
     if (world.random.nextInt(20) == 0) {
       // Far less than a node would grant, so that small runs overflow their memory and outbox.
@@ -161,6 +160,11 @@ final class SimulatedResumption implements Resumption {
       world.ledger.commit(node, draft.commit());
       draft = null;
     }
+    KeptBases bases = current.checker().bases();
+    if (bases.isLaterThan(surveyed)) {
+      survey = null;
+    }
+    surveyed = bases;
     if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengthsGiven)) {
       survey = current.checker().survey(Long.MIN_VALUE);
     }
@@ -171,7 +175,7 @@ final class SimulatedResumption implements Resumption {
       draft =
           new Draft(
               supplies.outbox().mark(),
-              world.trimming.make(run, base, supplies.source(), lengths(), needs));
+              world.trimming.make(run, bases.newest(), supplies.source(), lengths(), needs));
     }
   }
 
@@ -210,16 +214,6 @@ final class SimulatedResumption implements Resumption {
   }
 
   @Override
-  public long wantedBase(Run run) {
-    return node.base;
-  }
-
-  @Override
-  public boolean hasLostBase(Run run) {
-    return number < node.trimmed;
-  }
-
-  @Override
   public boolean isIdle() {
     return true;
   }
@@ -236,16 +230,6 @@ final class SimulatedResumption implements Resumption {
   }
 
   @Override
-  public Checker indexFor(Run run, Detection detection) {
-    return Objects.requireNonNull(open).checker();
-  }
-
-  @Override
-  public long baseNumber() {
-    return number;
-  }
-
-  @Override
   public void close() {
     open = null;
     survey = null;
@@ -254,10 +238,13 @@ final class SimulatedResumption implements Resumption {
     lastBegun = false;
   }
 
-  /** Only a store that lacks bytes may make a checker fail. */
+  /** Only a store or a ledger that lacks something may make a checker fail. */
   @Override
   public void failed(Throwable cause) {
-    if (!(cause instanceof UncheckedIOException)) {
+    if (cause instanceof TrimmedUnreadException) {
+      workspace.manifest = null;
+      workspace.parts.clear();
+    } else if (!(cause instanceof UncheckedIOException || cause instanceof UnknownBaseException)) {
       throw new AssertionError("a checker failed: " + cause, cause);
     }
   }

@@ -20,6 +20,7 @@ import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.properties.Recording.History;
+import io.cutwatch.properties.TrimmingHost.Trimming;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
 import java.util.ArrayList;
@@ -73,8 +74,7 @@ class RetentionTest {
             });
     List<RunFacts> facts = Runs.facts(recording);
     host[0].tell(facts.get(0));
-    Judge.watches(scenario).forEach(host[0]::addWatch);
-    host[0].play(0, scenario.steps().size(), ROUNDS);
+    play(host[0], scenario, seed);
     host[0].finish(facts.get(2));
     host[0].verifier().verify(found).forEach(this::isVerifiedOrTrimmed);
 
@@ -94,6 +94,19 @@ class RetentionTest {
     }
     recording.histories().forEach(history -> bytes.add(history.bytes().length));
     trimmedBytes.add(host[0].base().cutoffs().stream().mapToLong(Cutoff::offset).sum());
+  }
+
+  /** A watch that is added after some bases, but before any trim, misses nothing either. */
+  private static void play(TrimmingHost host, Scenario scenario, long seed) {
+    List<WatchSpec> watches = Judge.watches(scenario);
+    int early = seed % 3 == 0 ? watches.size() / 2 : watches.size();
+    int middle = seed % 3 == 0 ? scenario.steps().size() / 3 : 0;
+    watches.subList(0, early).forEach(host::addWatch);
+    host.trim(Trimming.NEVER);
+    host.play(0, middle, middle == 0 ? 0 : ROUNDS / 3);
+    watches.subList(early, watches.size()).forEach(host::addWatch);
+    host.trim(seed % 2 == 0 ? Trimming.AT_ONCE : Trimming.SOME_BASES_LATER);
+    host.play(middle, scenario.steps().size(), ROUNDS);
   }
 
   private void isVerifiedOrTrimmed(Verification result) {
@@ -153,6 +166,7 @@ class RetentionTest {
       if (random.nextBoolean()) {
         host.expectNobodyBack();
       }
+      host.trim(random.nextBoolean() ? Trimming.AT_ONCE : Trimming.SOME_BASES_LATER);
       RunFacts last = Runs.abandoned(recording);
       List<RunFacts.Loss> losses = last.losses().stream().filter(l -> l.history() != null).toList();
       List<String> roster = random.nextBoolean() ? last.roster() : null;

@@ -9,8 +9,10 @@ import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.model.Arming;
@@ -35,9 +37,17 @@ import java.util.function.Consumer;
 
 /**
  * A cluster that trims as early and as often as it may: at each base the bytes before it are gone,
- * and so are all checkers and checkpoints. Like the ledger, it keeps an instance's first detection.
+ * unless it is told to keep a few bases. Each checker then runs through, goes back to a snapshot,
+ * or starts afresh. Like the ledger, it keeps an instance's first detection.
  */
 final class TrimmingHost implements Findings {
+  /** When it trims to a base that it has made. */
+  enum Trimming {
+    AT_ONCE,
+    SOME_BASES_LATER,
+    NEVER
+  }
+
   private static final long MEMORY_BYTES = 1 << 20;
 
   private final Random random;
@@ -51,7 +61,14 @@ final class TrimmingHost implements Findings {
   private final Map<String, Map<Integer, Conclusion>> conclusions = new HashMap<>();
   private final List<Checker> checkers = new ArrayList<>();
   private final List<MemoryPageFile> files = new ArrayList<>();
-  private MemoryBase stored = MemoryBase.START;
+  private final Map<Integer, byte[]> snapshots = new HashMap<>();
+
+  /** Oldest first. */
+  private final List<MemoryBase> kept = new ArrayList<>(List.of(MemoryBase.START));
+
+  private Trimming trimming = Trimming.AT_ONCE;
+  private long coveredWatchId;
+
   private Base base = Base.START;
   private List<Needs.Hold> holds = List.of();
   private RunFacts facts = RunFacts.NONE;
@@ -67,7 +84,14 @@ final class TrimmingHost implements Findings {
     this.recording = recording;
     this.detections = detections;
     shares = random.nextInt(4) == 0 ? 2 : 1;
-    startAtBase();
+    for (int share = 0; share < shares; share++) {
+      files.add(new MemoryPageFile());
+      checkers.add(Checker.at(base, resources(share), this));
+    }
+  }
+
+  void trim(Trimming when) {
+    trimming = when;
   }
 
   /** Has it keep nothing for a process that has ended. */
@@ -119,7 +143,7 @@ final class TrimmingHost implements Findings {
       tellAll();
       room = round == rounds || random.nextInt(8) > 0;
       step(round < rounds && random.nextInt(4) == 0 ? 1 : 30);
-      trim();
+      makeBase();
       room = true;
     }
   }
@@ -179,35 +203,60 @@ final class TrimmingHost implements Findings {
     }
   }
 
-  private void trim() {
+  private void makeBase() {
     List<Needs> needs = checkers.stream().map(this::survey).toList();
-    var maker = new BaseMaker(base, this::read, confirmed, facts, needs);
+    boolean late = lastWatchId > coveredWatchId;
+    Base newest = bases().newest();
+    MemoryBase parent = kept.get(late ? 0 : kept.size() - 1);
+    var maker = new BaseMaker(parent.base(), this::read, confirmed, facts, needs);
     holds = new ArrayList<>(maker.holds());
     needs.forEach(own -> holds.addAll(own.holds()));
-    if (needs.stream().allMatch(own -> own.standings().size() == watches.size())) {
+    assertThat(maker.reaches(parent.base())).as("the cut has its parent's").isTrue();
+    if (needs.stream().allMatch(own -> own.standings().size() == watches.size())
+        && maker.reaches(newest)) {
       Map<String, Long> ids = new HashMap<>();
       watches.forEach((key, arming) -> ids.put(key, arming.id()));
-      Map<Long, Long> before = base.offsets();
-      stored = stored.next(maker, ids);
-      base = stored.base();
-      before.forEach(
-          (id, offset) ->
-              assertThat(base.cutoff(id).offset()).as("a cut").isGreaterThanOrEqualTo(offset));
-      startAtBase();
+      MemoryBase made = parent.next(newest.number() + 1, maker, ids);
+      kept.subList(kept.indexOf(parent) + 1, kept.size()).clear();
+      kept.add(made);
+      coveredWatchId = lastWatchId;
+      if (random.nextBoolean()) {
+        followBases();
+        step(random.nextBoolean() ? 1 : 30);
+      }
+      int dropped = trimming == Trimming.AT_ONCE ? kept.size() - 1 : random.nextInt(kept.size());
+      kept.subList(0, trimming == Trimming.NEVER ? 0 : dropped).clear();
+      followBases();
     }
     if (random.nextInt(4) == 0) {
       step(1);
-      byte[] saved = checkers.get(0).snapshot().finishAndSync();
-      checkers.set(
-          0,
-          Checker.restore(
-              saved,
-              base,
-              new Checker.Resources(
-                  this::read, files.get(0), MEMORY_BYTES, new ShuffledRunner(random.nextLong())),
-              this));
-      tellAll();
+      snapshots.put(0, checkers.get(0).snapshot().finishAndSync());
+      checkers.get(0).releaseOlderSnapshots();
     }
+  }
+
+  private KeptBases bases() {
+    return new KeptBases(kept.get(0).base(), kept.get(kept.size() - 1).base());
+  }
+
+  private void followBases() {
+    base = bases().oldest();
+    for (int share = 0; share < shares; share++) {
+      try {
+        int way = random.nextInt(5);
+        if (way == 0) {
+          startAfresh(share);
+        } else if (way == 1 && snapshots.containsKey(share)) {
+          checkers.set(
+              share, Checker.restore(snapshots.get(share), bases(), resources(share), this));
+        } else {
+          checkers.get(share).rebase(bases());
+        }
+      } catch (TrimmedUnreadException behind) {
+        startAfresh(share);
+      }
+    }
+    tellAll();
   }
 
   private Needs survey(Checker checker) {
@@ -219,22 +268,15 @@ final class TrimmingHost implements Findings {
     return needs;
   }
 
-  private void startAtBase() {
-    checkers.clear();
-    files.clear();
-    for (int share = 0; share < shares; share++) {
-      files.add(new MemoryPageFile());
-      checkers.add(
-          Checker.at(
-              base,
-              new Checker.Resources(
-                  this::read,
-                  files.get(share),
-                  MEMORY_BYTES,
-                  new ShuffledRunner(random.nextLong())),
-              this));
-    }
-    tellAll();
+  private void startAfresh(int share) {
+    snapshots.remove(share);
+    files.set(share, new MemoryPageFile());
+    checkers.set(share, Checker.at(bases(), resources(share), this));
+  }
+
+  private Checker.Resources resources(int share) {
+    return new Checker.Resources(
+        this::read, files.get(share), MEMORY_BYTES, new ShuffledRunner(random.nextLong()));
   }
 
   private void tellAll() {

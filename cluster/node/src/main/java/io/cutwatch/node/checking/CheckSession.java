@@ -1,16 +1,22 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.waiting.UnavailableException;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +33,7 @@ final class CheckSession {
   private final Stopwatch stopwatch;
   private @Nullable Run run;
   private boolean searching;
+  private boolean rebased;
 
   CheckSession(
       Job job,
@@ -66,6 +73,10 @@ final class CheckSession {
     if (run == null) {
       return false;
     }
+    if (rebased) {
+      questions.rewind();
+      rebased = false;
+    }
     losses.step(nowNanos);
     if (!searching) {
       stopwatch.searchBegins();
@@ -73,7 +84,7 @@ final class CheckSession {
     boolean busy = checker.step(nowNanos);
     searching = busy;
     boolean more = outbox.pump(setting.scheduler().nanoTime());
-    more |= resumption.step(run, busy, questions.hasAny(), nowNanos);
+    more |= resumption.step(run, busy, nowNanos);
     return questions.work(this) || more || busy;
   }
 
@@ -92,12 +103,21 @@ final class CheckSession {
       losses.factsChanged(state.facts());
     }
     run = state;
+    followBases();
     for (Watch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
-          && Placement.needsChecking(watch)
-          && resumption.admits(state, watch)) {
+          && Placement.needsChecking(watch)) {
         add(watch);
       }
+    }
+  }
+
+  /** A ledger that is refilling after a failure of its disk may have older bases for a while. */
+  private void followBases() {
+    KeptBases kept = resumption.bases();
+    if (kept.isLaterThan(checker.bases())) {
+      checker.rebase(kept);
+      rebased = true;
     }
   }
 
@@ -111,19 +131,24 @@ final class CheckSession {
     }
   }
 
+  /** Throws {@link BadInputException} if one of the detection's intervals has been trimmed. */
   Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
-    Run state = setting.ledger().view().run(job.run());
-    return resumption.indexFor(state, detection).explain(detection, condition, detailed);
+    Base oldest = checker.bases().oldest();
+    for (CutEntry entry : detection.cut()) {
+      if (entry.until() <= oldest.cutoff(HistoryIds.parse(entry.history())).position()) {
+        throw new BadInputException(
+            "the history of that detection has been trimmed, up to "
+                + Instant.EPOCH.plus(oldest.latestWall(), ChronoUnit.MICROS)
+                + "; its report still has its intervals and clocks");
+      }
+    }
+    return checker.explain(detection, condition, detailed);
   }
 
   /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
   Inquiry explain(String watch) {
     if (!outbox.isOpen(watch)) {
-      Run state = setting.ledger().view().run(job.run());
-      if (!resumption.admits(state, state.watch(watch))) {
-        throw new UnavailableException("its checker has yet to go back for that watch");
-      }
-      add(state.watch(watch));
+      add(setting.ledger().view().run(job.run()).watch(watch));
     }
     return checker.explain(watch);
   }

@@ -108,13 +108,9 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     wanted.removeAll(checkers.jobs());
     ending.keySet().forEach(each -> wanted.remove(each.job));
     for (Run run : runs) {
-      wanted.stream().filter(job -> job.run().equals(run.name())).forEach(job -> begin(job, run));
-      checkers.of(run.name()).stream()
-          .filter(this::isInCharge)
-          .forEach(each -> followBases(each, run));
-      checkers
-          .of(run.name())
-          .forEach(each -> each.runIsNow(run, isInCharge(each) && isFirst.test(each.job)));
+      wanted.stream().filter(job -> job.run().equals(run.name())).forEach(job -> begin(job));
+
+      checkers.of(run.name()).forEach(each -> each.runIsNow(run, isFirst.test(each.job)));
     }
     Set<String> inUse =
         Stream.concat(ending.keySet().stream().map(each -> each.job), checkers.jobs().stream())
@@ -143,66 +139,16 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     return wanted;
   }
 
-  private void begin(Job job, Run run) {
+  private void begin(Job job) {
     setting.histories().mirror(job.run(), true);
-    checkers.add(new RunChecker(job, setting.saved().firstBase(run), setting, null));
-  }
-
-  private boolean isInCharge(RunChecker checker) {
-    return checker.equals(checkers.find(checker.job));
-  }
-
-  /**
-   * Hands a job over to a checker from another base, which has no state of trimmed history, or goes
-   * back for a late watch. The old one goes on until the new one has caught up, so nothing waits.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
-  private void followBases(RunChecker current, Run run) {
-    Job job = current.job;
-    long wanted = current.resumption.wantedBase(run);
-    boolean stays = wanted == current.resumption.baseNumber();
-    RunChecker successor = checkers.successorOf(job);
-    if (successor != null && (stays || isOfNoUse(successor, run))) {
-      stopSuccessor(job);
-      return;
-    }
-    boolean newer = wanted > current.resumption.baseNumber();
-    boolean atOnce = (newer && !current.caughtUp.isDone()) || current.resumption.hasLostBase(run);
-    if (successor == null) {
-      // Freeing state can wait, and a second checker would slow one that is behind still more.
-      boolean later = newer && !atOnce && current.health().behind();
-      if (stays || later || ending.keySet().stream().anyMatch(each -> each.job.equals(job))) {
-        return;
-      }
-      successor = new RunChecker(job, wanted, setting, current);
-      successor.caughtUp.thenRun(wake);
-      checkers.addSuccessor(successor);
-    }
-    if (atOnce || successor.caughtUp.isDone()) {
-      checkers.promote(successor);
-      awaitEnd(current, current.retire(successor));
-    }
-  }
-
-  /** One that has only been overtaken by a newer base goes on, or it might never catch up. */
-  private static boolean isOfNoUse(RunChecker successor, Run run) {
-    return successor.resumption.hasLostBase(run)
-        || !run.watches().stream().allMatch(watch -> successor.resumption.admits(run, watch));
+    checkers.add(new RunChecker(job, setting));
   }
 
   private void stop(Job job) {
-    stopSuccessor(job);
     RunChecker stopped = checkers.remove(job);
     awaitEnd(stopped, stopped.stop());
     if (checkers.of(job.run()).isEmpty()) {
       setting.histories().mirror(job.run(), false);
-    }
-  }
-
-  private void stopSuccessor(Job job) {
-    RunChecker stopped = checkers.removeSuccessor(job);
-    if (stopped != null) {
-      awaitEnd(stopped, stopped.stop());
     }
   }
 
@@ -216,7 +162,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     for (var each : Map.copyOf(ending).entrySet()) {
       if (each.getValue().isDone()) {
         ending.remove(each.getKey());
-        setting.saved().release(each.getKey().job, each.getKey().resumption.baseNumber());
+        setting.saved().release(each.getKey().job);
       }
     }
   }

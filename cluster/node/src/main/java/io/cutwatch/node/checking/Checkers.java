@@ -9,7 +9,6 @@ import io.cutwatch.store.GrowthListener;
 import io.cutwatch.wire.Page;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checkers of this node, by job. It passes them the store's news. Thread-safe. */
@@ -25,7 +23,7 @@ public final class Checkers implements GrowthListener {
   private static final Duration PROGRESS_PATIENCE = Duration.ofMillis(500);
 
   private final Map<Job, RunChecker> byJob = new ConcurrentHashMap<>();
-  private final Map<Job, RunChecker> successors = new ConcurrentHashMap<>();
+
   private final Set<Job> asked = ConcurrentHashMap.newKeySet();
   private volatile Map<String, List<RunChecker>> byRun = Map.of();
   private volatile Runnable whenAsked = () -> {};
@@ -44,7 +42,6 @@ public final class Checkers implements GrowthListener {
     }
   }
 
-  /** Any successors come last. */
   List<RunChecker> of(String run) {
     return byRun.getOrDefault(run, List.of());
   }
@@ -85,42 +82,16 @@ public final class Checkers implements GrowthListener {
     return removed;
   }
 
-  @Nullable RunChecker successorOf(Job job) {
-    return successors.get(job);
-  }
-
-  void addSuccessor(RunChecker successor) {
-    successors.put(successor.job, successor);
-    groupByRun();
-  }
-
-  @Nullable RunChecker removeSuccessor(Job job) {
-    RunChecker removed = successors.remove(job);
-    groupByRun();
-    return removed;
-  }
-
-  /** The successor misses no news meanwhile. */
-  void promote(RunChecker successor) {
-    byJob.put(successor.job, successor);
-    removeSuccessor(successor.job);
-  }
-
   private void groupByRun() {
-    byRun =
-        Stream.concat(byJob.values().stream(), successors.values().stream())
-            .collect(Collectors.groupingBy(checker -> checker.job.run()));
+    byRun = byJob.values().stream().collect(Collectors.groupingBy(checker -> checker.job.run()));
   }
 
-  /** Of every share of a watch that is checked here. A successor speaks only for late watches. */
+  /** Of every share of a watch that is checked here. */
   public List<WatchProgress> progress(String run) {
     List<CompletableFuture<List<WatchProgress>>> answers =
         of(run).stream().map(checker -> checker.progress(PROGRESS_PATIENCE)).toList();
-    Set<List<Object>> told = new HashSet<>();
-    return answers.stream()
-        .flatMap(answer -> answer.join().stream())
-        .filter(each -> told.add(List.of(each.watch(), each.share(), each.shares())))
-        .toList();
+
+    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
   }
 
   /** Of the latest live detections that this node has committed. */

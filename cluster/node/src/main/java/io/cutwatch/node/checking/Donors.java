@@ -15,17 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Finds another node's snapshot of a job. */
 @FunctionalInterface
 public interface Donors {
-  Donors NONE = (job, base, worst) -> null;
+  Donors NONE = (job, worst) -> null;
 
   /** A snapshot, and the way to its pages. */
   record Found(Manifest manifest, Map<Integer, Long> lengths, LongFunction<byte[]> chunks) {}
 
-  /** Null if no node that is at least as ready as {@code worst} has one from this base. */
-  @Nullable Found find(Job job, long base, Peer.Index worst);
+  /** Null if no node that is at least as ready as {@code worst} has one. */
+  @Nullable Found find(Job job, Peer.Index worst);
 
   /** Asks these nodes, those that keep up first. */
-  static @Nullable Found among(
-      Peers peers, List<Address> nodes, Job job, long base, Peer.Index worst) {
+  static @Nullable Found among(Peers peers, List<Address> nodes, Job job, Peer.Index worst) {
     System.Logger log = System.getLogger(Donors.class.getName());
     List<Address> bestFirst =
         peers.ask(nodes, peer -> peer.index(job)).entrySet().stream()
@@ -36,7 +35,7 @@ public interface Donors {
     for (Address node : bestFirst) {
       try {
         Peer donor = peers.at(node);
-        Offer offer = donor.offer(job, base);
+        Offer offer = donor.offer(job);
         Manifest manifest = offer.manifest();
         if (manifest != null) {
           log.log(
@@ -44,7 +43,7 @@ public interface Donors {
           return new Found(
               manifest,
               offer.lengths(),
-              offset -> donor.chunk(job, base, offer.lease(), manifest.pages(), offset));
+              offset -> donor.chunk(job, offer.lease(), manifest.pages(), offset));
         }
       } catch (RuntimeException e) {
         log.log(Level.INFO, "Cannot get a snapshot from {0}: {1}", node, e);

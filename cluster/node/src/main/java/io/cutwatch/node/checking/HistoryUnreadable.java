@@ -4,14 +4,10 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseBytes;
 import io.cutwatch.ledger.LedgerView;
-import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
-import io.cutwatch.ledger.Run;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 
 /** The store could not serve confirmed bytes. That is no fault of the reader or its snapshot. */
 final class HistoryUnreadable extends UncheckedIOException {
@@ -30,20 +26,6 @@ final class HistoryUnreadable extends UncheckedIOException {
         throw new HistoryUnreadable(e);
       }
     };
-  }
-
-  /** The run's base with this number; its start, if it has no retention or has been deleted. */
-  static Base base(LedgerView ledger, @Nullable Run run, long number) {
-    Retention retention = run == null ? null : run.retention();
-    if (run == null || retention == null) {
-      return Base.START;
-    }
-    StoredBase stored = retention.find(number);
-    if (stored == null) {
-      throw new HistoryUnreadable(
-          new UncheckedIOException(new IOException("its base has been trimmed")));
-    }
-    return base(ledger, run.name(), stored);
   }
 
   /** Likewise a base, which may be dropped while it is being read. */

@@ -45,16 +45,9 @@ final class Questions {
     return !waiting.isEmpty();
   }
 
-  /** Forgets the work in hand, which refers to a checker that is being closed. */
+  /** Forgets the work in hand, since its checker is being closed, or has other bases. */
   void rewind() {
     waiting.forEach(asked -> asked.inquiry = null);
-  }
-
-  /** For a checker that has been closed for good. */
-  void moveTo(Questions other) {
-    for (Asked asked = waiting.poll(); asked != null; asked = waiting.poll()) {
-      other.waiting.add(asked);
-    }
   }
 
   /** Returns whether there is more to do at once. */

@@ -2,6 +2,8 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.api.Timing;
 import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.base.TrimmedUnreadException;
+import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Insight;
@@ -26,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Does one job on this node. It opens a checker, steps it, and opens another if that fails. A job
  * that has long had no input rests: it saves its checker, and gives back its memory.
  *
- * <p>Its checkers all start at one base. For another base the job gets a <em>successor</em>, which
- * catches up beside it and then takes its place.
- *
  * <p>Any thread may call what is not part of {@link Agent}, and no such call waits for a step.
  */
 final class RunChecker implements Agent {
@@ -44,9 +43,6 @@ final class RunChecker implements Agent {
   /** The inbox's part of the job's memory. */
   private static final int INBOX_DIVISOR = 32;
 
-  /** A successor has this part of its predecessor's memory, so that no grant need be cut. */
-  private static final int SUCCESSOR_DIVISOR = 4;
-
   private enum State {
     RESTING,
     OPENING,
@@ -58,7 +54,7 @@ final class RunChecker implements Agent {
   final Job job;
   private final Setting setting;
   private final Runnable wake;
-  final Resumption resumption;
+  private final Resumption resumption;
   private final MemoryAccount.Grant memory;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
@@ -69,13 +65,6 @@ final class RunChecker implements Agent {
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
       new AtomicReference<>();
 
-  /** Completes when it has first been through all its input. */
-  final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
-
-  /** Until that has ended. */
-  private volatile @Nullable RunChecker predecessor;
-
-  private volatile @Nullable RunChecker heir;
   private volatile State state = State.OPENING;
   private volatile boolean stopping;
   private volatile boolean first = true;
@@ -91,14 +80,13 @@ final class RunChecker implements Agent {
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
   private long dueNanos;
 
-  RunChecker(Job job, long base, Setting setting, @Nullable RunChecker predecessor) {
-    this.predecessor = predecessor;
+  RunChecker(Job job, Setting setting) {
     this.job = job;
     this.setting = setting;
     wake = setting.scheduler().wakerOf("checker", this);
     stopwatch = new Stopwatch(setting.scheduler()::wallMicros);
     feed = new Feed(inbox, wake);
-    resumption = setting.saved().of(job, base, wake);
+    resumption = setting.saved().of(job, wake);
     memory = setting.memory().newGrant(wake);
     dueNanos = setting.scheduler().nanoTime();
     levelNanos = dueNanos - BEHIND_NANOS;
@@ -121,8 +109,18 @@ final class RunChecker implements Agent {
     first = isFirst;
     List<String> roster = latest.facts().roster();
     rosterSize = roster == null ? 0 : roster.size();
+    readBasesAhead();
     if (inbox.runIsNow(latest)) {
       wake.run();
+    }
+  }
+
+  /** Reading a base takes milliseconds, which this spares the checker's own thread. */
+  private void readBasesAhead() {
+    try {
+      resumption.bases();
+    } catch (RuntimeException e) {
+      LOG.log(Level.DEBUG, "The checker will have to read the bases itself", e);
     }
   }
 
@@ -133,22 +131,10 @@ final class RunChecker implements Agent {
     return ended;
   }
 
-  /** Has it end at once, unsaved. Its questions and its memory go to the successor. */
-  CompletableFuture<Void> retire(RunChecker successor) {
-    heir = successor;
-    return stop().thenRun(() -> successor.inherit(this));
-  }
-
-  private void inherit(RunChecker retired) {
-    predecessor = null;
-    retired.questions.moveTo(questions);
-    wake.run();
-  }
-
   NodeHealth.Checking health() {
     boolean behind =
         state != State.RESTING && setting.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
-    return new NodeHealth.Checking(job, behind, problem, failures.get(), resumption.baseNumber());
+    return new NodeHealth.Checking(job, behind, problem, failures.get());
   }
 
   List<Timing> timings() {
@@ -171,10 +157,7 @@ final class RunChecker implements Agent {
   /** Has the checker's thread work the inquiry out, between its steps. */
   CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> inquiry) {
     CompletableFuture<Insight> answer = questions.ask(inquiry);
-    RunChecker successor = heir;
-    if (successor != null && ended.isDone()) {
-      successor.inherit(this);
-    }
+
     wake.run();
     return answer;
   }
@@ -223,8 +206,7 @@ final class RunChecker implements Agent {
     outbox.fitInto(memoryBytes);
     var source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
     var supplies =
-        new Resumption.Supplies(
-            source, memoryBytes, setting.scheduler().newRunner(), outbox, predecessor != null);
+        new Resumption.Supplies(source, memoryBytes, setting.scheduler().newRunner(), outbox);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
       return UNTIL_WOKEN;
@@ -239,10 +221,7 @@ final class RunChecker implements Agent {
   }
 
   private long check(CheckSession open, long nowNanos) throws IOException {
-    if (heir != null) {
-      close(State.OPENING, nowNanos);
-      return 0;
-    }
+
     if (stopping) {
       return beginToLeave(open, nowNanos);
     }
@@ -259,7 +238,7 @@ final class RunChecker implements Agent {
       levelNanos = nowNanos;
       problem = null;
       failures.set(0);
-      caughtUp.complete(null);
+
       if (mayRest(open, feed.quietNanos(nowNanos))) {
         return beginToLeave(open, nowNanos);
       }
@@ -268,19 +247,14 @@ final class RunChecker implements Agent {
   }
 
   private long askForMemory() {
-    RunChecker before = predecessor;
-    if (before != null) {
-      return Math.max(MemoryAccount.LEAST_BYTES, before.memory.bytes() / SUCCESSOR_DIVISOR);
-    }
+
     processes = Math.max(processes, rosterSize);
     memory.ask(processes);
     return memory.bytes();
   }
 
   private void fitMemory(CheckSession open) {
-    if (predecessor != null) {
-      return;
-    }
+
     long granted = memory.bytes();
     if (open.checker().histories() > processes || granted == 0) {
       processes = open.checker().histories();
@@ -347,7 +321,10 @@ final class RunChecker implements Agent {
   @Override
   public void failed(Throwable cause, long nowNanos) {
     boolean unreadable =
-        cause instanceof HistoryUnreadable || cause instanceof StateTransfer.BrokenException;
+        cause instanceof HistoryUnreadable
+            || cause instanceof StateTransfer.BrokenException
+            || cause instanceof UnknownBaseException
+            || cause instanceof TrimmedUnreadException;
     int count = unreadable ? failures.get() : failures.incrementAndGet();
     try {
       close(State.OPENING, nowNanos + (RETRY_NANOS << Math.min(count, MAX_RETRY_DOUBLINGS)));

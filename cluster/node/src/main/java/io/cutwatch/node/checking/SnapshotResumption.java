@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.PageFile;
-import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.KeptBases;
+import io.cutwatch.checker.base.TrimmedUnreadException;
+import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.scratch.DamagedSnapshotException;
-import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
-import io.cutwatch.model.Detection;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.snapshots.DiskPageFile;
@@ -44,10 +43,10 @@ final class SnapshotResumption implements Resumption {
   /** A minute's worth. Bytes that a snapshot rests on may be gone for good. */
   private static final int SUSPECT_UNREADABLE_TRIES = 300;
 
-  private record Open(Checker checker, Outbox outbox, SnapshotWriter writer, Archive archive) {}
+  private record Open(Checker checker, Outbox outbox, SnapshotWriter writer) {}
 
   private final Job job;
-  private final long base;
+  private final BaseCache bases;
   private final Snapshots.Setting setting;
   private final Runnable wake;
   private final Workspace workspace;
@@ -68,12 +67,12 @@ final class SnapshotResumption implements Resumption {
   private int failures;
   private int unreadableTries;
 
-  SnapshotResumption(Job job, long base, Snapshots.Setting setting, Runnable wake) {
+  SnapshotResumption(Job job, Snapshots.Setting setting, Runnable wake) {
     this.job = job;
-    this.base = base;
+    bases = new BaseCache(setting.ledger(), job.run());
     this.setting = setting;
     this.wake = wake;
-    workspace = new Workspace(job.directory(setting.directory(), base));
+    workspace = new Workspace(job.directory(setting.directory()));
     Scheduler time = setting.scheduler();
     donor = new Donor(workspace, time.wallMicros(), time::nanoTime, wake);
   }
@@ -82,8 +81,8 @@ final class SnapshotResumption implements Resumption {
     return donor;
   }
 
-  CompletableFuture<Peer.Survey> survey(long goneBeforeMicros) {
-    CompletableFuture<Peer.Survey> answer = surveyor.ask(goneBeforeMicros);
+  CompletableFuture<Peer.Survey> survey(long base, long goneBeforeMicros) {
+    CompletableFuture<Peer.Survey> answer = surveyor.ask(base, goneBeforeMicros);
     wake.run();
     return answer;
   }
@@ -96,10 +95,10 @@ final class SnapshotResumption implements Resumption {
   public Checker open(Supplies supplies, long nowNanos) throws IOException {
     donor.revoke();
     Run run = setting.ledger().findRun(job.run()).orElse(null);
-    Base start = HistoryUnreadable.base(setting.ledger(), run, base);
+    KeptBases start = bases.get();
     Manifest own = ownSnapshot();
     boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
-    Donors.Found other = suspect || run == null ? null : findBetter(run, own, supplies);
+    Donors.Found other = suspect || run == null ? null : findBetter(run, own);
     Manifest saved = other != null ? other.manifest() : suspect ? null : own;
     storedPages = own == null ? 0 : own.pages();
     pagesNumber = saved == null || other != null ? storedPages + 1 : storedPages;
@@ -118,7 +117,7 @@ final class SnapshotResumption implements Resumption {
       saved.watchIds().forEach(outbox::open);
     }
     var writer = new SnapshotWriter(this::store, file, setting.background(), wake);
-    open = new Open(checker, outbox, writer, new Archive(setting, workspace, outbox));
+    open = new Open(checker, outbox, writer);
     lastBegun = false;
     rested = false;
     // Racers start together, and should not both be writing at once.
@@ -145,14 +144,14 @@ final class SnapshotResumption implements Resumption {
   }
 
   /** A node that is behind may be no further than this one's own snapshot. */
-  private Donors.@Nullable Found findBetter(Run run, @Nullable Manifest own, Supplies supplies) {
+  private Donors.@Nullable Found findBetter(Run run, @Nullable Manifest own) {
     long ageMicros = setting.scheduler().wallMicros() - workspace.storedMicros();
     boolean ownIsGood =
         own != null && failures == 0 && (rested || Math.abs(ageMicros) < YOUNG_MICROS);
-    if (ownIsGood || supplies.isSuccessor() || !Placement.needsChecking(run)) {
+    if (ownIsGood || !Placement.needsChecking(run)) {
       return null;
     }
-    return setting.donors().find(job, base, own == null ? Peer.Index.BEHIND : Peer.Index.OPEN);
+    return setting.donors().find(job, own == null ? Peer.Index.BEHIND : Peer.Index.OPEN);
   }
 
   private void store(Manifest manifest) {
@@ -169,47 +168,21 @@ final class SnapshotResumption implements Resumption {
   }
 
   @Override
-  public boolean admits(Run run, Watch watch) {
-    Retention retention = run.retention();
-    return retention == null || retention.serves(base, watch);
+  public KeptBases bases() {
+    return bases.get();
   }
 
   @Override
-  public long baseNumber() {
-    return base;
-  }
-
-  @Override
-  public boolean hasLostBase(Run run) {
-    Retention retention = run.retention();
-    return retention != null && retention.find(base) == null;
-  }
-
-  @Override
-  public long wantedBase(Run run) {
-    Retention retention = run.retention();
-    boolean stays =
-        retention == null
-            || (run.facts().finished()
-                && !hasLostBase(run)
-                && run.watches().stream().allMatch(watch -> admits(run, watch)));
-    return retention == null || stays ? base : retention.startFor(run.watches()).number();
-  }
-
-  @Override
-  public boolean step(Run run, boolean busy, boolean asked, long nowNanos) throws IOException {
+  public boolean step(Run run, boolean busy, long nowNanos) throws IOException {
     Open current = requireNonNull(open);
-    Retention retention = run.retention();
-    // Until it has caught up, a base made from an older one would be a step back for the others.
-    boolean wentBack = retention != null && retention.newest().number() != base;
-    boolean more = surveyor.work(current.checker(), current.outbox(), !(wentBack && busy));
+    boolean more = surveyor.work(current.checker(), current.outbox());
     unreadableTries = busy ? unreadableTries : 0;
     boolean due = nowNanos - snapshotNanos >= 0 || donor.wantsSnapshot();
     if (hasAllPages() && due && setting.saves() && current.writer().isIdle()) {
       beginSnapshot(current);
       snapshotNanos = nowNanos + SNAPSHOT_NANOS;
     }
-    more |= current.archive().step(nowNanos, asked);
+
     return current.writer().step() || more;
   }
 
@@ -274,15 +247,6 @@ final class SnapshotResumption implements Resumption {
   }
 
   @Override
-  public Checker indexFor(Run run, Detection detection) {
-    Open current = requireNonNull(open);
-    Retention retention = run.retention();
-    Checker older =
-        retention == null ? null : current.archive().indexFor(run, retention, base, detection);
-    return older == null ? current.checker() : older;
-  }
-
-  @Override
   public void close() throws IOException {
     Open closing = open;
     open = null;
@@ -292,7 +256,6 @@ final class SnapshotResumption implements Resumption {
     transfer = null;
     if (closing != null) {
       closing.writer().close();
-      closing.archive().close();
     }
     if (pages != null) {
       pages.close();
@@ -303,9 +266,13 @@ final class SnapshotResumption implements Resumption {
   public void failed(Throwable cause) {
     if (cause instanceof HistoryUnreadable) {
       unreadableTries = unreadableTries % SUSPECT_UNREADABLE_TRIES + 1;
-    } else if (cause instanceof DamagedSnapshotException && pagesNumber == storedPages) {
+    } else if ((cause instanceof DamagedSnapshotException
+            || cause instanceof TrimmedUnreadException)
+        && pagesNumber == storedPages) {
       erase();
-    } else if (!(cause instanceof IOException || cause instanceof UncheckedIOException)) {
+    } else if (!(cause instanceof IOException
+        || cause instanceof UncheckedIOException
+        || cause instanceof UnknownBaseException)) {
       failures++;
     }
   }
@@ -316,7 +283,7 @@ final class SnapshotResumption implements Resumption {
       workspace.erase();
     } catch (IOException e) {
       failures = SUSPECT_FAILURES;
-      LOG.log(Level.ERROR, "Cannot erase the damaged snapshot of " + job.describe(), e);
+      LOG.log(Level.ERROR, "Cannot erase the unusable snapshot of " + job.describe(), e);
     }
   }
 }

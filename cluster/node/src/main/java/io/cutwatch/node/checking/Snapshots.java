@@ -1,22 +1,15 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.LedgerView;
-import io.cutwatch.ledger.Retention;
-import io.cutwatch.ledger.Run;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.Workspace;
-import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -42,31 +35,17 @@ public final class Snapshots implements Resumption.Keeper {
       Executor background,
       boolean saves) {}
 
-  private record Key(Job job, long base) {}
-
   private final Setting setting;
-  private final Map<Key, SnapshotResumption> open = new ConcurrentHashMap<>();
+  private final Map<Job, SnapshotResumption> open = new ConcurrentHashMap<>();
 
   public Snapshots(Setting setting) {
     this.setting = setting;
   }
 
-  /** The newest is the nearest to the live edge. A successor goes back for any late watch. */
   @Override
-  public long firstBase(Run run) {
-    Retention retention = run.retention();
-    if (retention == null) {
-      return 0;
-    }
-    return (run.facts().finished() ? retention.startFor(run.watches()) : retention.newest())
-        .number();
-  }
-
-  @Override
-  public Resumption of(Job job, long base, Runnable wake) {
-    var resumption = new SnapshotResumption(job, base, setting, wake);
-    open.put(new Key(job, base), resumption);
-    sweep(job);
+  public Resumption of(Job job, Runnable wake) {
+    var resumption = new SnapshotResumption(job, setting, wake);
+    open.put(job, resumption);
     return resumption;
   }
 
@@ -77,47 +56,25 @@ public final class Snapshots implements Resumption.Keeper {
 
   @Override
   public boolean hasSaved(Job job) {
-    return entriesOf(job).stream().anyMatch(entry -> new Workspace(entry).hasSnapshot());
+    return new Workspace(job.directory(setting.directory())).hasSnapshot();
   }
 
   @Override
-  public void release(Job job, long base) {
-    SnapshotResumption released = open.remove(new Key(job, base));
+  public void release(Job job) {
+    SnapshotResumption released = open.remove(job);
     if (released != null) {
       released.released();
     }
-    sweep(job);
+    eraseIfUnwanted(job);
   }
 
-  /** Erases the job's workspaces, but for those that are in use or that a checker would open. */
-  private void sweep(Job job) {
-    Set<Long> bases = new HashSet<>();
-    open.keySet().stream().filter(key -> key.job.equals(job)).forEach(key -> bases.add(key.base));
-    Run run = setting.ledger().findRun(job.run()).orElse(null);
-    if (run != null && run.spread() == job.shares()) {
-      Retention retention = run.retention();
-      bases.add(firstBase(run));
-      bases.add(retention == null ? 0 : retention.startFor(run.watches()).number());
-    }
-    List<Path> kept = bases.stream().map(b -> job.directory(setting.directory(), b)).toList();
-    for (Path entry : entriesOf(job)) {
-      try {
-        if (!kept.contains(entry)) {
-          new Workspace(entry).erase();
-        }
-      } catch (IOException e) {
-        LOG.log(Level.ERROR, "Cannot erase a snapshot of " + job.describe(), e);
-      }
-    }
-  }
-
-  private List<Path> entriesOf(Job job) {
-    Path directory = job.directory(setting.directory());
+  private void eraseIfUnwanted(Job job) {
     try {
-      return Files.isDirectory(directory) ? Directories.list(directory) : List.of();
+      if (setting.ledger().findRun(job.run()).filter(r -> r.spread() == job.shares()).isEmpty()) {
+        new Workspace(job.directory(setting.directory())).erase();
+      }
     } catch (IOException e) {
-      LOG.log(Level.DEBUG, "Cannot list the snapshots of " + job.describe(), e);
-      return List.of();
+      LOG.log(Level.ERROR, "Cannot erase a snapshot of " + job.describe(), e);
     }
   }
 
@@ -127,25 +84,25 @@ public final class Snapshots implements Resumption.Keeper {
   }
 
   /** As {@link Peer#offer}. */
-  public CompletableFuture<Offer> offer(Job job, long base) {
-    SnapshotResumption found = open.get(new Key(job, base));
+  public CompletableFuture<Offer> offer(Job job) {
+    SnapshotResumption found = open.get(job);
     return found == null ? CompletableFuture.completedFuture(Offer.NONE) : found.donor().offer();
   }
 
   /** As {@link Peer#chunk}. */
-  public byte[] chunk(Job job, long base, long lease, long pages, long offset) {
-    SnapshotResumption found = open.get(new Key(job, base));
+  public byte[] chunk(Job job, long lease, long pages, long offset) {
+    SnapshotResumption found = open.get(job);
     return found == null ? new byte[0] : found.donor().chunk(lease, pages, offset);
   }
 
   /** As {@link Peer#survey}. */
   public CompletableFuture<Peer.@Nullable Survey> survey(
       Job job, long base, long goneBeforeMicros) {
-    SnapshotResumption found = open.get(new Key(job, base));
+    SnapshotResumption found = open.get(job);
     return found == null
         ? CompletableFuture.completedFuture(null)
         : found
-            .survey(goneBeforeMicros)
+            .survey(base, goneBeforeMicros)
             .orTimeout(Peer.Survey.PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
             .handle((survey, late) -> survey);
   }

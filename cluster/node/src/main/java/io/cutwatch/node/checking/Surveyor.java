@@ -1,10 +1,13 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.node.peers.Peer;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -12,20 +15,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what history a checker still needs. Any thread asks, and the checker's own answers. */
 final class Surveyor {
-  private record Request(long goneBeforeMicros, CompletableFuture<Peer.Survey> answer) {}
+  private record Request(long base, long goneBeforeMicros, CompletableFuture<Peer.Survey> answer) {}
 
   private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
   private @Nullable Request current;
   private @Nullable NeedsSurvey survey;
+  private KeptBases surveyed = KeptBases.of(Base.START);
   private Map<String, Long> watchIds = Map.of();
   private @Nullable Needs uncommitted;
   private BooleanSupplier committed = () -> true;
 
-  /** Joins any request that is under way. Completing the result withdraws it. */
-  CompletableFuture<Peer.Survey> ask(long goneBeforeMicros) {
-    var mine = new Request(goneBeforeMicros, new CompletableFuture<>());
+  /**
+   * Joins any request that is under way. Completing the result withdraws it. {@code base} is the
+   * number of the newest one.
+   */
+  CompletableFuture<Peer.Survey> ask(long base, long goneBeforeMicros) {
+    var mine = new Request(base, goneBeforeMicros, new CompletableFuture<>());
     Request joined = request.updateAndGet(old -> old == null || old.answer.isDone() ? mine : old);
-    return (joined == null ? mine : joined).answer;
+    return joined != null && joined.base == base
+        ? joined.answer
+        : CompletableFuture.failedFuture(new CancellationException());
   }
 
   boolean isAsked() {
@@ -34,12 +43,12 @@ final class Surveyor {
   }
 
   /** Call just after a step of the checker. Returns whether there is more to do at once. */
-  boolean work(Checker checker, Outbox outbox, boolean mayBegin) {
+  boolean work(Checker checker, Outbox outbox) {
     if (current == null) {
-      if (mayBegin && isAsked()) {
+      if (isAsked()) {
         begin(checker, outbox);
       }
-    } else if (current.answer.isDone()) {
+    } else if (current.answer.isDone() || checker.bases().isLaterThan(surveyed)) {
       reset();
     } else if (survey != null) {
       uncommitted = survey.step();
@@ -53,10 +62,15 @@ final class Surveyor {
     return survey != null && survey.hasJustAdvanced();
   }
 
+  /** A checker that has yet to get the base will have it in a moment. */
   private void begin(Checker checker, Outbox outbox) {
-    current = request.get();
-    if (current != null) {
-      survey = checker.survey(current.goneBeforeMicros);
+    Request asked = request.get();
+    surveyed = checker.bases();
+    if (asked != null && asked.base < surveyed.newest().number()) {
+      refuse();
+    } else if (asked != null && asked.base == surveyed.newest().number()) {
+      current = asked;
+      survey = checker.survey(asked.goneBeforeMicros);
       watchIds = outbox.watchIds();
     }
   }

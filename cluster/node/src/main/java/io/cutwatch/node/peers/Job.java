@@ -38,16 +38,11 @@ public record Job(String run, int shares, int share) {
     return isWhole() ? of : part() + " of " + of;
   }
 
-  /** Where its checkers keep their files. */
+  /** Where its checker keeps its files. */
   public Path directory(Path root) {
     return isWhole()
         ? root.resolve(UUID.nameUUIDFromBytes(run.getBytes(UTF_8)).toString())
         : spreadDirectory(root, run).resolve("share-" + share + "-of-" + shares);
-  }
-
-  /** That of its checker from this base. */
-  public Path directory(Path root, long base) {
-    return directory(root).resolve("base-" + base);
   }
 
   /** Erases the directories of all jobs of a run. */

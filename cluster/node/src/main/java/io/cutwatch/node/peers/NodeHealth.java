@@ -33,10 +33,8 @@ public record NodeHealth(
    *
    * @param behind it has not been through all of its input for some seconds
    * @param failures how often it has failed since it last got through its input
-   * @param base the number of the base at which it started; 0 without a retention
    */
-  public record Checking(
-      Job job, boolean behind, @Nullable String problem, int failures, long base) {}
+  public record Checking(Job job, boolean behind, @Nullable String problem, int failures) {}
 
   public @Nullable Checking checking(Job job) {
     return checkers.stream().filter(checker -> checker.job().equals(job)).findFirst().orElse(null);

@@ -51,14 +51,15 @@ public interface Peer {
   /** Opens the job's checker if it must: from its snapshot or, with none, from nothing. */
   Insight explain(Job job, Question question);
 
-  /** A fresh snapshot of the job's checker from this base, if the node has that open. */
-  Offer offer(Job job, long base);
+  /** A fresh snapshot of the job's checker, if the node has that open. */
+  Offer offer(Job job);
 
   /** As {@code Donor.chunk}. */
-  byte[] chunk(Job job, long base, long lease, long pages, long offset);
+  byte[] chunk(Job job, long lease, long pages, long offset);
 
   /**
-   * Null unless the node has a checker of the job from this base, and that can say in time.
+   * Null unless the node has a checker of the job whose newest base is this one, and that can say
+   * in time.
    *
    * @param goneBeforeMicros nothing is kept for a process that ended before this wall time
    */

@@ -46,14 +46,13 @@ public final class RemotePeer implements Peer {
   }
 
   @Override
-  public Offer offer(Job job, long base) {
-    return get(Offer.class, job.target("/peer/offer", "base", base), Donor.PATIENCE.plus(SILENCE));
+  public Offer offer(Job job) {
+    return get(Offer.class, job.target("/peer/offer"), Donor.PATIENCE.plus(SILENCE));
   }
 
   @Override
-  public byte[] chunk(Job job, long base, long lease, long pages, long offset) {
-    String target =
-        job.target("/peer/chunk", "base", base, "lease", lease, "pages", pages, "offset", offset);
+  public byte[] chunk(Job job, long lease, long pages, long offset) {
+    String target = job.target("/peer/chunk", "lease", lease, "pages", pages, "offset", offset);
     try {
       return node.getBytes(target, SILENCE);
     } catch (IOException e) {

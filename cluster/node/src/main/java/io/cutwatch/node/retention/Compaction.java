@@ -1,6 +1,7 @@
 package io.cutwatch.node.retention;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.Standing;
@@ -29,16 +30,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One try at a run's next base: it asks what each share needs, makes the base, and commits it. */
 final class Compaction {
-  /** A checker reads so much again in a few seconds. */
-  private static final long SLIGHT_BYTES = 32L << 20;
+  /** Making a base from so much takes well under a second. */
+  private static final long SLIGHT_BYTES = 8L << 20;
 
-  private static final int FREED_PER_KEPT = 4;
+  private static final int NEW_PER_PRELUDE = 4;
 
   private final Ledger ledger;
   private final Peers peers;
   private final Plans plans;
   private final Run run;
   private final StoredBase parent;
+  private final StoredBase newest;
   private final long goneBeforeMicros;
   private final long nowMicros;
 
@@ -49,6 +51,7 @@ final class Compaction {
     this.run = run;
     this.nowMicros = nowMicros;
     parent = retention.startFor(run.watches());
+    newest = retention.newest();
     goneBeforeMicros = nowMicros - 1_000 * retention.retainMillis();
   }
 
@@ -88,7 +91,7 @@ final class Compaction {
   }
 
   /**
-   * From a checker that started at the parent, and has just these watches. A survey pauses it, so
+   * From a checker that goes by the newest base, and has just these watches. A survey slows it, so
    * this node's own, which is mostly the first racer, is asked last.
    */
   private @Nullable Needs needsOf(Job job, Map<String, Long> ids) {
@@ -99,7 +102,7 @@ final class Compaction {
     for (Address node : Stream.concat(level, Stream.of(peers.self())).toList()) {
       Peer.Survey survey;
       try {
-        survey = peers.at(node).survey(job, parent.number(), goneBeforeMicros);
+        survey = peers.at(node).survey(job, newest.number(), goneBeforeMicros);
       } catch (UncheckedIOException down) {
         continue;
       }
@@ -117,10 +120,19 @@ final class Compaction {
     HistorySource stored =
         (history, offset, into, length) ->
             System.arraycopy(peers.read(run.name(), history, offset, length), 0, into, 0, length);
-    var maker =
-        new BaseMaker(
-            Bases.open(ledger.view(), run.name(), parent), stored, lengths, run.facts(), needs);
-    if (maker.advances() && isWorthwhile(maker.freedBytes(), maker.keptBytes())) {
+    Base from = Bases.open(ledger.view(), run.name(), parent);
+    // For a late watch the parent is the oldest base, but checkers never go back behind a cut.
+    Base last = newest.equals(parent) ? from : Bases.open(ledger.view(), run.name(), newest);
+    long newBytes =
+        lengths.entrySet().stream()
+            .mapToLong(h -> h.getValue() - from.cutoff(h.getKey()).offset())
+            .sum();
+    if (!isWorthwhile(newBytes, from.preludeBytes())
+        || !needs.stream().allMatch(each -> each.spares(last))) {
+      return List.of();
+    }
+    var maker = new BaseMaker(from, stored, lengths, run.facts(), needs);
+    if (maker.advances() && maker.reaches(last)) {
       var draft = new Draft(ledger, run.name());
       Set<Long> sources = maker.write(watchIds, draft::append);
       long lastWatchId = run.watches().stream().mapToLong(Watch::id).max().orElse(0);
@@ -130,10 +142,10 @@ final class Compaction {
   }
 
   /**
-   * While a pause holds the cut back, it still creeps forward. A base at each such step would have
-   * the checkers read the whole pause again and again.
+   * A base writes all preludes again, and those grow with the keys under NOT and with the processes
+   * that have ended. Waiting for enough new history keeps that cost a fixed part of the history's.
    */
-  static boolean isWorthwhile(long freedBytes, long keptBytes) {
-    return keptBytes <= Math.max(SLIGHT_BYTES, freedBytes / FREED_PER_KEPT);
+  static boolean isWorthwhile(long newBytes, long preludeBytes) {
+    return preludeBytes <= Math.max(SLIGHT_BYTES, newBytes / NEW_PER_PRELUDE);
   }
 }

@@ -4,16 +4,11 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.node.checking.BasesInUse;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.peers.Peer;
-import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,9 +25,6 @@ final class RunRetainer {
 
   /** A checker that could not say what it needs is mostly about to start. */
   private static final long ASK_AGAIN_MICROS = 2_000_000;
-
-  /** How much longer a base is kept for the only checker that keeps up. */
-  private static final long GRACE_RETENTIONS = 4;
 
   private final Retainer.Parts parts;
   private final Executor background;
@@ -81,25 +73,14 @@ final class RunRetainer {
       beginBase(run, retention, lead, nowMicros);
     }
     if (!latecomer) {
-      trim(run, retention, jobs, nowMicros - waitMicros);
+      trim(run, retention, nowMicros - waitMicros);
     }
   }
 
-  /** A checker cannot outlive its base, so this waits a while for a successor to catch up. */
-  private void trim(Run run, Retention retention, List<Job> jobs, long nowMicros) {
+  private void trim(Run run, Retention retention, long nowMicros) {
     long expired = retention.expiredBy(nowMicros).number();
-    if (expired <= retention.oldest().number()) {
-      return;
-    }
-    Peers peers = parts.peers();
-    Collection<NodeHealth> nodes = peers.ask(peers.addresses(), Peer::health).values();
-    long graceMicros = GRACE_RETENTIONS * 1_000 * retention.retainMillis();
-    long target =
-        jobs.stream().anyMatch(job -> BasesInUse.areAllBelow(job, expired, nodes))
-            ? retention.expiredBy(nowMicros - graceMicros).number()
-            : expired;
-    if (target > retention.oldest().number()) {
-      Threads.await(parts.ledger().submit(new Command.Trim(run.name(), target)), PATIENCE);
+    if (expired > retention.oldest().number()) {
+      Threads.await(parts.ledger().submit(new Command.Trim(run.name(), expired)), PATIENCE);
     }
   }
 

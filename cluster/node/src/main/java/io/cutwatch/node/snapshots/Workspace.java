@@ -12,9 +12,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory of the checker of one job from one base. All of it can be made again from that
- * base. A checker that does not go on from the stored snapshot takes a new page file, so the
- * snapshot stays whole until a newer one replaces it.
+ * The directory of the checker of one job. All of it can be made again from the run's bases. A
+ * checker that does not go on from the stored snapshot takes a new page file, so the snapshot stays
+ * whole until a newer one replaces it.
  *
  * <pre>
  * snapshot:  a version, a {@link Manifest} as the ledger encodes records, a CRC-32C
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Workspace {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private final Path directory;
   private final Path manifestFile;
@@ -38,11 +38,6 @@ public final class Workspace {
 
   private Path pagesDirectory(long number) {
     return directory.resolve("pages-" + number);
-  }
-
-  /** For an index that is never restored. */
-  public DiskPageFile sidePages(long number) {
-    return new DiskPageFile(directory.resolve("side-" + number));
   }
 
   public boolean hasSnapshot() {

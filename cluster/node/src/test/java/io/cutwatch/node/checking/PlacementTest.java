@@ -221,7 +221,7 @@ class PlacementTest {
         0,
         new NodeHealth.Store(0, 0, null),
         jobs(node).stream()
-            .map(job -> new NodeHealth.Checking(job, behind.test(node, job), null, 0, 0))
+            .map(job -> new NodeHealth.Checking(job, behind.test(node, job), null, 0))
             .toList());
   }
 }

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,24 +65,60 @@ class ResumptionTest {
   }
 
   @Test
-  void theOldCheckerGoesOnUntilItsSuccessorHasCaughtUpAndIsThenErased() {
+  void aCheckerGoesOnThroughBasesAndTrimsAndReadsNothingAgain() {
     var node = new Node("n", Donors.NONE);
     takeTurns(100);
-    node.storeSnapshot();
-    makeBase(node);
-    long cut = Bases.open(ledger.view(), "r", run().retention().newest()).cutoff(1).offset();
-    node.unreadable = offset -> offset == cut;
-    time.pass(Duration.ofSeconds(3));
-    assertThat(node.health().base()).isZero();
-    assertThat(node.health().behind()).isFalse();
+    node.unreadable = offset -> offset == 0;
 
-    assertClash(7, 2);
+    for (int round = 1; round <= 3; round++) {
+      makeBase(node);
+      assertClash(round, round + 1);
+      trim(node);
+      assertClash(10 + round, round + 1);
+      takeTurns(100);
+    }
 
-    node.unreadable = offset -> false;
+    assertThat(node.health().problem()).isNull();
+  }
+
+  @Test
+  void aSnapshotFromBeforeATrimGoesOnIfItHadReadTheCut() {
+    var first = new Node("first", Donors.NONE);
+    takeTurns(100);
+    makeBase(first);
+    takeTurns(100);
+    first.storeSnapshot();
+    trim(first);
+
+    var second = new Node("second", first::donate);
+    second.unreadable = first.unreadable;
     time.pass(Duration.ofSeconds(1));
-    assertThat(node.health().base()).isOne();
-    assertThat(JOB.directory(node.directory, 0)).doesNotExist();
-    assertClash(8, 2);
+    first.checks = false;
+    time.pass(Duration.ofSeconds(1));
+
+    assertClash(7, 3);
+    assertThat(first.chunksGiven).isPositive();
+    assertThat(second.health().problem()).isNull();
+  }
+
+  @Test
+  void aNodeThatReturnsWithASnapshotFromWithinTheCutStartsAtTheBase() {
+    var first = new Node("first", Donors.NONE);
+    var second = new Node("second", Donors.NONE);
+    takeTurns(100);
+    second.checks = false;
+    time.pass(Duration.ofSeconds(1));
+    takeTurns(100);
+    makeBase(first);
+    trim(first);
+    first.checks = false;
+
+    second.unreadable = first.unreadable;
+    second.checks = true;
+    time.pass(Duration.ofSeconds(2));
+
+    assertClash(7, 3);
+    assertThat(second.health().failures()).isZero();
   }
 
   @Test
@@ -93,13 +130,10 @@ class ResumptionTest {
     makeBase(node);
     time.pass(Duration.ofSeconds(1));
 
-    node.unreadable = offset -> offset == 0;
     submit(new Command.AddWatches("r", List.of(new WatchSpec("late", CLASH, null))));
     time.pass(Duration.ofSeconds(1));
     assertClash(8, 2);
-    assertThat(run().watch("late").detections()).isZero();
 
-    node.unreadable = offset -> false;
     time.pass(Duration.ofSeconds(1));
     assertThat(run().watch("late").detections()).isEqualTo(2);
   }
@@ -155,13 +189,13 @@ class ResumptionTest {
     node.unreadable = offset -> offset == 0;
     node.diskFull = true;
     takeTurns(1_000);
-    node.snapshots.offer(JOB, 0).cancel(false);
+    node.snapshots.offer(JOB).cancel(false);
     time.settle();
     assertThat(node.health().problem()).contains("No space left");
 
     node.diskFull = false;
     time.pass(Duration.ofSeconds(1));
-    assertThat(Directories.list(JOB.directory(node.directory, 0))).hasSize(2);
+    assertThat(Directories.list(JOB.directory(node.directory))).hasSize(2);
     assertClash(7, 3);
   }
 
@@ -203,20 +237,30 @@ class ResumptionTest {
   }
 
   private void makeBase(Node node) {
-    CompletableFuture<Peer.Survey> survey = node.snapshots.survey(JOB, 0, Long.MIN_VALUE);
+    long parent = run().retention().newest().number();
+    CompletableFuture<Peer.Survey> survey = node.snapshots.survey(JOB, parent, Long.MIN_VALUE);
     time.pass(Duration.ofSeconds(1));
     var maker =
         new BaseMaker(
-            Bases.oldest(ledger.view(), "r"),
+            Bases.open(ledger.view(), "r", run().retention().newest()),
             HistoryUnreadable.thrownBy(histories, "r"),
             shipped,
             run().facts(),
             List.of(survey.join().needs()));
     takeTurns(1);
     var bytes = new ByteArrayOutputStream();
-    maker.write(survey.join().watchIds(), bytes::writeBytes);
-    submit(new Command.PutBasePiece("r", 1, 0, bytes.toByteArray()));
-    submit(new Command.CommitBase("r", 1, 0, run().watch("w").id(), 0, List.of()));
+    var sources = maker.write(survey.join().watchIds(), bytes::writeBytes);
+    submit(new Command.PutBasePiece("r", parent + 1, 0, bytes.toByteArray()));
+    submit(
+        new Command.CommitBase(
+            "r", parent + 1, parent, run().watch("w").id(), 0, List.copyOf(sources)));
+  }
+
+  private void trim(Node node) {
+    submit(new Command.Trim("r", run().retention().newest().number()));
+    long trimmed = Collections.min(Bases.oldest(ledger.view(), "r").offsets().values());
+    node.unreadable = offset -> offset < trimmed;
+    time.pass(Duration.ofSeconds(1));
   }
 
   private Run run() {
@@ -288,17 +332,17 @@ class ResumptionTest {
     }
 
     Workspace workspace() {
-      return new Workspace(JOB.directory(directory, 0));
+      return new Workspace(JOB.directory(directory));
     }
 
     void storeSnapshot() {
-      CompletableFuture<Offer> asked = snapshots.offer(JOB, 0);
+      CompletableFuture<Offer> asked = snapshots.offer(JOB);
       time.settle();
-      offer = asked.join().manifest() != null ? asked.join() : snapshots.offer(JOB, 0).join();
+      offer = asked.join().manifest() != null ? asked.join() : snapshots.offer(JOB).join();
       assertThat(workspace().hasSnapshot()).isTrue();
     }
 
-    Donors.Found donate(Job job, long base, Peer.Index worst) {
+    Donors.Found donate(Job job, Peer.Index worst) {
       Manifest manifest = offer.manifest();
       if (manifest == null || gone) {
         return null;
@@ -313,7 +357,7 @@ class ResumptionTest {
               throw new UncheckedIOException(new IOException("refused"));
             }
             chunksGiven++;
-            return snapshots.chunk(job, base, offer.lease(), manifest.pages(), offset);
+            return snapshots.chunk(job, offer.lease(), manifest.pages(), offset);
           });
     }
   }

@@ -49,7 +49,7 @@ class RunCheckerTest {
   @BeforeEach
   void startRun(@TempDir Path root) {
     this.root = root;
-    workspace = new Workspace(Job.whole("r").directory(root, 0));
+    workspace = new Workspace(Job.whole("r").directory(root));
     start("r");
   }
 
@@ -170,7 +170,7 @@ class RunCheckerTest {
   void aDamagedSnapshotMeansCheckingAfresh() throws IOException {
     write("r");
     checkAndSave();
-    Path file = Job.whole("r").directory(root, 0).resolve("snapshot");
+    Path file = Job.whole("r").directory(root).resolve("snapshot");
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
@@ -187,7 +187,7 @@ class RunCheckerTest {
     List<RunChecker> looking = new ArrayList<>();
     List<Boolean> answered = new ArrayList<>();
     donors =
-        (job, base, worst) -> {
+        (job, worst) -> {
           answered.add(looking.get(0).progress(Duration.ofHours(1)).isDone());
           return null;
         };
@@ -265,7 +265,7 @@ class RunCheckerTest {
             new Snapshots.Setting(
                 ledger.view(), histories, root, donors, time, Runnable::run, true));
     var setting = new Setting(time, ledger, histories, saved, memory, Setting::noCensus);
-    var checker = new RunChecker(Job.whole(run), 0, setting, null);
+    var checker = new RunChecker(Job.whole(run), setting);
     checker.runIsNow(ledger.view().run(run), first);
     return checker;
   }

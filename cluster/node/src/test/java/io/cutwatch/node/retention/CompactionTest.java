@@ -8,14 +8,14 @@ class CompactionTest {
   private static final long MIB = 1 << 20;
 
   @Test
-  void aCutThatCreepsForwardBehindALongPauseMakesNoBase() {
+  void largePreludesAreWrittenAgainOnlyForFarMoreNewHistory() {
     assertThat(Compaction.isWorthwhile(MIB, 1_000 * MIB)).isFalse();
     assertThat(Compaction.isWorthwhile(2_000 * MIB, 1_000 * MIB)).isFalse();
+    assertThat(Compaction.isWorthwhile(4_000 * MIB, 1_000 * MIB)).isTrue();
   }
 
   @Test
-  void aCutThatLeavesLittleToReadAgainMakesOne() {
-    assertThat(Compaction.isWorthwhile(1, 10 * MIB)).isTrue();
-    assertThat(Compaction.isWorthwhile(4_000 * MIB, 500 * MIB)).isTrue();
+  void smallPreludesHoldNoBaseBack() {
+    assertThat(Compaction.isWorthwhile(1, 5 * MIB)).isTrue();
   }
 }

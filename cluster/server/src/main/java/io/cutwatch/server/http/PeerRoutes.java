@@ -26,9 +26,7 @@ public final class PeerRoutes implements Routes {
     routes.get(
         "/peer/explain",
         request -> answer(request, local.explain(job(request), Routes.question(request))));
-    routes.get(
-        "/peer/offer",
-        request -> answer(request, local.offer(job(request), Routes.number(request, "base"))));
+    routes.get("/peer/offer", request -> answer(request, local.offer(job(request))));
     routes.get("/peer/chunk", this::chunk);
     routes.get("/peer/survey", this::survey);
     // In the ledger's form, which writes the gaps that all watches share only once.
@@ -46,7 +44,6 @@ public final class PeerRoutes implements Routes {
     byte[] chunk =
         local.chunk(
             job(request),
-            Routes.number(request, "base"),
             Routes.number(request, "lease"),
             Routes.number(request, "pages"),
             Routes.number(request, "offset"));

@@ -2,49 +2,32 @@ package io.cutwatch.checker.base;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.model.TermCount;
 import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.watch.Condition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Adds to one watch's findings what a checker that started at a base could not see. */
+/** Allows, in one watch's detections, for the history that has been trimmed up to a base. */
 public final class Amender {
-  /** A term of an instance. The key is empty for a flag without one. */
-  public record Ground(boolean negated, String flag, boolean keyed, String key) {}
 
   private final Base base;
   private final Standing standing;
-  private final Condition condition;
 
-  public Amender(Base base, Standing standing, Condition condition) {
+  public Amender(Base base, Standing standing) {
     this.base = base;
     this.standing = standing;
-    this.condition = condition;
-  }
-
-  /** The count of the term with this index. */
-  public TermCount amend(int term, TermCount count) {
-    long more = base.uncounted(standing.watch(), standing.condition(), term);
-    return more == 0 ? count : new TermCount(count.term(), count.held() + more, null);
   }
 
   /**
    * An entry of a cut, with its true number and a clock that is at least the true one.
    *
    * @param part its terms
+   * @param number of its interval
    * @param joined the cut has only the join of its clocks
    */
   public CutEntry amend(
-      CutEntry entry,
-      Set<Ground> part,
-      Map<String, String> bindings,
-      List<CutEntry> cut,
-      boolean joined) {
+      CutEntry entry, Set<Ground> part, long number, List<CutEntry> cut, boolean joined) {
     Cutoff cutoff = cutoffOf(entry);
     long from = entry.from();
     Long startMicros = entry.startMicros();
@@ -63,11 +46,11 @@ public final class Amender {
     return new CutEntry(
         entry.process(),
         entry.history(),
-        entry.interval() + uncounted(cutoff, part, bindings),
+        number,
         from,
         entry.until(),
         clock,
-        bound || joined,
+        bound || (joined && !base.isEmpty()),
         entry.open(),
         entry.exited(),
         startMicros,
@@ -100,24 +83,6 @@ public final class Amender {
     return blind != null
         && (start == null || start <= blind)
         && part.stream().anyMatch(term -> term.negated() && term.keyed());
-  }
-
-  /** How many more intervals the part had before the cutoff than the prelude shows. */
-  public long uncounted(Cutoff cutoff, Set<Ground> part, Map<String, String> bindings) {
-    for (PartShape shape : PartShape.of(condition, cutoff.process())) {
-      List<String> keys =
-          shape.variables().stream().map(key -> Objects.requireNonNull(bindings.get(key))).toList();
-      if (part.equals(ground(shape, keys))) {
-        return base.uncounted(cutoff.history(), shape, keys);
-      }
-    }
-    return 0;
-  }
-
-  private static Set<Ground> ground(PartShape shape, List<String> keys) {
-    return shape.slots().stream()
-        .map(s -> new Ground(s.negated(), s.flag().name(), s.flag().keyed(), s.keyIn(keys)))
-        .collect(Collectors.toSet());
   }
 
   private Cutoff cutoffOf(CutEntry entry) {

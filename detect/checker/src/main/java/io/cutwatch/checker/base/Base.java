@@ -3,11 +3,13 @@ package io.cutwatch.checker.base;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
-import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,14 @@ public final class Base {
   public static final Base START =
       new Base((base, offset, length) -> new byte[0], 0, Contents.EMPTY);
 
+  private static final long[] NONE_OMITTED = {};
+
   private final BaseBytes bytes;
   private final long number;
   private final Contents contents;
+  private final List<Cutoff> cutoffs;
   private final long latestWall;
+  private @Nullable Set<Condition> counted;
 
   private Base(BaseBytes bytes, long number, Contents contents) {
     // Shards and skimmers read at once.
@@ -36,7 +42,8 @@ public final class Base {
         };
     this.number = number;
     this.contents = contents;
-    latestWall = cutoffs().stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
+    cutoffs = contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
+    latestWall = cutoffs.stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
   }
 
   /**
@@ -51,8 +58,34 @@ public final class Base {
     return contents.histories().isEmpty();
   }
 
+  /** It rises with each base of a run. The start has 0. */
+  public long number() {
+    return number;
+  }
+
   public List<Cutoff> cutoffs() {
-    return contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
+    return cutoffs;
+  }
+
+  /** The size of all its preludes. */
+  public long preludeBytes() {
+    return contents.histories().values().stream()
+        .mapToLong(Contents.HistoryEntry::preludeBytes)
+        .sum();
+  }
+
+  /**
+   * How many changes of the history's flags are in the cut but not in its prelude, by {@link
+   * #indexOfChanges}. The array may be short. Do not change it.
+   */
+  public long[] omittedChanges(long history) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null ? NONE_OMITTED : entry.omitted();
+  }
+
+  /** {@code flag} is the history's own number for the flag's name. */
+  public static int indexOfChanges(int flag, boolean keyed, boolean raised) {
+    return 4 * flag + (keyed ? 2 : 0) + (raised ? 0 : 1);
   }
 
   /** By history, the first byte that a checker reads from the store. */
@@ -106,7 +139,8 @@ public final class Base {
     return isEmpty() ? stored : (id, at, into, length) -> read(stored, id, at, into, length);
   }
 
-  private void read(HistorySource stored, long history, long offset, byte[] into, int length) {
+  /** One read of what {@link #over} gives. */
+  public void read(HistorySource stored, long history, long offset, byte[] into, int length) {
     Contents.HistoryEntry entry = contents.histories().get(history);
     if (entry == null) {
       stored.read(history, offset, into, length);
@@ -123,30 +157,22 @@ public final class Base {
     }
   }
 
-  /** The facts, with lengths as {@link #length} gives them. */
-  public RunFacts apply(RunFacts facts) {
-    List<RunFacts.Listed> listed =
-        facts.listed().stream()
-            .map(
-                h ->
-                    new RunFacts.Listed(
-                        h.history(), h.process(), length(h.history(), h.length()), h.aliveMicros()))
-            .toList();
-    return new RunFacts(
-        facts.version(),
-        facts.roster(),
-        facts.finished(),
-        facts.unconfirmedHosts(),
-        listed,
-        facts.losses());
+  /** Whether it was made with this arming, which therefore needs nothing in the cut. */
+  public boolean covers(Arming arming) {
+    Contents.WatchEntry entry = entryOf(arming);
+    return entry != null && entry.id() == arming.id();
+  }
+
+  private Contents.@Nullable WatchEntry entryOf(Arming arming) {
+    Contents.WatchEntry entry = entryOf(arming.key(), arming.spec().condition());
+    // An arming that has ended was known by the watch's name until then.
+    return entry == null ? entryOf(arming.spec().name(), arming.spec().condition()) : entry;
   }
 
   /** Where an arming of a watch stands, if it starts here. */
   public Standing standing(Arming arming) {
     WatchSpec spec = arming.spec();
-    Contents.WatchEntry entry = entryOf(arming.key(), spec.condition());
-    // An arming that has ended was known by the watch's name until then.
-    entry = entry == null ? entryOf(spec.name(), spec.condition()) : entry;
+    Contents.WatchEntry entry = entryOf(arming);
     Long since = spec.sinceMicros();
     // A watch that was re-armed after the cut wants nothing from it but the numbers.
     if (entry != null && (entry.id() == arming.id() || (since != null && since > latestWall))) {
@@ -170,10 +196,28 @@ public final class Base {
     return Gap.trimmed(process, reason, until);
   }
 
-  /** Of the changes that make a watch's term hold, how many are in no prelude. */
-  long uncounted(String watch, String condition, int term) {
+  /** Of the changes that make a watch's term hold, how many are in no prelude, nor omitted. */
+  public long uncounted(String watch, String condition, int term) {
     Contents.WatchEntry entry = entryOf(watch, condition);
     return entry == null ? 0 : entry.uncountedByTerm().get(term);
+  }
+
+  /**
+   * Whether its counts are of all intervals in the cut, and not just those that no prelude shows.
+   */
+  boolean hasWholeCounts() {
+    return contents.wholeCounts();
+  }
+
+  /** Whether it has whole counts for this condition's parts, so that one with no table has none. */
+  synchronized boolean hasCounted(Condition condition) {
+    if (counted == null) {
+      counted =
+          contents.watches().values().stream()
+              .map(watch -> ConditionParser.parse(watch.standing().condition()))
+              .collect(Collectors.toSet());
+    }
+    return hasWholeCounts() && counted.contains(condition);
   }
 
   private Contents.@Nullable WatchEntry entryOf(String watch, String condition) {
@@ -181,8 +225,8 @@ public final class Base {
     return entry != null && entry.standing().condition().equals(condition) ? entry : null;
   }
 
-  /** How many more intervals the part had in the cut than the history's prelude shows. */
-  long uncounted(long history, PartShape shape, List<String> binding) {
+  /** What its {@link Counts} have for the part. */
+  long count(long history, PartShape shape, List<String> binding) {
     Long table = tables(history).get(shape.text());
     return table == null
         ? 0

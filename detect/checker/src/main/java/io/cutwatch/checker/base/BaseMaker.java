@@ -30,7 +30,7 @@ public final class BaseMaker {
    * Finds the cut.
    *
    * @param confirmed the lengths of the histories in the store
-   * @param needs of checkers that started at the parent, and that between them check all of the
+   * @param needs of checkers that go by the newest base, and that between them check all of the
    *     run's watches
    */
   public BaseMaker(
@@ -70,6 +70,12 @@ public final class BaseMaker {
     return freedBytes() > 0;
   }
 
+  /** Whether the cut has all of another base's. Checkers never go back behind a cut. */
+  public boolean reaches(Base other) {
+    return other.cutoffs().stream()
+        .allMatch(at -> cut.bytes(at.history()) >= parent.length(at.history(), at.offset()));
+  }
+
   /** How many bytes of history lie between the parent's cut and this one. */
   public long freedBytes() {
     return lengths.keySet().stream()
@@ -77,7 +83,7 @@ public final class BaseMaker {
         .sum();
   }
 
-  /** How many lie beyond this cut. A checker that starts at it reads them again. */
+  /** How many lie beyond this cut. */
   public long keptBytes() {
     return lengths.entrySet().stream()
         .mapToLong(history -> history.getValue() - cut.bytes(history.getKey()))
@@ -136,7 +142,7 @@ public final class BaseMaker {
     Map<Long, Long> untraced = cut.untraced();
     parent.untraced().forEach((history, time) -> untraced.merge(history, time, Math::max));
     out.write(
-        new Contents(hidden, parent.hasUnnamedLosses(), untraced, counts, histories, watches)
+        new Contents(true, hidden, parent.hasUnnamedLosses(), untraced, counts, histories, watches)
             .encode(out.offset()));
     return counts.layers().stream()
         .map(CountLayer::base)

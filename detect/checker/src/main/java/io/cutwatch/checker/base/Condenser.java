@@ -1,9 +1,6 @@
 package io.cutwatch.checker.base;
 
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.HistoryDecoder;
@@ -11,22 +8,24 @@ import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Turns the start of each history into a prelude, and counts what the preludes leave out. */
+/** Turns the start of each history into a prelude, and counts its intervals and changes. */
 final class Condenser {
   private static final int BUFFER_BYTES = 256 << 10;
 
   private final Base parent;
   private final HistorySource source;
   private final List<Condition> conditions;
+  private final List<Condition> countedBefore;
   private final Prelude.Wanted wanted;
   private final CountsWriter counts;
   private final Map<Term, long[]> uncounted = new HashMap<>();
@@ -44,8 +43,9 @@ final class Condenser {
     this.parent = parent;
     this.source = source;
     this.conditions = conditions;
-    conditions.forEach(each -> each.terms().forEach(term -> uncounted.put(term, new long[1])));
-    Set<Term> terms = uncounted.keySet();
+    countedBefore = conditions.stream().filter(parent::hasCounted).toList();
+    List<Term> terms = conditions.stream().flatMap(each -> each.terms().stream()).toList();
+    terms.stream().filter(t -> t.key() instanceof Name).forEach(t -> uncounted.put(t, new long[1]));
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), silent);
@@ -55,7 +55,7 @@ final class Condenser {
     return terms.map(FlagKind::of).collect(Collectors.toSet());
   }
 
-  /** Of the changes that make the term hold, how many the parent showed and the preludes do not. */
+  /** For a term with a literal key: how many more of its changes are now in no prelude. */
   long uncounted(Term term) {
     return uncounted.getOrDefault(term, new long[1])[0];
   }
@@ -70,22 +70,19 @@ final class Condenser {
     var prelude = new Prelude(replay, wanted, receives);
     prelude.take(replay.next());
     Replay.Receives ignored = (peer, heardAt, sentAt) -> prelude.ignores(peer);
-    var tables = new Tables(history, prelude.process());
-    count(
-        replay,
-        prelude.process(),
-        tables,
-        1,
-        type -> {
-          prelude.take(type);
-          replay.skip(ignored);
-        });
+    var tables = new Tables(history, prelude.process(), replay);
+    var intervals = new IntervalCounter(tables.shapes.values(), tables::add);
+    var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
+    for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
+      intervals.take(type, replay);
+      omitted.take(replay, 1);
+      prelude.take(type);
+      replay.skip(ignored);
+    }
     byte[] condensed = prelude.finish();
-    HistorySource again =
-        (id, at, into, size) -> System.arraycopy(condensed, (int) at, into, 0, size);
-    var kept = new Replay(again, history, condensed.length, BUFFER_BYTES);
-    count(kept, prelude.process(), tables, -1, type -> {});
-
+    for (Replay kept = Replay.of(condensed); kept.next() != INCOMPLETE; ) {
+      omitted.take(kept, -1);
+    }
     long offset = out.offset();
     out.write(condensed);
     HistoryDecoder last = replay.record;
@@ -98,7 +95,8 @@ final class Condenser {
             last.position(),
             last.wall(),
             Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
-    return new Contents.HistoryEntry(cutoff, offset, condensed.length, tables.numbers);
+    return new Contents.HistoryEntry(
+        cutoff, offset, condensed.length, tables.numbers, omitted.changes);
   }
 
   /** One history's tables of {@link Counts}. A shape gets its table with its first count. */
@@ -107,8 +105,18 @@ final class Condenser {
     final Map<String, PartShape> shapes = new LinkedHashMap<>();
     final Map<String, Long> numbers;
 
-    Tables(long history, String process) {
+    final Replay replay;
+    final long preludeBytes;
+
+    /** The shapes for which the parent has counted its prelude's intervals too. */
+    final Set<String> whole;
+
+    Tables(long history, String process, Replay replay) {
       this.history = history;
+      this.replay = replay;
+      preludeBytes = parent.length(history, 0);
+      whole = new HashSet<>(parent.hasWholeCounts() ? parent.tables(history).keySet() : Set.of());
+      countedBefore.forEach(each -> PartShape.of(each, process).forEach(s -> whole.add(s.text())));
       for (Condition condition : conditions) {
         PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
       }
@@ -118,34 +126,40 @@ final class Condenser {
     }
 
     void add(PartShape shape, List<String> binding, long more) {
+      if (replay.offset() <= preludeBytes && whole.contains(shape.text())) {
+        return;
+      }
       long table = numbers.computeIfAbsent(shape.text(), absent -> counts.newTable());
       counts.add(history, table, PartShape.spell(binding), more);
     }
   }
 
-  private void count(Replay replay, String process, Tables tables, int sign, IntConsumer alsoTo) {
-    var intervals =
-        new IntervalCounter(
-            tables.shapes.values(),
-            (shape, binding, more) -> tables.add(shape, binding, sign * more));
-    Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
-    for (Map.Entry<Term, long[]> term : uncounted.entrySet()) {
-      if (term.getKey().appliesTo(process)) {
-        terms.computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>()).add(term);
-      }
-    }
-    for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
-      if (type == GAP || type == RESUME || type == RESTART) {
-        intervals.split(type);
-      } else if (replay.isChange()) {
-        FlagKind flag = replay.flag();
-        String key = replay.key();
-        intervals.change(flag, key, replay.raises());
-        for (Map.Entry<Term, long[]> term : terms.getOrDefault(flag, List.of())) {
-          term.getValue()[0] += comesToHold(term.getKey(), key, replay.raises()) ? sign : 0;
+  /** Counts one history's changes up, and those of its new prelude down. */
+  private final class Omitted {
+    final Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
+    long[] changes;
+
+    Omitted(String process, long[] before) {
+      changes = before.clone();
+      for (Map.Entry<Term, long[]> term : uncounted.entrySet()) {
+        if (term.getKey().appliesTo(process)) {
+          terms.computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>()).add(term);
         }
       }
-      alsoTo.accept(type);
+    }
+
+    void take(Replay replay, int sign) {
+      if (!replay.isChange()) {
+        return;
+      }
+      FlagKind flag = replay.flag();
+      int index =
+          Base.indexOfChanges((int) replay.record.argument(), flag.keyed(), replay.raises());
+      changes = index < changes.length ? changes : Arrays.copyOf(changes, index + 1);
+      changes[index] += sign;
+      for (Map.Entry<Term, long[]> term : terms.getOrDefault(flag, List.of())) {
+        term.getValue()[0] += comesToHold(term.getKey(), replay.key(), replay.raises()) ? sign : 0;
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.cutwatch.checker.base;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,26 +17,38 @@ import java.util.function.LongSupplier;
  * base:  preludes and {@link CountLayer}s, in any order; these contents; their offset
  * </pre>
  *
+ * @param wholeCounts the counts are of all intervals that start in the cut. Before format 3, they
+ *     leave out those that the preludes show
  * @param hiddenThrough lost records before the cut may have heard anything older than this time
  * @param unnamedLosses the preludes may lack the receives that name lost records, as in format 1
  * @param untraced by history, the latest time of which the preludes may not say who follows it,
  *     though it may have {@link Suspects} behind it
  */
 record Contents(
+    boolean wholeCounts,
     long hiddenThrough,
     boolean unnamedLosses,
     Map<Long, Long> untraced,
     Counts counts,
     Map<Long, HistoryEntry> histories,
     Map<String, WatchEntry> watches) {
-  static final Contents EMPTY = new Contents(0, false, Map.of(), Counts.NONE, Map.of(), Map.of());
+  static final Contents EMPTY =
+      new Contents(true, 0, false, Map.of(), Counts.NONE, Map.of(), Map.of());
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
-  /** The numbers of its tables of {@link Counts} are by the text of their {@link PartShape}. */
-  record HistoryEntry(Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, Long> tables) {}
+  /**
+   * One history's part of a base.
+   *
+   * @param tables the numbers of its tables of {@link Counts}, by the text of their {@link
+   *     PartShape}
+   * @param omitted see {@link Base#omittedChanges}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record HistoryEntry(
+      Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, Long> tables, long[] omitted) {}
 
-  /** For each term, how many of the changes that make it hold are in no prelude. */
+  /** For each term, how many of the changes that make it hold are in no prelude, nor omitted. */
   record WatchEntry(long id, Standing standing, List<Long> uncountedByTerm) {}
 
   /** The bytes that end a base which has so many before them. */
@@ -71,7 +84,7 @@ record Contents(
     LongSupplier table = version == 1 ? () -> formatOneTable(in, base, formatOne) : in::number;
     Map<Long, HistoryEntry> histories = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      HistoryEntry history = history(in, table);
+      HistoryEntry history = history(in, table, version);
       histories.put(history.cutoff().history(), history);
     }
     Map<String, WatchEntry> watches = new LinkedHashMap<>();
@@ -83,7 +96,8 @@ record Contents(
       histories.forEach((id, history) -> untraced.put(id, history.cutoff().time()));
       counts = new Counts(formatOne.size(), List.of(), formatOne);
     }
-    return new Contents(hiddenThrough, unnamedLosses, untraced, counts, histories, watches);
+    return new Contents(
+        version >= 3, hiddenThrough, unnamedLosses, untraced, counts, histories, watches);
   }
 
   /** Format 1 has the table's place where a later one has its number, so this gives it one. */
@@ -115,9 +129,11 @@ record Contents(
     out.number(cutoff.lastEvent()).number(entry.preludeAt()).number(entry.preludeBytes());
     out.number(entry.tables().size());
     entry.tables().forEach((shape, table) -> out.text(shape).number(table));
+    out.number(entry.omitted().length);
+    Arrays.stream(entry.omitted()).forEach(out::number);
   }
 
-  private static HistoryEntry history(Unpacking in, LongSupplier table) {
+  private static HistoryEntry history(Unpacking in, LongSupplier table, long version) {
     var cutoff =
         new Cutoff(
             in.number(),
@@ -127,11 +143,15 @@ record Contents(
             in.number(),
             in.signed(),
             in.number());
-    var entry = new HistoryEntry(cutoff, in.number(), in.count(), new HashMap<>());
+    long preludeAt = in.number();
+    int preludeBytes = in.count();
+    Map<String, Long> tables = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      entry.tables().put(in.text(), table.getAsLong());
+      tables.put(in.text(), table.getAsLong());
     }
-    return entry;
+    long[] omitted = new long[version < 3 ? 0 : in.count()];
+    Arrays.setAll(omitted, index -> in.number());
+    return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted);
   }
 
   private static void put(Packing out, WatchEntry entry) {

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * How many intervals a base's preludes leave out, by history, part and binding. Each history and
- * shape of part has a numbered <em>table</em>. There may be billions of keys, so the tables form
- * one log-structured merge tree: a count is the sum over the layers, and a base shares most layers
- * with its parent.
+ * How many intervals an event in a base's cut started, by history, part and binding. Each history
+ * and shape of part has a numbered <em>table</em>. There may be billions of keys, so the tables
+ * form one log-structured merge tree: a count is the sum over the layers, and a base shares most
+ * layers with its parent.
  *
  * @param tables how many numbers have been given to tables
  * @param formatOne by their numbers, the tables of a base in format 1, which has no layers

@@ -12,10 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Counts the intervals that the events of one history start, for every binding of some shapes. A
- * history counted up and its prelude counted down leave what the prelude does not show.
- */
+/** Counts the intervals that the events of one history start, for every binding of some shapes. */
 final class IntervalCounter {
   @FunctionalInterface
   interface Totals {
@@ -38,7 +35,18 @@ final class IntervalCounter {
     }
   }
 
-  void change(FlagKind flag, String key, boolean raised) {
+  /** Takes the record that the replay has just read. */
+  void take(int type, Replay replay) {
+    if (type == HistoryFormat.GAP
+        || type == HistoryFormat.RESUME
+        || type == HistoryFormat.RESTART) {
+      split(type);
+    } else if (replay.isChange()) {
+      change(replay.flag(), replay.key(), replay.raises());
+    }
+  }
+
+  private void change(FlagKind flag, String key, boolean raised) {
     List<PartShape> shapes = shapesByFlag.get(flag);
     if (shapes == null || !(raised ? keysUp(flag).add(key) : keysUp(flag).remove(key)) || inGap) {
       return;
@@ -65,7 +73,7 @@ final class IntervalCounter {
   }
 
   /** A GAP, RESUME or RESTART, which ends every interval. */
-  void split(int type) {
+  private void split(int type) {
     inGap = type == HistoryFormat.GAP;
     if (type != HistoryFormat.RESUME) {
       up.clear();

@@ -28,10 +28,15 @@ public final class MemoryBase {
 
   /** What a maker writes that has this base as its parent. */
   public MemoryBase next(BaseMaker maker, Map<String, Long> watchIds) {
+    return next(number + 1, maker, watchIds);
+  }
+
+  /** The same, where later bases than this one have taken some numbers. */
+  public MemoryBase next(long nextNumber, BaseMaker maker, Map<String, Long> watchIds) {
     var out = new ByteArrayOutputStream();
     Map<Long, byte[]> sources = new HashMap<>(stored);
     sources.keySet().retainAll(maker.write(watchIds, out::writeBytes));
-    return new MemoryBase(number + 1, sources, out.toByteArray());
+    return new MemoryBase(nextNumber, sources, out.toByteArray());
   }
 
   public Base base() {

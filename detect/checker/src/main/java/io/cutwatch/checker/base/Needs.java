@@ -13,6 +13,12 @@ import java.util.Map;
  */
 public record Needs(
     Map<Long, Long> spare, long consistentThrough, List<Standing> standings, List<Hold> holds) {
+  /** Whether the watches need nothing in this base's cut. */
+  public boolean spares(Base base) {
+    return base.cutoffs().stream()
+        .allMatch(at -> spare.getOrDefault(at.history(), 0L) >= at.time());
+  }
+
   /**
    * Something that keeps history from being trimmed.
    *

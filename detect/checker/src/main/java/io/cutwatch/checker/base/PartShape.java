@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -95,6 +96,15 @@ final class PartShape {
       parts.add(List.of(term));
     }
     return parts.stream().map(PartShape::new).toList();
+  }
+
+  /** That of a part with no variable left. */
+  static PartShape of(Set<Ground> part) {
+    var anyone = new Name("");
+    return new PartShape(
+        part.stream()
+            .map(t -> new Term(t.negated(), t.flag(), t.keyed() ? new Name(t.key()) : null, anyone))
+            .toList());
   }
 
   /** Equal for shapes that differ only in the names of their variables. It is stored. */

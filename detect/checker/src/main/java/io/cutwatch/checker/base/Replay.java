@@ -50,6 +50,12 @@ final class Replay {
     buffer = new byte[(int) Math.min(length, bufferBytes)];
   }
 
+  /** Of bytes that are at hand. */
+  static Replay of(byte[] bytes) {
+    HistorySource source = (id, at, into, size) -> System.arraycopy(bytes, (int) at, into, 0, size);
+    return new Replay(source, 0, bytes.length, bytes.length);
+  }
+
   /**
    * Passes over receives, several times faster than {@link #next}, which must read any that it
    * leaves. Of the getters, only the time and the offset follow it.

@@ -37,6 +37,13 @@ final class Block {
       long endTime,
       long endPosition) {}
 
+  /** Where a block starts, and the decoder's state there. */
+  record Start(long offset, long time, long position, long wall) {
+    Extent upTo(Start next) {
+      return new Extent(offset, time, position, wall, next.offset, next.time, next.position);
+    }
+  }
+
   final Blocks owner;
   final Extent extent;
   final ReceiveWindow receives;
@@ -96,6 +103,11 @@ final class Block {
         note = null;
       }
     }
+  }
+
+  /** Whether it starts before the cut of the index's base. */
+  boolean isTrimmed() {
+    return extent.offset() < owner.cutOffset();
   }
 
   @Nullable String noteAt(long eventTime) {

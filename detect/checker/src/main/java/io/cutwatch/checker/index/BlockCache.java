@@ -3,6 +3,7 @@ package io.cutwatch.checker.index;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The old blocks that are in memory. One that was read again gets a second chance. Thread-safe. */
@@ -51,6 +52,17 @@ final class BlockCache {
     return block;
   }
 
+  synchronized void dropIf(Predicate<Block> unwanted) {
+    oldestFirst.removeIf(unwanted.and(this::drop));
+  }
+
+  private boolean drop(Block block) {
+    blocks.remove(new Place(block.owner, block.extent));
+    bytesLeft += block.bytes();
+    block.owner.forget(block);
+    return true;
+  }
+
   private void makeRoom() {
     while (bytesLeft < 0 && !oldestFirst.isEmpty()) {
       Block oldest = oldestFirst.remove();
@@ -58,9 +70,7 @@ final class BlockCache {
         oldest.used = false;
         oldestFirst.add(oldest);
       } else {
-        blocks.remove(new Place(oldest.owner, oldest.extent));
-        bytesLeft += oldest.bytes();
-        oldest.owner.forget(oldest);
+        drop(oldest);
       }
     }
   }

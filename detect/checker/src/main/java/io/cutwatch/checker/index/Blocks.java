@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Random access to the records of one history that have left its windows. Only the place and state
  * at which each {@link Block} starts is kept, in the index's scratch, which is locked for each use.
  *
- * <p>A block has all the events and receives after its start's time, up to the next block's.
+ * <p>A block has all the events and receives after its start's time, up to the next block's. The
+ * blocks before the base's cut are those of its prelude, whatever was read at first.
  */
 final class Blocks {
   static final int BYTES = 2048;
@@ -28,6 +29,10 @@ final class Blocks {
   private final RunIndex run;
   private final IndexedRecords records;
   private long starts = NULL;
+  private long freedStarts;
+
+  /** Made when it is first needed. Threads race to set it, to the same. */
+  private volatile @Nullable PreludeBlocks prelude;
 
   /** The block that was last asked for. Threads race to set it, and any block will do. */
   private @Nullable Block recent;
@@ -85,20 +90,58 @@ final class Blocks {
   }
 
   private Block.Extent extentOf(int word, long bound) {
+    long cutOffset = cutOffset();
+    Block.Start start;
+    Block.Start next;
+    synchronized (run.scratch()) {
+      long count = lists().countAtMost(starts, freedStarts, word, bound);
+      start = count > freedStarts ? startOf(count - 1) : null;
+      if (start != null && start.offset() >= cutOffset) {
+        return start.upTo(startOf(count));
+      }
+      next = startOf(countTrimmed());
+    }
+    // The prelude's last block goes on through the cut, which may lie within a vector clock.
+    PreludeBlocks known = prelude;
+    known = known == null ? new PreludeBlocks(run, records) : known;
+    prelude = known;
+    return known.find(each -> (word == TIME ? each.time() : each.position()) <= bound, next);
+  }
+
+  /** After the last block, how far the history has been read. */
+  private Block.Start startOf(long index) {
+    if (index == lists().size(starts)) {
+      long offset = records.supply().readBytes();
+      return new Block.Start(offset, records.known(), records.position(), records.latestWall());
+    }
     Scratch scratch = run.scratch();
-    synchronized (scratch) {
-      Lists lists = lists();
-      long count = lists.countAtMost(starts, word, bound);
-      long entry = lists.entry(starts, count - 1);
-      long next = count == lists.size(starts) ? NULL : lists.entry(starts, count);
-      return new Block.Extent(
-          scratch.get(entry + OFFSET),
-          scratch.get(entry + TIME),
-          scratch.get(entry + POSITION),
-          scratch.get(entry + WALL),
-          next == NULL ? records.supply().readBytes() : scratch.get(next + OFFSET),
-          next == NULL ? records.known() : scratch.get(next + TIME),
-          next == NULL ? records.position() : scratch.get(next + POSITION));
+    long entry = lists().entry(starts, index);
+    return new Block.Start(
+        scratch.get(entry + OFFSET),
+        scratch.get(entry + TIME),
+        scratch.get(entry + POSITION),
+        scratch.get(entry + WALL));
+  }
+
+  private long countTrimmed() {
+    return lists().countAtMost(starts, freedStarts, OFFSET, cutOffset() - 1);
+  }
+
+  long cutOffset() {
+    return records.cutOffset();
+  }
+
+  /** The index has a later base. */
+  void trimmed() {
+    prelude = null;
+    recent = null;
+  }
+
+  void freeTrimmed() {
+    synchronized (run.scratch()) {
+      long count = starts == NULL ? 0 : countTrimmed();
+      lists().free(starts, freedStarts, count);
+      freedStarts = count;
     }
   }
 
@@ -109,10 +152,11 @@ final class Blocks {
   }
 
   void save(Saver out) {
-    out.put(starts);
+    out.put(starts).put(freedStarts);
   }
 
   void load(Loader in) {
     starts = in.nextLong();
+    freedStarts = in.nextLong();
   }
 }

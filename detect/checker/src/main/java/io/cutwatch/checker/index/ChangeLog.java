@@ -76,6 +76,14 @@ public final class ChangeLog {
 
     Reader() {}
 
+    /** Another reader at the same place. */
+    public Reader copy() {
+      var copy = new Reader();
+      copy.next = next;
+      copy.passed = passed;
+      return copy;
+    }
+
     /** Whether an entry that it has not read has been overwritten. Only skipping helps then. */
     public boolean hasMissed() {
       return next < first;

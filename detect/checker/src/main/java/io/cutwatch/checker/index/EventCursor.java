@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.probe.internal.HistoryFormat;
@@ -27,6 +28,11 @@ public final class EventCursor {
   /** Starts with the first event after this time. */
   public static EventCursor after(Timeline timeline, long time) {
     return new EventCursor(timeline, time == 0 ? 0 : timeline.positionAt(time));
+  }
+
+  /** Whether it is past all events in the base's cut. It reads no history for that. */
+  public boolean hasPassed(Base base) {
+    return passed >= base.cutoff(timeline.history()).position();
   }
 
   /** False if no further event has been read yet. */

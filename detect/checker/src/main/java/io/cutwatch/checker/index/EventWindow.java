@@ -115,6 +115,11 @@ final class EventWindow extends Window {
     return right ? counted : lastAtMost(POSITION, position, end - 1) + 1;
   }
 
+  /** Drops the events up to this position, which must be in the window. */
+  void dropThrough(long position) {
+    startAt(lastAtMost(POSITION, position, end - 1));
+  }
+
   long time(long index) {
     return words[slot(index) + TIME];
   }

@@ -3,6 +3,7 @@ package io.cutwatch.checker.index;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryDecoder;
@@ -80,6 +81,30 @@ public abstract sealed class IndexedRecords permits Timeline {
     known = record.time();
     position = record.position();
     wall = record.wall();
+  }
+
+  /** Where the base's cut lies among the {@link Supply}'s offsets. */
+  long cutOffset() {
+    return supply.place(run.base().cutoff(history).offset());
+  }
+
+  /** Where the base's prelude starts among them. That is below 0 only after a trim. */
+  long preludeOffset() {
+    return cutOffset() - run.base().length(history, 0);
+  }
+
+  /** The index has a later base. A reader must see the cut's events as its prelude has them. */
+  void trimmed(Cutoff cutoff) {
+    blocks.trimmed();
+    if (events.position(events.first()) < cutoff.position()) {
+      events.dropThrough(cutoff.position());
+    }
+  }
+
+  /** Frees the scratch that only history before the base's cut needed. */
+  void freeTrimmed() {
+    blocks.freeTrimmed();
+    summaries.freeThrough(run.base().cutoff(history).time());
   }
 
   boolean isBlockDue(long offset) {

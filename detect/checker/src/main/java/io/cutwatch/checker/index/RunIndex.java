@@ -4,6 +4,8 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +32,9 @@ public final class RunIndex {
 
   private static final int HISTORIES_PER_STRIDE = 640;
   private static final int NO_NUMBER = -1;
+  private static final int FREED_PER_STEP = 16;
 
-  private final Base base;
-  private final HistorySource source;
+  private final HistorySource store;
   private final BlockCache cache;
   private final WindowBudget budget;
   private final Intake intake;
@@ -53,6 +56,11 @@ public final class RunIndex {
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
+  private Base base;
+
+  /** The timelines from this one on have yet to free what the last trim left of no use. */
+  private int unfreed = Integer.MAX_VALUE;
+
   private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
@@ -65,7 +73,7 @@ public final class RunIndex {
   /** It reads a prelude in place of each history's bytes before the base. */
   public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
     this.base = base;
-    this.source = base.over(source);
+    store = source;
     this.scratch = scratch;
     budget = new WindowBudget(memoryBytes * 3 / 4);
     cache = new BlockCache(memoryBytes / 8);
@@ -96,6 +104,36 @@ public final class RunIndex {
     base.untraced().keySet().forEach(this::timeline);
   }
 
+  /**
+   * Forgets the history before a later base, whose preludes stand for it from now on.
+   *
+   * @throws TrimmedUnreadException if it has yet to read some of that history
+   */
+  public void trimTo(Base later) {
+    requireReadThrough(later);
+    base = later;
+    later.cutoffs().forEach(cutoff -> timeline(cutoff.history()).trimmed(cutoff));
+    later.untraced().keySet().forEach(this::timeline);
+    cache.dropIf(Block::isTrimmed);
+    unfreed = 0;
+    changed();
+  }
+
+  /** As {@link #trimTo} does, before that changes anything. */
+  public void requireReadThrough(Base later) {
+    for (Cutoff cutoff : later.cutoffs()) {
+      Supply supply = timeline(cutoff.history()).supply();
+      if (supply.readBytes() < supply.place(cutoff.offset())) {
+        throw new TrimmedUnreadException();
+      }
+    }
+  }
+
+  /** Has the watches look again, since what they go by has changed. */
+  public void invalidate() {
+    changed();
+  }
+
   /** Takes in some of what has come. */
   public void read(TaskRunner tasks) {
     intake.read(tasks);
@@ -119,6 +157,10 @@ public final class RunIndex {
       wholeThrough = Math.min(firstHole, frontier.review());
     }
     intake.updateWatermark(nowNanos);
+    for (int left = FREED_PER_STEP * stride(); left > 0 && unfreed < timelines.size(); left--) {
+      timelines.get(unfreed++).freeTrimmed();
+    }
+    unfreed = unfreed < timelines.size() ? unfreed : Integer.MAX_VALUE;
   }
 
   /** A step has a cost for each history, so in a large run it must do so many times the work. */
@@ -218,6 +260,13 @@ public final class RunIndex {
     return firstRaises;
   }
 
+  /** The flags of the {@link #firstRaises}, from this one on, that are in the base's cut. */
+  public IntStream flagsFirstRaisedIn(Base cut, int from) {
+    return firstRaises.subList(from, firstRaises.size()).stream()
+        .filter(first -> first.time <= cut.cutoff(first.timeline.history()).time())
+        .mapToInt(FirstRaise::flag);
+  }
+
   synchronized void raisedFirst(FirstRaise first) {
     firstRaises.add(first);
   }
@@ -236,7 +285,7 @@ public final class RunIndex {
   }
 
   public void setFacts(RunFacts newFacts) {
-    facts = base.apply(newFacts);
+    facts = newFacts;
     for (RunFacts.Listed listed : facts.listed()) {
       timeline(listed.history()).supply().list(listed.length(), listed.aliveMicros());
     }
@@ -258,7 +307,7 @@ public final class RunIndex {
   /** The most that the stores may hold of a history. */
   long storedLength(long history) {
     return stored.isCertain().test(history)
-        ? base.length(history, stored.byHistory().getOrDefault(history, 0L))
+        ? timeline(history).supply().length(stored.byHistory().getOrDefault(history, 0L))
         : Long.MAX_VALUE;
   }
 
@@ -318,8 +367,10 @@ public final class RunIndex {
     return budget;
   }
 
+  /** By a {@link Supply}'s offsets. The base's prelude lies just before the base's cut. */
   HistorySource source() {
-    return source;
+    return (history, offset, into, length) ->
+        base.read(store, history, offset - timeline(history).preludeOffset(), into, length);
   }
 
   BlockCache cache() {
@@ -345,6 +396,7 @@ public final class RunIndex {
       opened(numbered(number));
     }
     firstHole = in.nextLong();
+    unfreed = 0;
     for (int left = in.nextInt(); left > 0; left--) {
       firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }

@@ -15,8 +15,8 @@ import java.util.function.LongConsumer;
  * which is locked for each use.
  *
  * <pre>
- * list:     time, address
- * summary:  the time after which it has every receive, count, then that many {@link Heard} words
+ * entry:  time, the time after which it has every receive, its first word's index, how many
+ * words:  one list with the {@link Heard} words of all summaries
  * </pre>
  */
 public final class Summaries {
@@ -32,9 +32,17 @@ public final class Summaries {
   private static final int RUN_RECORDS_PER_HUB_BYTE = 10;
   private static final int MIN_HUB_PEERS = 64;
 
+  private static final int AFTER = 1;
+  private static final int FIRST_WORD = 2;
+  private static final int WORD_COUNT = 3;
+  private static final int ENTRY_WORDS = 4;
+
   private final Scratch scratch;
   private final Declarations declared;
   private long list = NULL;
+  private long words = NULL;
+  private long freedEntries;
+  private long freedWords;
   private long newestTime = NONE;
   private long newestOffset;
   private long newestRunRecords;
@@ -64,14 +72,14 @@ public final class Summaries {
       savePeers();
       int count = declared.peerCount;
       if (bytes >= bytesPerEntry * count && time > vectorAfter) {
-        long summary = scratch.allocate(Arena.SUMMARIES, 2L + count);
-        scratch.set(summary, vectorAfter);
-        scratch.set(summary + 1, count);
-        for (int i = 0; i < count; i++) {
-          scratch.set(summary + 2 + i, declared.peers[i]);
-        }
-        list = list == NULL ? lists(2).create() : list;
-        scratch.set(lists(2).append(list, time) + 1, summary);
+        Lists entries = lists(ENTRY_WORDS);
+        words = list == NULL ? entries.create() : words;
+        list = list == NULL ? entries.create() : list;
+        long entry = entries.append(list, time);
+        scratch.set(entry + AFTER, vectorAfter);
+        scratch.set(entry + FIRST_WORD, wordLists().size(words));
+        scratch.set(entry + WORD_COUNT, count);
+        wordLists().appendAll(words, declared.peers, count);
         newestTime = time;
         newestOffset = offset;
         newestRunRecords = runRecords;
@@ -95,6 +103,26 @@ public final class Summaries {
     return new Lists(scratch, Arena.INDEX, width);
   }
 
+  private Lists wordLists() {
+    return new Lists(scratch, Arena.SUMMARIES, 1);
+  }
+
+  /** Frees the summaries that were taken by this time. */
+  void freeThrough(long time) {
+    synchronized (scratch) {
+      Lists entries = lists(ENTRY_WORDS);
+      long count = list == NULL ? 0 : entries.countAtMost(list, freedEntries, 0, time);
+      if (count > freedEntries) {
+        long last = entries.entry(list, count - 1);
+        long wordsEnd = scratch.get(last + FIRST_WORD) + scratch.get(last + WORD_COUNT);
+        wordLists().free(words, freedWords, wordsEnd);
+        entries.free(list, freedEntries, count);
+        freedWords = wordsEnd;
+        freedEntries = count;
+      }
+    }
+  }
+
   /**
    * Reads the latest summary that was taken between two times, both included. It gives the latest
    * {@link Heard} word of each sender, and returns the time after which that left nothing out.
@@ -106,17 +134,15 @@ public final class Summaries {
     long after;
     long[] heard;
     synchronized (scratch) {
-      long count = lists(2).countAtMost(list, 0, most);
-      long entry = count == 0 ? NULL : lists(2).entry(list, count - 1);
+      Lists entries = lists(ENTRY_WORDS);
+      long count = entries.countAtMost(list, freedEntries, 0, most);
+      long entry = count == freedEntries ? NULL : entries.entry(list, count - 1);
       if (entry == NULL || scratch.get(entry) < least) {
         return NONE;
       }
-      long summary = scratch.get(entry + 1);
-      after = scratch.get(summary);
-      heard = new long[(int) scratch.get(summary + 1)];
-      for (int i = 0; i < heard.length; i++) {
-        heard[i] = scratch.get(summary + 2 + i);
-      }
+      after = scratch.get(entry + AFTER);
+      heard = new long[(int) scratch.get(entry + WORD_COUNT)];
+      wordLists().getAll(words, scratch.get(entry + FIRST_WORD), heard);
     }
     for (long word : heard) {
       action.accept(word);
@@ -125,6 +151,7 @@ public final class Summaries {
   }
 
   void save(Saver out) {
+    out.put(words).put(freedEntries).put(freedWords);
     out.put(list).put(newestTime).put(newestOffset).put(savedPeers).put(savedPeerCount);
     out.put(declared.peerCount - savedPeerCount);
     for (int i = savedPeerCount; i < declared.peerCount; i++) {
@@ -135,6 +162,9 @@ public final class Summaries {
 
   /** No receive that has been read is later than {@code lastTime}. */
   void load(Loader in, long lastTime) {
+    words = in.nextLong();
+    freedEntries = in.nextLong();
+    freedWords = in.nextLong();
     list = in.nextLong();
     newestTime = in.nextLong();
     newestOffset = in.nextLong();

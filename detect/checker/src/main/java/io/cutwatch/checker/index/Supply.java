@@ -22,11 +22,11 @@ public final class Supply {
   private long sighted = HistoryFormat.NO_WALL;
   private long alive = HistoryFormat.NO_WALL;
 
-  /** The length of the base's prelude, which is read in place of the bytes before the base. */
-  private final long prelude;
+  /** The length of the prelude that was read in place of the bytes before the first base. */
+  private long prelude;
 
   /** What to add to an offset in the store, to get one that counts the prelude instead. */
-  private final long shift;
+  private long shift;
 
   /** The furthest end of a piece that has been handed over with its bytes. */
   private long offered;
@@ -42,6 +42,11 @@ public final class Supply {
   /** Where an offset in the store lies among the bytes that are read. */
   long place(long storedOffset) {
     return storedOffset + shift;
+  }
+
+  /** How many bytes there are to read, when the store has so many. */
+  long length(long storedLength) {
+    return Math.max(prelude, place(storedLength));
   }
 
   void offered(long storedLength) {
@@ -65,13 +70,14 @@ public final class Supply {
 
   /** Returns whether this is news. */
   boolean grew(long storedLength, long aliveMicros) {
-    long length = Math.max(prelude, place(storedLength));
+    long length = length(storedLength);
     boolean news = length > confirmed;
     confirmed = Math.max(confirmed, length);
     return sight(length, aliveMicros) || news;
   }
 
-  void list(long length, long aliveMicros) {
+  void list(long storedLength, long aliveMicros) {
+    long length = length(storedLength);
     listed = Math.max(listed, length);
     sight(length, aliveMicros);
   }
@@ -135,10 +141,12 @@ public final class Supply {
   }
 
   void save(Saver out) {
-    out.put(read).put(corruption).put(lastSighting());
+    out.put(prelude).put(shift).put(read).put(corruption).put(lastSighting());
   }
 
   void load(Loader in) {
+    prelude = in.nextLong();
+    shift = in.nextLong();
     read = in.nextLong();
     tried = read;
     corruption = in.nextText();

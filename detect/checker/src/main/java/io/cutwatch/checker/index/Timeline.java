@@ -18,6 +18,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.Death;
@@ -46,10 +47,14 @@ public final class Timeline extends IndexedRecords {
   /** For each flag, how often it was raised, then how often lowered. */
   private long[] changes = {};
 
+  /** The changes that the prelude which it read left out: see {@link Base#omittedChanges}. */
+  private long[] omitted;
+
   Timeline(RunIndex run, long history, int number) {
     super(run, history);
     this.number = number;
     breaks = new Breaks(run.scratch());
+    omitted = run.base().omittedChanges(history);
   }
 
   /** Takes any record but a receive or the change of a flag. It ends at this offset. */
@@ -134,6 +139,18 @@ public final class Timeline extends IndexedRecords {
     return index < changes.length ? changes[index] : 0;
   }
 
+  /** As {@link #changeCount}, with the changes in history that it never read, being trimmed. */
+  public long totalChanges(int flag, boolean raised) {
+    long total = changeCount(flag, raised);
+    boolean keyed = FlagNames.isKeyed(flag);
+    for (int number = 0; number < declared.flagCount; number++) {
+      int index = Base.indexOfChanges(number, keyed, raised);
+      boolean same = declared.flags[number] + (keyed ? 1 : 0) == flag;
+      total += same && index < omitted.length ? omitted[index] : 0;
+    }
+    return total;
+  }
+
   /** Whether it has declared the name with this plain flag. */
   public boolean declares(int flag) {
     return declared.hasFlag(flag);
@@ -169,7 +186,7 @@ public final class Timeline extends IndexedRecords {
 
   /** All that has been read of it is its base's prelude. */
   public boolean isAllTrimmed() {
-    return supply().readBytes() <= run.base().length(history(), 0);
+    return supply().readBytes() <= cutOffset();
   }
 
   /** Nothing beyond {@link #known} will ever be read. */
@@ -225,7 +242,7 @@ public final class Timeline extends IndexedRecords {
   void save(Saver out) {
     super.save(out);
     out.put(process).put(scripted).put(ended).put(unstamped).put(deadBy);
-    out.put(changes, changes.length);
+    out.put(changes, changes.length).put(omitted, omitted.length);
     breaks.save(out);
     run.frontier().save(out, number);
   }
@@ -239,6 +256,7 @@ public final class Timeline extends IndexedRecords {
     unstamped = in.nextLong();
     deadBy = in.nextLong();
     changes = in.nextLongs();
+    omitted = in.nextLongs();
     breaks.load(in);
     run.frontier().load(in, number);
     run.frontier().update(this);

@@ -110,6 +110,11 @@ public abstract class Window {
     resize(capacity);
   }
 
+  /** Drops the entries before this one, which then only marks the start. */
+  final void startAt(long entry) {
+    oldestKept = Math.max(oldestKept, entry);
+  }
+
   private void resize(int capacity) {
     if (capacity == capacity()) {
       return;

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.ChangeLog;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -57,6 +58,10 @@ record Change(
 
   boolean clearsFlags() {
     return flag == FlagNames.NONE;
+  }
+
+  boolean isIn(Base base) {
+    return position() <= base.cutoff(process().history()).position();
   }
 
   void save(Saver out) {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -81,6 +82,11 @@ final class ChangeQueue {
       }
     }
     return events.through(timeline);
+  }
+
+  boolean hasPassed(Base base) {
+    return batch.subList(next, batch.size()).stream().noneMatch(change -> change.isIn(base))
+        && events.hasPassed(base);
   }
 
   boolean isDrained() {

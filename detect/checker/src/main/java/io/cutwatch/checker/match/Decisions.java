@@ -14,6 +14,9 @@ interface Decisions {
   /** Tries the prospects that are due, and says whether the effort ran out first. */
   boolean retry();
 
+  /** Drops any work in hand, which rests on where tracks lie and on the floor. */
+  default void forgetUnfinished() {}
+
   Agenda agenda();
 
   /** In plain words; empty if nothing in particular. */

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -73,6 +74,16 @@ final class DormantMatcher implements Matcher {
       new CommonPast(watch, pattern, flags, Timeline::known).limit(spare);
     }
     return !woken;
+  }
+
+  @Override
+  public boolean hasPassed(Base base) {
+    return !woken
+        && quiet.stream()
+            .allMatch(each -> base.cutoff(each.process.history()).lastEvent() <= each.through)
+        && run.opened().stream()
+            .skip(processesSeen)
+            .allMatch(unseen -> base.cutoff(unseen.history()).time() == 0);
   }
 
   @Override

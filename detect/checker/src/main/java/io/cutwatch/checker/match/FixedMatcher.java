@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Watermark;
@@ -10,7 +11,6 @@ import io.cutwatch.model.Insight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
@@ -43,7 +43,7 @@ final class FixedMatcher implements Matcher {
     List<List<Literal>> literals = instance.parts();
     drops = new Drops(literals.size());
     for (List<Literal> part : literals) {
-      parts.add(new StreamedIntervals(part, watch.shard().effort(), drops, parts.size()));
+      parts.add(new StreamedIntervals(part, watch, drops, parts.size()));
     }
     elimination = new Elimination(watch);
     chase = Chase.suits(parts) ? new Chase(watch.shard(), parts, elimination) : null;
@@ -150,6 +150,17 @@ final class FixedMatcher implements Matcher {
   }
 
   @Override
+  public void rebased() {
+    done |= watch.wasDetected(instance);
+    proof = null;
+  }
+
+  @Override
+  public boolean hasPassed(Base base) {
+    return done || parts.stream().allMatch(part -> part.hasPassed(base));
+  }
+
+  @Override
   public long eventsBehind() {
     if (done || outcome != Outcome.INTERRUPTED) {
       return 0;
@@ -182,10 +193,7 @@ final class FixedMatcher implements Matcher {
 
   @Override
   public List<Insight.PartCount> partCounts() {
-    List<List<Literal>> literals = instance.parts();
-    return IntStream.range(0, parts.size())
-        .mapToObj(i -> watch.origin().amend(parts.get(i).count(), literals.get(i)))
-        .toList();
+    return parts.stream().map(StreamedIntervals::count).toList();
   }
 
   @Override

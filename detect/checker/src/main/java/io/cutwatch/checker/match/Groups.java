@@ -4,6 +4,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -38,9 +39,11 @@ final class Groups {
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
   private final Scratch scratch;
+  private final Allocator space;
   private final HashIndex index;
 
-  Groups(Scratch scratch) {
+  Groups(Scratch scratch, Allocator space) {
+    this.space = space;
     this.scratch = scratch;
     index = new HashIndex(scratch);
   }
@@ -64,7 +67,7 @@ final class Groups {
   }
 
   long create(int flag, Key key) {
-    long group = scratch.allocate(Arena.GROUPS, (long) TEXT + key.wordCount());
+    long group = space.allocate(Arena.GROUPS, (long) TEXT + key.wordCount());
     scratch.set(group + NUMBER, key.number());
     scratch.set(group + FLAG, flag);
     for (int i = 0; i < key.wordCount(); i++) {
@@ -74,18 +77,37 @@ final class Groups {
     return group;
   }
 
+  /** A group with the same flag and key, and no holder. Call {@link #removeOldest} on the first. */
+  long copyEmpty(long group) {
+    return create(flag(group), keyOf(group));
+  }
+
+  /** Of all groups, this one must have the lowest address. Returns the address after it. */
+  long removeOldest(long group) {
+    index.removeLowest(group);
+    return group + TEXT + textWords(group);
+  }
+
+  private int textWords(long group) {
+    return scratch.get(group + NUMBER) >= 0 ? 0 : Key.wordCount(scratch.get(group + TEXT));
+  }
+
   int flag(long group) {
     return (int) scratch.get(group + FLAG);
   }
 
   String key(long group) {
+    return keyOf(group).text();
+  }
+
+  private Key keyOf(long group) {
     long number = scratch.get(group + NUMBER);
     if (number >= 0) {
-      return Long.toString(number);
+      return Key.of(number);
     }
-    long[] words = new long[Key.wordCount(scratch.get(group + TEXT))];
+    long[] words = new long[textWords(group)];
     Arrays.setAll(words, i -> scratch.get(group + TEXT + i));
-    return Key.ofWords(words).text();
+    return Key.ofWords(words);
   }
 
   /** Where the group's words for {@link Succession} are, or NULL if it has no track. */
@@ -105,13 +127,13 @@ final class Groups {
 
   void addHolder(long group, int timeline, long track) {
     if (scratch.get(group + HOLDERS) == NULL) {
-      scratch.set(group + HOLDERS, scratch.allocate(Arena.HOLDERS, HOLDERS_WORDS));
+      scratch.set(group + HOLDERS, space.allocate(Arena.HOLDERS, HOLDERS_WORDS));
     }
     long holders = scratch.get(group + HOLDERS);
     long size = scratch.get(holders + SIZE);
     long capacity = capacity(size + 1);
     if (capacity != capacity(size)) {
-      long table = scratch.allocate(Arena.HOLDERS, capacity);
+      long table = space.allocate(Arena.HOLDERS, capacity);
       forEachEntry(group, entry -> scratch.set(slot(table, capacity, timelineOf(entry)), entry));
       scratch.set(holders + TABLE, table);
     }

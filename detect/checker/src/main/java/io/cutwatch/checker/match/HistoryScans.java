@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -160,6 +161,16 @@ final class HistoryScans {
   long through(Timeline process) {
     int timeline = process.number();
     return stateOf(timeline) == SCANNING ? cursors[timeline].through() : process.known();
+  }
+
+  /** Whether no scan has anything left in the base's cut. */
+  boolean hasPassed(Base base, boolean logsFollowed) {
+    return shard.run().flagsFirstRaisedIn(base, firstRaisesSeen).noneMatch(flags::get)
+        && processes.stream()
+            .map(Timeline::number)
+            .allMatch(
+                number ->
+                    (logsFollowed && stateOf(number) >= 0) || cursors[number].hasPassed(base));
   }
 
   List<Timeline> processes() {

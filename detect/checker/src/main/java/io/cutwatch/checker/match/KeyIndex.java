@@ -8,6 +8,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.SemiSpaces;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -26,6 +27,8 @@ final class KeyIndex {
   private final Prefetch prefetch;
   private final Prefetch notes;
   private final SearchPrefetch searches;
+  private final Origin origin;
+  private final KeyCollector collector;
   private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
@@ -37,18 +40,25 @@ final class KeyIndex {
   /** A flag here is in no match unless it overlaps each of these, in the same way. */
   private final Int2ObjectHashMap<BitSet> otherTwins = new Int2ObjectHashMap<>();
 
-  /** {@code gated}: a {@link Gate} needs to see every rise. */
-  KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, boolean gated) {
+  /**
+   * {@code negated} are the flags under NOT. {@code gated}: a {@link Gate} needs to see every rise.
+   */
+  KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, BitSet negated, boolean gated) {
     Shard shard = watch.shard();
-    groups = new Groups(shard.scratch());
+    origin = watch.origin();
+    var spaces = new SemiSpaces(shard.scratch());
+    groups = new Groups(shard.scratch(), spaces);
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
     searches = new SearchPrefetch(shard.handoffs(), shard.run().frontier());
-    tracks = new Tracks(shard, groups, plan.choosesKeys());
+
+    tracks = new Tracks(shard, spaces, groups, plan.choosesKeys());
     lastMiss = new LastMiss(shard.run(), groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
     succession = new Succession(shard.scratch(), groups, tracks, newcomer);
-    turns = new Turns(shard, tracks, succession, newcomer);
+    turns = new Turns(shard, spaces, tracks, succession, newcomer);
+    var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, succession, lastMiss);
+    collector = new KeyCollector(parts, negated, origin::floor);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
     if (!watch.limits().hasSlack() && !plan.choosesKeys() && !gated) {
       contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
@@ -174,6 +184,15 @@ final class KeyIndex {
     return group;
   }
 
+  /** Intervals that had ended by this time may have been freed. */
+  long floor(Timeline timeline) {
+    return origin.floor(timeline);
+  }
+
+  KeyCollector collector() {
+    return collector;
+  }
+
   Numbering numbering() {
     return numbering;
   }
@@ -203,6 +222,7 @@ final class KeyIndex {
     tracks.save(out);
     turns.save(out);
     lastMiss.save(out);
+    collector.save(out);
   }
 
   void load(Loader in) {
@@ -210,5 +230,6 @@ final class KeyIndex {
     tracks.load(in);
     turns.load(in);
     lastMiss.load(in);
+    collector.load(in);
   }
 }

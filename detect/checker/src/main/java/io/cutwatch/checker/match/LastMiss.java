@@ -50,6 +50,14 @@ final class LastMiss {
     }
   }
 
+  /** A group has moved, or with NULL has been freed. */
+  void moved(long from, long to) {
+    if (group == from) {
+      group = to;
+      literals = List.of();
+    }
+  }
+
   /** An instance that a rise proposed ran out of intervals. */
   void starved(Instance instance, long time) {
     riseTime = time;
@@ -60,6 +68,9 @@ final class LastMiss {
   /** A few intervals of each part around the miss. */
   List<Holding> intervals(KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
     List<Holding> found = new ArrayList<>();
+    if (group != NULL && riseTime <= index.floor(run.numbered(riser))) {
+      return found;
+    }
     for (List<Literal> part : Instance.partsOf(group == NULL ? literals : holderAndRise())) {
       Timeline process = part.get(0).process();
       var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));

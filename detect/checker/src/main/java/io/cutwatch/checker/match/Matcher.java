@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -17,6 +18,15 @@ interface Matcher {
 
   /** Says which history it still needs, or returns false if it cannot say just now. */
   boolean need(Spare spare);
+
+  /** The watch has a later base, and so what ended in its cut can be freed. */
+  default void rebased() {}
+
+  /**
+   * Whether it has been through all events in the base's cut, and so can do without them. Those may
+   * be gone already, so it must read no history.
+   */
+  boolean hasPassed(Base base);
 
   /** A rough count of the events that it has yet to look at. */
   long eventsBehind();

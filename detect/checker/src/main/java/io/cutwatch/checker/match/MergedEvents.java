@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.ChangeLog;
 import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.FlagNames;
@@ -135,6 +136,21 @@ final class MergedEvents {
     followLogs();
     Change first = pending.firstOf(process.number());
     return first == null ? scans.through(process) : first.time() - 1;
+  }
+
+  /** Whether it has given all that it has to give of the base's cut. It reads no history. */
+  boolean hasPassed(Base base) {
+    return scans.hasPassed(base, followedVersion >= 0)
+        && pending.hasPassed(base)
+        && (followedVersion < 0 || logs.stream().allMatch(log -> hasPassed(log.copy(), base)));
+  }
+
+  private boolean hasPassed(ChangeLog.Reader log, Base base) {
+    boolean passed = !log.hasMissed();
+    while (passed && log.next()) {
+      passed = log.position() > base.cutoff(run.numbered(log.timeline()).history()).position();
+    }
+    return passed;
   }
 
   boolean isDrained() {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.index.RunIndex;
@@ -55,8 +56,8 @@ public final class NeedsSurvey {
           List.copyOf(standings.values()),
           holds.stream().distinct().toList());
     }
-    var spare = new Spare(run, watch.assignment().spec().name(), goneBeforeMicros);
-    Standing standing = hasReadPreludes() ? watch.need(spare, EFFORT_PER_WATCH) : null;
+    var spare = new Spare(run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros);
+    Standing standing = hasRead(watch.origin().base()) ? watch.need(spare, EFFORT_PER_WATCH) : null;
     if (standing != null) {
       standings.merge(watch.assignment().key(), standing, Standing::and);
     } else if (++tries < TRIES_PER_WATCH) {
@@ -65,13 +66,19 @@ public final class NeedsSurvey {
       unsure.add(watch.assignment().key());
       spare.keepAll("too much of it waits for history or for the ledger");
     }
-    through.replaceAll((history, time) -> Math.min(time, spare.through(run.timeline(history))));
+    through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, spare, history)));
     if (spare.oldestHold() != null) {
       holds.add(spare.oldestHold());
     }
     unasked.remove();
     tries = 0;
     return null;
+  }
+
+  /** No watch needs what is in its base's cut, even if its cursors have yet to leave that. */
+  private long sparedBy(WatchChecker watch, Spare spare, long history) {
+    Timeline timeline = run.timeline(history);
+    return Math.max(watch.origin().floor(timeline), spare.through(timeline));
   }
 
   private long consistentThrough() {
@@ -88,8 +95,8 @@ public final class NeedsSurvey {
     return tries == 0;
   }
 
-  private boolean hasReadPreludes() {
-    return run.base().cutoffs().stream()
+  private boolean hasRead(Base base) {
+    return base.cutoffs().stream()
         .allMatch(
             cutoff -> {
               Timeline timeline = run.timeline(cutoff.history());

@@ -2,7 +2,8 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Amender;
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.checker.base.Ground;
+import io.cutwatch.checker.base.IntervalNumbers;
 import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.FlagNames;
@@ -13,8 +14,6 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.model.Insight;
-import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,32 +27,47 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What it means for one watch that its checker starts at a {@link Base}. */
+/**
+ * What its {@link Base} means for one watch. The watch passes over the intervals that end in that
+ * base's cut. The index's base may be an older one, which says what history has been trimmed.
+ */
 final class Origin {
   /** A process that stays idle for this long after its opening holds trimming back no more. */
   private static final long DECLARING_MICROS = 10_000_000;
 
   private final RunIndex run;
-  private final Base base;
+  private final Cones cones;
   private final Arming arming;
-  private final Standing standing;
   private final Condition condition;
   private final Roles roles;
-  private final Strangers strangers;
-  private final Amender amender;
+  private Base base;
+  private Standing standing;
+  private Strangers strangers;
+  private IntervalNumbers numbers;
 
   /** By timeline, the time of the cut. */
   private long[] floors = {};
 
-  Origin(RunIndex run, Cones cones, Assignment assignment, Condition condition) {
+  Origin(RunIndex run, Cones cones, Arming arming, Condition condition, Base base) {
     this.run = run;
+    this.cones = cones;
+    this.arming = arming;
     this.condition = condition;
-    arming = assignment.arming();
-    base = run.base();
-    standing = base.standing(arming);
     roles = new Roles(run, condition);
-    strangers = new Strangers(run, cones, arming, standing, roles);
-    amender = new Amender(base, standing, condition);
+    moveTo(base);
+  }
+
+  /** Goes by this base from now on. Its cut must have all of the last one's. */
+  void moveTo(Base later) {
+    base = later;
+    standing = base.standing(arming);
+    strangers = new Strangers(run, cones, base, arming, roles);
+    numbers = new IntervalNumbers(base, condition);
+    floors = new long[0];
+  }
+
+  Base base() {
+    return base;
   }
 
   Roles roles() {
@@ -103,30 +117,36 @@ final class Origin {
     return strangers.missed().stream().filter(gap -> gap.concerns(arming.spec())).toList();
   }
 
-  TermCount amend(int term, TermCount count) {
-    return amender.amend(term, count);
+  /** Of the changes that make the term with this index hold, how many the index cannot count. */
+  long uncounted(int term) {
+    return run.base().uncounted(arming.key(), arming.spec().condition(), term);
   }
 
-  Insight.PartCount amend(Insight.PartCount count, List<Literal> part) {
-    Cutoff cutoff = base.cutoff(part.get(0).process().history());
-    long more = amender.uncounted(cutoff, ground(part), Map.of());
-    return new Insight.PartCount(
-        count.terms(), count.held() + more, count.exact() && standing.blindMicros() == null);
+  /** How many intervals a part with no variables had in the history that has been trimmed. */
+  long startedInTrimmed(List<Literal> part) {
+    return new IntervalNumbers(run.base(), condition)
+        .startedInCut(part.get(0).process().history(), ground(part), Map.of());
   }
 
-  private static Set<Amender.Ground> ground(List<Literal> part) {
+  /** Whether the watch was added after a trim, so that its counts may be too low. */
+  boolean isBlind() {
+    return standing.blindMicros() != null;
+  }
+
+  private static Set<Ground> ground(List<Literal> part) {
     return part.stream()
-        .map(
-            t ->
-                new Amender.Ground(t.negated(), t.flagName(), FlagNames.isKeyed(t.flag()), t.key()))
+        .map(t -> new Ground(t.negated(), t.flagName(), FlagNames.isKeyed(t.flag()), t.key()))
         .collect(Collectors.toSet());
   }
 
-  Detection amend(Detection found, Instance instance) {
-    if (base.isEmpty()) {
+  /** {@code fromFloor}: its intervals are numbered from the floor, by {@link TrackedIntervals}. */
+  Detection amend(Detection found, Instance instance, boolean fromFloor) {
+    boolean fromStart = instance.literals().stream().anyMatch(Literal::negated);
+    if (base.isEmpty() && !(fromFloor && fromStart)) {
       return found;
     }
-    Map<String, Set<Amender.Ground>> parts = new HashMap<>();
+    var amender = new Amender(run.base(), standing);
+    Map<String, Set<Ground>> parts = new HashMap<>();
     for (List<Literal> part : instance.parts()) {
       parts.put(HistoryIds.format(part.get(0).process().history()), ground(part));
     }
@@ -136,8 +156,10 @@ final class Origin {
     }
     List<CutEntry> cut = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
-      Set<Amender.Ground> part = parts.getOrDefault(entry.history(), Set.of());
-      cut.add(amender.amend(entry, part, found.bindings(), found.cut(), join != null));
+      Set<Ground> part = parts.getOrDefault(entry.history(), Set.of());
+      long history = HistoryIds.parse(entry.history());
+      long before = fromFloor ? numbers.startedInCut(history, part, found.bindings()) : 0;
+      cut.add(amender.amend(entry, part, before + entry.interval(), found.cut(), join != null));
     }
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
     // What was trimmed before the watch was added may hold no match, and still lowers the numbers.

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
@@ -86,6 +87,10 @@ final class PendingChanges {
 
   boolean hasEarly() {
     return Math.max(next, readyEnd) < changes.length;
+  }
+
+  boolean hasPassed(Base base) {
+    return Arrays.stream(changes, next, changes.length).noneMatch(change -> change.isIn(base));
   }
 
   long firstRank() {

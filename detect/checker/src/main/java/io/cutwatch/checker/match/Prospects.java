@@ -9,25 +9,34 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The instances that were proposed but could not be decided at once, in scratch.
  *
  * <pre>
- * prospect:  low half of the id, is pending, four words for {@link Agenda}, parts,
+ * prospect:  low half of the id, is pending, four words for {@link Agenda}, parts, high half, size,
  *            each part's place, then its {@link StoredBindings binding}
  * </pre>
+ *
+ * <p>A closed prospect is used again for another of its size. The agenda may still have it in a
+ * queue, so it keeps the agenda's words, and at worst the new instance gets a try too many.
  */
 final class Prospects {
   private static final int PENDING = 1;
   static final int AGENDA = 2;
   private static final int PART_COUNT = 6;
-  private static final int PLACES = 7;
+  private static final int ID_HIGH = 7;
+  private static final int SIZE = 8;
+  private static final int PLACES = 9;
 
   private final StoredBindings bindings;
   private final Scratch scratch;
   private final Pattern pattern;
   private final HashIndex index;
+
+  /** By size, the last that was closed. Its first word leads to the one before. */
+  private final Long2LongHashMap closed = new Long2LongHashMap(NULL);
 
   Prospects(Shard shard, Pattern pattern) {
     bindings = new StoredBindings(shard, IntStream.range(0, pattern.variables().size()).toArray());
@@ -42,7 +51,14 @@ final class Prospects {
 
   long create(Instance instance, Binding binding, int parts) {
     long words = PLACES + parts + bindings.wordsFor(binding);
-    long prospect = scratch.allocate(Arena.INSTANCES, words);
+    long prospect = closed.remove(words);
+    if (prospect == NULL) {
+      prospect = scratch.allocate(Arena.INSTANCES, words);
+    } else if (scratch.get(prospect) != NULL) {
+      closed.put(words, scratch.get(prospect));
+    }
+    scratch.set(prospect + ID_HIGH, instance.idHigh());
+    scratch.set(prospect + SIZE, words);
     scratch.set(prospect, instance.idLow());
     scratch.set(prospect + PART_COUNT, parts);
     bindings.write(prospect + PLACES + parts, binding);
@@ -81,16 +97,23 @@ final class Prospects {
   }
 
   void close(long prospect) {
-    if (prospect != NULL) {
+    if (isPending(prospect)) {
       scratch.set(prospect + PENDING, 0);
+      index.remove(scratch.get(prospect + ID_HIGH), prospect);
+      scratch.set(prospect, closed.put(scratch.get(prospect + SIZE), prospect));
     }
   }
 
   void save(Saver out) {
-    index.save(out);
+    index.save(out.put(closed.size()));
+    closed.forEachLong((size, prospect) -> out.put(size).put(prospect));
   }
 
   void load(Loader in) {
+    int sizes = in.nextInt();
     index.load(in);
+    for (; sizes > 0; sizes--) {
+      closed.put(in.nextLong(), in.nextLong());
+    }
   }
 }

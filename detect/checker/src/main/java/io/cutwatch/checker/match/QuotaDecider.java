@@ -205,6 +205,11 @@ final class QuotaDecider implements Decisions {
   }
 
   @Override
+  public void forgetUnfinished() {
+    unfinished = NULL;
+  }
+
+  @Override
   public Agenda agenda() {
     return agenda;
   }

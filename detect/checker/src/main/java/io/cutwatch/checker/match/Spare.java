@@ -14,14 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** How much of each history one watch can do without: at most, all that has been read. */
 final class Spare {
   private final RunIndex run;
+  private final Origin origin;
   private final String watch;
   private final long goneBeforeMicros;
   private final long[] through;
   private Needs.@Nullable Hold oldest;
 
   /** A process that ended before {@code goneBeforeMicros} is not expected back. */
-  Spare(RunIndex run, String watch, long goneBeforeMicros) {
+  Spare(RunIndex run, Origin origin, String watch, long goneBeforeMicros) {
     this.run = run;
+    this.origin = origin;
     this.watch = watch;
     this.goneBeforeMicros = goneBeforeMicros;
     through = run.all().stream().mapToLong(Timeline::known).toArray();
@@ -103,7 +105,7 @@ final class Spare {
 
   private long lastTimeBy(Timeline process, long wall) {
     long high = through(process);
-    long low = Math.min(high, run.base().cutoff(process.history()).time());
+    long low = Math.min(high, origin.floor(process));
     for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
       if (process.wallAt(probe) <= wall) {
         low = probe;
@@ -115,7 +117,7 @@ final class Spare {
   }
 
   void keepAll(String reason) {
-    run.opened().forEach(p -> keep(p, run.base().cutoff(p.history()).time(), () -> reason));
+    run.opened().forEach(p -> keep(p, origin.floor(p), () -> reason));
   }
 
   private void keep(Timeline process, long time, Supplier<String> reason) {
@@ -123,7 +125,7 @@ final class Spare {
       return;
     }
     through[process.number()] = time;
-    long wall = process.wallAt(Math.max(time, run.base().cutoff(process.history()).time()) + 1);
+    long wall = process.wallAt(Math.max(time, origin.floor(process)) + 1);
     // The little that an ended process has left is not worth a mention.
     if (wall != HistoryFormat.NO_WALL
         && !process.hasEnded()

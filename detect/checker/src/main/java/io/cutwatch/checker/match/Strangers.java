@@ -38,13 +38,13 @@ final class Strangers {
   private boolean undecided;
   private long lookedVersion = -1;
 
-  Strangers(RunIndex run, Cones cones, Arming arming, Standing standing, Roles roles) {
+  Strangers(RunIndex run, Cones cones, Base base, Arming arming, Roles roles) {
     this.run = run;
     this.cones = cones;
     this.arming = arming;
-    this.standing = standing;
+    standing = base.standing(arming);
     this.roles = roles;
-    base = run.base();
+    this.base = base;
   }
 
   /** A gap for each process. None if what has been read shows that no match was trimmed. */

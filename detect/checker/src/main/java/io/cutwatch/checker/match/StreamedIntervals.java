@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -14,25 +15,32 @@ import java.util.List;
 /** Reads intervals straight from a history, never past the head: the history is the queue. */
 final class StreamedIntervals implements Intervals {
   private static final long NONE = -1;
+  private static final int LOOKUP_EFFORT = 20_000;
 
   private final Timeline timeline;
   private final Literal[] literals;
   private final Key[] keys;
   private final EventCursor cursor;
+  private final WatchContext watch;
   private final Effort effort;
   private final Drops drops;
   private final int index;
 
   private final boolean[] raised;
   private boolean inGap;
+
+  /** The intervals that start by this time were counted by a base. NONE before the first search. */
+  private long countedThrough = NONE;
+
   private long number;
   private long start = NONE;
   private long end = NONE;
 
-  StreamedIntervals(List<Literal> part, Effort effort, Drops drops, int index) {
+  StreamedIntervals(List<Literal> part, WatchContext watch, Drops drops, int index) {
     this.drops = drops;
     this.index = index;
-    this.effort = effort;
+    this.watch = watch;
+    effort = watch.shard().effort();
     literals = part.toArray(Literal[]::new);
     keys = part.stream().map(literal -> Key.of(literal.key())).toArray(Key[]::new);
     timeline = literals[0].process();
@@ -43,6 +51,9 @@ final class StreamedIntervals implements Intervals {
 
   @Override
   public boolean findHead() {
+    if (countedThrough == NONE && (!effort.exhausted() || !cursor.hasNext())) {
+      takeBasesCount();
+    }
     while (end == NONE && cursor.hasNext() && !effort.exhausted()) {
       effort.spend(1);
       if (apply()) {
@@ -55,6 +66,16 @@ final class StreamedIntervals implements Intervals {
       cursor.skip();
     }
     return start != NONE;
+  }
+
+  private void takeBasesCount() {
+    countedThrough = watch.run().base().cutoff(timeline.history()).time();
+    effort.spend(countedThrough > 0 ? LOOKUP_EFFORT : 0);
+    number = watch.origin().startedInTrimmed(List.of(literals));
+  }
+
+  boolean hasPassed(Base base) {
+    return cursor.hasPassed(base);
   }
 
   @Override
@@ -91,7 +112,7 @@ final class StreamedIntervals implements Intervals {
     }
     if (holds) {
       start = time;
-      number++;
+      number += time > countedThrough ? 1 : 0;
     }
   }
 
@@ -150,13 +171,13 @@ final class StreamedIntervals implements Intervals {
             && !only.negated()
             && !FlagNames.isKeyed(only.flag())
             && timeline.breaks().holeCount() == 0;
-    return counted
-        ? new Insight.PartCount(terms(), timeline.changeCount(only.flag(), true), true)
-        : new Insight.PartCount(terms(), number, isSearchedWhole());
+    long held = counted ? Math.max(number, timeline.totalChanges(only.flag(), true)) : number;
+    boolean exact = (counted || isSearchedWhole()) && !watch.origin().isBlind();
+    return new Insight.PartCount(terms(), held, exact);
   }
 
   void save(Saver out) {
-    cursor.save(out.put(inGap).put(number).put(start).put(end));
+    cursor.save(out.put(inGap).put(countedThrough).put(number).put(start).put(end));
     for (boolean value : raised) {
       out.put(value);
     }
@@ -164,6 +185,7 @@ final class StreamedIntervals implements Intervals {
 
   void load(Loader in) {
     inGap = in.nextBoolean();
+    countedThrough = in.nextLong();
     number = in.nextLong();
     start = in.nextLong();
     end = in.nextLong();

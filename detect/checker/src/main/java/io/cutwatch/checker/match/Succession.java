@@ -165,6 +165,33 @@ final class Succession {
     scratch.set(word(group, STALE), 0);
   }
 
+  /** Some of the group's tracks have moved to a new group, which keeps the barrier if it can. */
+  void moved(long group, long to) {
+    groups.forEachTrack(
+        to,
+        any -> true,
+        track -> {
+          if (scratch.get(sameHolder(track, group) + Tracks.SUCCESSION) != NULL) {
+            activate(to, track);
+          }
+        });
+    long barrier = scratch.get(word(group, BARRIER_TRACK));
+    barrier = barrier == NULL ? NULL : sameHolder(barrier, to);
+    if (barrier == NULL || scratch.get(word(to, FIRST_ACTIVE)) == NULL) {
+      groups.forEachTrack(to, any -> true, track -> activate(to, track));
+      scratch.set(word(to, STALE), 1);
+      return;
+    }
+    scratch.set(word(to, BARRIER_TRACK), barrier);
+    for (int offset : new int[] {BARRIER_TIME, STALE, BARRIER_WALL, SENSES}) {
+      scratch.set(word(to, offset), scratch.get(word(group, offset)));
+    }
+  }
+
+  private long sameHolder(long track, long otherGroup) {
+    return groups.track(otherGroup, tracks.timeline(track).number());
+  }
+
   /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
   void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
     // If the barrier's holder needs no visit, it overlaps all the time, and asking would be slow.

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -26,9 +27,12 @@ final class Tally {
   private final List<EventCursor> cursors = new ArrayList<>();
   private int processesSeen;
   private int firstRaisesSeen;
+
+  /** Those that it has scanned, and those of trimmed history that the index cannot count. */
   private long keyChanges;
 
-  Tally(Shard shard, Term term) {
+  Tally(Shard shard, Term term, long uncounted) {
+    keyChanges = uncounted;
     run = shard.run();
     effort = shard.effort();
     this.term = term;
@@ -58,11 +62,17 @@ final class Tally {
     return false;
   }
 
+  boolean hasPassed(Base base) {
+    return !(term.key() instanceof Name)
+        || (run.flagsFirstRaisedIn(base, firstRaisesSeen).noneMatch(flag -> flag == flag())
+            && cursors.stream().allMatch(cursor -> cursor.hasPassed(base)));
+  }
+
   TermCount count() {
     admit(run.opened().size());
     long held = keyChanges;
     for (Timeline process : processes) {
-      held += term.key() instanceof Name ? 0 : process.changeCount(flag(), !term.negated());
+      held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? 1 + process.breaks().splitCount() - process.breaks().holeCount() : 0;
     }
     return new TermCount(term.toString(), held, suggestion());
@@ -90,7 +100,7 @@ final class Tally {
 
   private boolean wasRaised(String name, boolean keyed) {
     int flag = run.flagNames().find(name, keyed);
-    return run.opened().stream().anyMatch(process -> process.changeCount(flag, true) > 0);
+    return run.opened().stream().anyMatch(process -> process.totalChanges(flag, true) > 0);
   }
 
   private int flag() {

@@ -165,11 +165,19 @@ final class TrackedIntervals implements Intervals {
     return through;
   }
 
+  /** It counts only the intervals that start after the floor, since older ones get freed. */
   @Override
   public long number() {
+    long floor = index.floor(timeline);
     if (trackOf.length == 1 && !literals.get(0).negated() && breaks.firstHole() > start) {
-      return (tracks.countWhile(trackOf[0], time -> time <= start) + 1) / 2;
+      return risesBy(Math.max(floor, start)) - risesBy(floor);
     }
-    return index.numbering().of(literals, start, new TrackedIntervals(literals, index, through));
+    return index
+        .numbering()
+        .of(literals, floor, start, new TrackedIntervals(literals, index, through));
+  }
+
+  private long risesBy(long latest) {
+    return (tracks.countWhile(trackOf[0], time -> time <= latest) + 1) / 2;
   }
 }

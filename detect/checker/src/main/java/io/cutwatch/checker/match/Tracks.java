@@ -5,6 +5,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Lists;
 import io.cutwatch.checker.scratch.Loader;
@@ -39,24 +40,26 @@ final class Tracks {
 
   private final RunIndex run;
   private final Scratch scratch;
+  private final Allocator space;
   private final Groups groups;
   private final Lists times;
   private final HashIndex shelves;
   private final boolean shelveLowered;
 
-  Tracks(Shard shard, Groups groups, boolean shelveLowered) {
+  Tracks(Shard shard, Allocator space, Groups groups, boolean shelveLowered) {
     run = shard.run();
+    this.space = space;
     this.groups = groups;
     this.shelveLowered = shelveLowered;
     scratch = shard.scratch();
-    times = new Lists(scratch, Arena.TRACKS, 1);
+    times = new Lists(scratch, space, Arena.TRACKS, 1);
     shelves = new HashIndex(scratch);
   }
 
   long findOrCreate(long group, int timeline) {
     long track = groups.track(group, timeline);
     if (track == NULL) {
-      track = scratch.allocate(Arena.TRACKS, TRACK_WORDS);
+      track = space.allocate(Arena.TRACKS, TRACK_WORDS);
       scratch.set(track + TIMELINE, timeline);
       scratch.set(track + GROUP, group);
       groups.addHolder(group, timeline, track);
@@ -86,7 +89,24 @@ final class Tracks {
     }
   }
 
-  private void unlink(long track) {
+  /** Moves a track to another group, without its first times, which must be an even number. */
+  void move(long track, long dropped, long group) {
+    long moved = findOrCreate(group, (int) scratch.get(track + TIMELINE));
+    for (long index = dropped; index < count(track); index++) {
+      times.append(moved, time(track, index));
+    }
+    for (int word : new int[] {LAST, WAITERS, LAST_WALL}) {
+      scratch.set(moved + word, scratch.get(track + word));
+    }
+    long link = scratch.get(track + LINK);
+    if (link != NULL) {
+      point(moved + NEXT, next(track));
+      point(link, moved);
+    }
+  }
+
+  /** Takes it off its shelf. */
+  void unlink(long track) {
     long link = scratch.get(track + LINK);
     if (link != NULL) {
       point(link, next(track));

@@ -5,12 +5,15 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.causality.SearchPrefetch;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -49,6 +52,8 @@ final class Turns {
 
   private final RunIndex run;
   private final Scratch scratch;
+  private final Allocator space;
+
   private final Tracks tracks;
   private final Succession succession;
   private final Newcomer newcomer;
@@ -56,8 +61,9 @@ final class Turns {
   /** The groups whose last turn is open, since a restart must find them. */
   private final LongHashSet open = new LongHashSet();
 
-  Turns(Shard shard, Tracks tracks, Succession succession, Newcomer newcomer) {
+  Turns(Shard shard, Allocator space, Tracks tracks, Succession succession, Newcomer newcomer) {
     run = shard.run();
+    this.space = space;
     this.tracks = tracks;
     this.succession = succession;
     this.newcomer = newcomer;
@@ -145,7 +151,7 @@ final class Turns {
     }
     long notes = scratch.get(group + NOTES);
     if (notes == NULL) {
-      notes = scratch.allocate(Arena.NOTES, CHUNK_WORDS);
+      notes = space.allocate(Arena.NOTES, CHUNK_WORDS);
       scratch.set(group + NOTES, notes);
     } else if (number > 0 && number % PER_CHUNK == 0) {
       moveToChunk(notes);
@@ -157,7 +163,7 @@ final class Turns {
   }
 
   private void moveToChunk(long notes) {
-    long chunk = scratch.allocate(Arena.TURNS, CHUNK_WORDS);
+    long chunk = space.allocate(Arena.TURNS, CHUNK_WORDS);
     for (int word = 0; word < CHUNK_WORDS; word++) {
       scratch.set(chunk + word, scratch.get(notes + word));
     }
@@ -200,6 +206,40 @@ final class Turns {
       if (i % PER_CHUNK == 0) {
         chunk = scratch.get(chunk);
       }
+    }
+  }
+
+  /** Whether the group has a turn that had not ended by its holder's floor. */
+  boolean outlast(long group, ToLongFunction<Timeline> floor) {
+    long latest = scratch.get(group + LATEST);
+    return scratch.get(group + COUNT) > 0
+        && outlasts(latest, scratch.get(group + LATEST_END), floor);
+  }
+
+  private boolean outlasts(long start, long end, ToLongFunction<Timeline> floor) {
+    return end == 0 || end > floor.applyAsLong(run.numbered(Heard.timeline(start)));
+  }
+
+  /** Moves the turns that {@link #outlast} the floor, which are the last, to a new group. */
+  void move(long group, long to, ToLongFunction<Timeline> floor) {
+    int count = (int) scratch.get(group + COUNT);
+    long[] starts = new long[count];
+    long[] ends = new long[count];
+    readTurns(group, starts, ends);
+    int first = count - 1;
+    while (first > 0 && outlasts(starts[first - 1], ends[first - 1], floor)) {
+      first--;
+    }
+    for (int i = first; i < count; i++) {
+      if (i > first) {
+        noteLatest(to, i - first - 1, Heard.time(starts[i]));
+      }
+      scratch.set(to + LATEST, starts[i]);
+      scratch.set(to + LATEST_END, ends[i]);
+    }
+    scratch.set(to + COUNT, count - first);
+    if (open.remove(group)) {
+      open.add(to);
     }
   }
 

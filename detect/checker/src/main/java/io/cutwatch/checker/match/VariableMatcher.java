@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
@@ -67,7 +68,9 @@ final class VariableMatcher implements Matcher {
     boolean byWall = watch.limits().hasSlack();
     changes = new ChangeQueue(shard, new MergedEvents(shard, flags, share, byWall));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
-    index = new KeyIndex(watch, plan, flags, !gated.isEmpty());
+    var negated = new BitSet();
+    pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
+    index = new KeyIndex(watch, plan, flags, negated, !gated.isEmpty());
 
     var context = new Join.Context(watch, pattern, index, changes::through);
     decider =
@@ -91,6 +94,9 @@ final class VariableMatcher implements Matcher {
     }
     if (decider.retry()) {
       return true;
+    }
+    if (index.collector().collectSome(changes.passed())) {
+      decider.forgetUnfinished();
     }
     if (!takeChanges(watermark) || !takeSplits()) {
       return watch.hasRoom();
@@ -237,6 +243,18 @@ final class VariableMatcher implements Matcher {
       new CommonPast(watch, pattern, flags, decidedThrough).limit(spare);
     }
     return decidedThrough != null;
+  }
+
+  @Override
+  public void rebased() {
+    index.collector().floorMoved();
+    index.numbering().clear();
+    decider.forgetUnfinished();
+  }
+
+  @Override
+  public boolean hasPassed(Base base) {
+    return changes.hasPassed(base);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
@@ -53,18 +54,21 @@ public final class WatchChecker {
   private long idleNanos;
   private long lastStepNanos;
 
-  public WatchChecker(Shard shard, Assignment assignment, Findings findings) {
+  public WatchChecker(Shard shard, Assignment assignment, Base base, Findings findings) {
     run = shard.run();
     effort = shard.effort();
     this.assignment = assignment;
     condition = ConditionParser.parse(assignment.spec().condition());
-    origin = new Origin(run, shard.handoffs().cones(), assignment, condition);
+    origin = new Origin(run, shard.handoffs().cones(), assignment.arming(), condition, base);
     Long since = origin.since(assignment.spec().sinceMicros());
     WallLimits limits = new WallLimits(condition, since, origin);
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming does for all.
     List<Term> counted = assignment.arming().untilMicros() == null ? condition.terms() : List.of();
-    tallies = counted.stream().map(term -> new Tally(shard, term)).toList();
+    tallies =
+        IntStream.range(0, counted.size())
+            .mapToObj(i -> new Tally(shard, counted.get(i), origin.uncounted(i)))
+            .toList();
   }
 
   public Assignment assignment() {
@@ -127,6 +131,31 @@ public final class WatchChecker {
     if (context.clearScratch()) {
       matchers.putAll(standIns);
     }
+  }
+
+  /** Passes over the intervals that end in this base's cut from now on, and frees them. */
+  public void rebase(Base base) {
+    if (base.number() > origin.base().number()) {
+      origin.moveTo(base);
+      takeUpBase();
+    }
+  }
+
+  private void takeUpBase() {
+    if (origin.hadSkipped()) {
+      context.skippedCandidate();
+    }
+    matchers.values().forEach(Matcher::rebased);
+  }
+
+  /** Whether it can go on when the history in the base's cut has been trimmed. */
+  public boolean hasPassed(Base base) {
+    return matchers.values().stream().allMatch(matcher -> matcher.hasPassed(base))
+        && tallies.stream().allMatch(tally -> tally.hasPassed(base));
+  }
+
+  Origin origin() {
+    return origin;
   }
 
   public Scratch scratch() {
@@ -213,7 +242,10 @@ public final class WatchChecker {
     return matchers.values().stream()
         .map(Matcher::recentIntervals)
         .max(Comparator.comparingInt(List::size))
-        .orElse(List.of());
+        .orElse(List.of())
+        .stream()
+        .filter(held -> held.end() > origin.floor(held.timeline()))
+        .toList();
   }
 
   public List<Insight.PartCount> partCounts() {
@@ -244,9 +276,7 @@ public final class WatchChecker {
   }
 
   private List<TermCount> counts() {
-    return IntStream.range(0, tallies.size())
-        .mapToObj(i -> origin.amend(i, tallies.get(i).count()))
-        .toList();
+    return tallies.stream().map(Tally::count).toList();
   }
 
   private String name() {
@@ -254,7 +284,7 @@ public final class WatchChecker {
   }
 
   public void save(Saver out) {
-    context.save(out);
+    context.save(out.put(origin.base().number()));
     tallies.forEach(tally -> tally.save(out));
     out.put(matchers.size());
     matchers.forEach(
@@ -265,6 +295,7 @@ public final class WatchChecker {
   }
 
   public void load(Loader in) {
+    boolean rebased = in.nextLong() < origin.base().number();
     context.load(in);
     tallies.forEach(tally -> tally.load(in));
     for (int left = in.nextInt(); left > 0; left--) {
@@ -273,6 +304,9 @@ public final class WatchChecker {
           in.nextBoolean() ? new DormantMatcher(context, patternOf(cast)) : newMatcher(cast);
       matchers.put(cast, matcher);
       matcher.load(in);
+    }
+    if (rebased) {
+      takeUpBase();
     }
   }
 }

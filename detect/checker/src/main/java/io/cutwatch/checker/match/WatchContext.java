@@ -70,9 +70,9 @@ final class WatchContext {
     return limits.origin();
   }
 
-  /** Whether a checker that started before this one's base has reported the instance. */
+  /** Whether some checker has reported the instance, perhaps in the cut of the watch's base. */
   boolean wasDetected(Instance instance) {
-    return !run.base().isEmpty() && findings.isCommitted(assignment.key(), instance.id());
+    return !origin().base().isEmpty() && findings.isCommitted(assignment.key(), instance.id());
   }
 
   /** Whether the watch has been re-armed, so that this arming has ended. */
@@ -166,6 +166,7 @@ final class WatchContext {
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     markDetected(instance);
+    boolean fromFloor = proof.heads().get(0) instanceof TrackedIntervals;
     var found =
         new Detection(
             assignment.spec().name(),
@@ -175,7 +176,7 @@ final class WatchContext {
             join,
             Proof.overlapOnWallClock(run, cut),
             gapsBefore(proof.heads()));
-    findings.detected(assignment.key(), origin().amend(found, instance));
+    findings.detected(assignment.key(), origin().amend(found, instance, fromFloor));
     beginTurn();
   }
 

@@ -16,17 +16,23 @@ public final class Lists {
   public static final int HEADER_WORDS = 2;
 
   private final Scratch scratch;
+  private final Allocator allocator;
   private final Arena arena;
   private final int width;
 
   public Lists(Scratch scratch, Arena arena, int width) {
+    this(scratch, scratch, arena, width);
+  }
+
+  public Lists(Scratch scratch, Allocator allocator, Arena arena, int width) {
     this.scratch = scratch;
+    this.allocator = allocator;
     this.arena = arena;
     this.width = width;
   }
 
   public long create() {
-    return scratch.allocate(arena, HEADER_WORDS);
+    return allocator.allocate(arena, HEADER_WORDS);
   }
 
   public long size(long list) {
@@ -37,7 +43,7 @@ public final class Lists {
   public long append(long list, long first) {
     long index = size(list);
     if (Long.bitCount(index + 2) == 1) {
-      long chunk = scratch.allocate(arena, 1 + (index + 2) * width);
+      long chunk = allocator.allocate(arena, 1 + (index + 2) * width);
       scratch.set(chunk, scratch.get(list + 1));
       scratch.set(list + 1, chunk);
     }
@@ -60,16 +66,75 @@ public final class Lists {
     return scratch.get(entry(list, index) + word);
   }
 
+  /** Appends so many entries of one word each. */
+  public void appendAll(long list, long[] words, int count) {
+    for (int done = 0; done < count; ) {
+      long index = size(list);
+      long entry = append(list, words[done]);
+      int run = (int) Math.min(count - done, chunkEnd(index) - index);
+      for (int i = 1; i < run; i++) {
+        scratch.set(entry + i, words[done + i]);
+      }
+      scratch.set(list, index + run);
+      done += run;
+    }
+  }
+
+  /** Fills the array with entries of one word each, from this one on. */
+  public void getAll(long list, long first, long[] into) {
+    for (int done = 0; done < into.length; ) {
+      long entry = entry(list, first + done);
+      for (long end = Math.min(into.length, chunkEnd(first + done) - first); done < end; ) {
+        into[done++] = scratch.get(entry++);
+      }
+    }
+  }
+
+  /**
+   * Frees the pages that hold only entries before {@code to}. Those before {@code from} were freed
+   * earlier. Chunks of less than a page share it, and so stay.
+   */
+  public void free(long list, long from, long to) {
+    for (long index = from; index < to; index = chunkEnd(index)) {
+      long capacity = Long.highestOneBit(index + 2);
+      long words = 1 + capacity * width;
+      if (words >= Scratch.PAGE_WORDS) {
+        long entry = entry(list, index);
+        long chunk = entry - 1 - (index + 2 - capacity) * width;
+        long end =
+            to < chunkEnd(index)
+                ? entry + (to - index) * width
+                : chunk + words + Scratch.PAGE_WORDS - 1;
+        // The chunk's link may go too, since it leads only to freed entries.
+        scratch.free(entry & -Scratch.PAGE_WORDS, end);
+      }
+    }
+  }
+
+  /** The index of the first entry after the chunk that has this one. */
+  private static long chunkEnd(long index) {
+    return 2 * Long.highestOneBit(index + 2) - 2;
+  }
+
   /** How many entries have at most {@code bound} in a word that never falls along the list. */
   public long countAtMost(long list, int word, long bound) {
-    return countWhile(list, word, value -> value <= bound);
+    return countAtMost(list, 0, word, bound);
+  }
+
+  /** The same for a list whose first entries have been freed. Those all count. */
+  public long countAtMost(long list, long freed, int word, long bound) {
+    return countWhile(list, freed, word, value -> value <= bound);
   }
 
   /** The length of the prefix whose word passes the test, found by galloping from the end. */
   public long countWhile(long list, int word, LongPredicate test) {
+    return countWhile(list, 0, word, test);
+  }
+
+  private long countWhile(long list, long freed, int word, LongPredicate test) {
     long failing = size(list);
-    long passing = -1;
-    for (long stride = 1; failing - stride >= 0; stride *= 2) {
+    long passing = freed - 1;
+    for (long stride = 1; failing - stride >= freed; stride *= 2) {
       if (test.test(get(list, failing - stride, word))) {
         passing = failing - stride;
         break;

@@ -40,6 +40,15 @@ final class PageTable {
       words = new long[parent == null ? 2 * LEVELS : PAGE_WORDS];
       children = new Node[level == 0 ? 0 : words.length / 2];
     }
+
+    boolean isEmpty() {
+      for (int generation = 1; generation < words.length; generation += 2) {
+        if (words[generation] != 0) {
+          return false;
+        }
+      }
+      return childCount == 0;
+    }
   }
 
   private final Slots slots;
@@ -60,13 +69,25 @@ final class PageTable {
     writeEntry(leafOf(page), page % FANOUT, from, at);
   }
 
+  /** The page takes no disk any more. Nor does a node that this leaves with no entry. */
   void discard(int page) {
-    Node leaf = leafOf(page);
-    int entry = 2 * (page % FANOUT);
-    if (leaf.words[entry + 1] != 0) {
-      slots.giveBack(slotOf(leaf.words[entry]), leaf.words[entry + 1]);
-      leaf.words[entry + 1] = 0;
-      nodes.changed(leaf);
+    Node node = leafOf(page);
+    clearEntry(node, page % FANOUT);
+    for (; node.parent != null && node.isEmpty(); node = node.parent) {
+      nodes.drop(node);
+      node.parent.children[node.index] = null;
+      node.parent.childCount--;
+      clearEntry(node.parent, node.index);
+    }
+  }
+
+  private void clearEntry(Node node, int index) {
+    if (node.words[2 * index + 1] != 0) {
+      slots.giveBack(slotOf(node.words[2 * index]), node.words[2 * index + 1]);
+      node.words[2 * index + 1] = 0;
+      if (node != root) {
+        nodes.changed(node);
+      }
     }
   }
 

@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Moves the pages of some scratches between memory and disk. One thread at a time may use it and
@@ -20,6 +22,9 @@ import java.util.Map;
 public final class Pager {
   /** Of its memory, one part in so many is for page tables, which then cover 16 times the rest. */
   private static final int TABLES_SHARE = 16;
+
+  /** Releasing so many pages takes about a tenth of a millisecond. */
+  private static final int RELEASED_AT_ONCE = 512;
 
   private final ScratchFile file;
   private final PageCache cache;
@@ -35,6 +40,7 @@ public final class Pager {
   private final List<Slots> superseded = new ArrayList<>();
 
   private final List<Slots> retired = new ArrayList<>();
+  private final Set<Scratch> releasing = new LinkedHashSet<>();
   private List<Scratch> frozen = List.of();
   private Saver state = new Saver();
   private boolean sealed = true;
@@ -100,6 +106,23 @@ public final class Pager {
   /** While this is false, the page tables may change only for the snapshot's sake. */
   boolean isSealed() {
     return sealed;
+  }
+
+  void hasFreed(Scratch scratch) {
+    releasing.add(scratch);
+  }
+
+  /** Gives back some of the pages that have been freed. Call it often. */
+  public void releaseSome() {
+    for (int left = RELEASED_AT_ONCE; left > 0 && sealed && !releasing.isEmpty(); ) {
+      Scratch scratch = releasing.iterator().next();
+      while (left > 0 && scratch.releaseOne()) {
+        left--;
+      }
+      if (left > 0) {
+        releasing.remove(scratch);
+      }
+    }
   }
 
   void close(Scratch scratch) {

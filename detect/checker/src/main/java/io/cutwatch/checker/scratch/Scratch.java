@@ -6,12 +6,13 @@ import static io.cutwatch.checker.scratch.PageCache.SLAB_WORDS;
 
 import java.util.Arrays;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * An unbounded array of 64-bit words, of which a bounded part is in memory. Whatever grows with a
  * run lives here. New words are zero, and no allocation has address {@link #NULL}.
  */
-public final class Scratch {
+public final class Scratch implements Allocator {
   public static final long NULL = 0;
 
   /** Records of one kind share pages, so that the hot kinds stay in memory. */
@@ -45,6 +46,9 @@ public final class Scratch {
    * plus its frame's first word among all the slabs', plus {@link #WRITABLE}.
    */
   private long[] places = {NO_PLACE};
+
+  /** Runs of pages that have been freed but not yet released: the first, and the one after. */
+  private final IntArrayList freed = new IntArrayList();
 
   private PageTable table;
   private boolean closed;
@@ -90,6 +94,7 @@ public final class Scratch {
     return (place & (SLAB_WORDS - PAGE_WORDS)) | ((int) address & (PAGE_WORDS - 1));
   }
 
+  @Override
   @SuppressWarnings("EnumOrdinal") // An array beats a map here, and a snapshot has a version.
   public long allocate(Arena arena, long words) {
     if (words >= PAGE_WORDS) {
@@ -103,12 +108,27 @@ public final class Scratch {
     return address;
   }
 
-  /** Gives up a page that will never be used again, or returns false if it cannot just now. */
-  boolean release(long address) {
-    if (!pager.isSealed()) {
+  /** Frees the whole pages between two addresses. They must never be used again. */
+  void free(long from, long to) {
+    int first = pageOf(from + PAGE_WORDS - 1);
+    if (first < pageOf(to)) {
+      freed.addInt(first);
+      freed.addInt(pageOf(to));
+      pager.hasFreed(this);
+    }
+  }
+
+  /** Gives the memory and disk of one freed page back. Returns false if none was left. */
+  boolean releaseOne() {
+    if (freed.isEmpty()) {
       return false;
     }
-    int page = pageOf(address);
+    int page = freed.popInt() - 1;
+    if (page > freed.getInt(freed.size() - 1)) {
+      freed.addInt(page);
+    } else {
+      freed.popInt();
+    }
     int frame = frames.get(page);
     if (frame != NO_FRAME) {
       evicted(page);
@@ -177,6 +197,7 @@ public final class Scratch {
 
   void releaseMemory() {
     frames.forEachInt((page, frame) -> cache.release(frame));
+    freed.clear();
     frames.clear();
     frames.compact();
     places = new long[] {NO_PLACE};
@@ -185,12 +206,14 @@ public final class Scratch {
 
   void freeze(Saver out) {
     Arrays.fill(places, NO_PLACE);
-    out.put(pageCount).put(arenaNext, arenaNext.length);
+    out.put(pageCount).put(arenaNext, arenaNext.length).put(freed.toIntArray(), freed.size());
   }
 
   void load(Loader in) {
     pageCount = in.nextInt();
     arenaNext = in.nextLongs();
+    Arrays.stream(in.nextInts()).forEach(freed::addInt);
+    pager.hasFreed(this);
   }
 
   private static long pack(String text, int word) {
@@ -202,7 +225,7 @@ public final class Scratch {
     return packed;
   }
 
-  private long newPages(long count) {
+  long newPages(long count) {
     long address = (long) pageCount << PAGE_SHIFT;
     pageCount = Math.toIntExact(pageCount + count);
     return address;

@@ -11,11 +11,18 @@ class ContentsTest {
   void formatOneIsTakenToTraceNoDamage() {
     assertThat(read(formatOne(0)).unnamedLosses()).isFalse();
     Contents migrated = read(formatOne(7));
-    var entry = new Contents.HistoryEntry(new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of());
+    var entry =
+        new Contents.HistoryEntry(
+            new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of(), new long[0]);
     assertThat(migrated)
+        .usingRecursiveComparison()
         .isEqualTo(
-            new Contents(7, true, Map.of(5L, 30L), Counts.NONE, Map.of(5L, entry), Map.of()));
-    assertThat(read(migrated.encode(0))).isEqualTo(migrated);
+            new Contents(
+                false, 7, true, Map.of(5L, 30L), Counts.NONE, Map.of(5L, entry), Map.of()));
+    assertThat(read(migrated.encode(0)))
+        .usingRecursiveComparison()
+        .ignoringFields("wholeCounts")
+        .isEqualTo(migrated);
   }
 
   private static byte[] formatOne(int hiddenThrough) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each structure against its counterpart in the heap, with only four pages of memory. */
@@ -90,9 +91,53 @@ class ScratchTest {
     for (long value = 1; value < 50_000; value++) {
       long before = pager.misses();
       index.add(random.nextLong(), value);
+      pager.releaseSome();
       assertThat(pager.misses() - before).isLessThan(10);
     }
     assertThat(file.bytes()).as("a table of 2 MiB, and none before it").isLessThan(3_300_000);
+  }
+
+  @Test
+  void aHashIndexWhoseEntriesComeAndGoStaysSmall() {
+    Pager pager = scratchFile.newPager(0, new SpareMemory(0));
+    HashIndex index = new HashIndex(pager.newScratch());
+    int alive = 1_000;
+    long[] hashes = random.longs(100_000).toArray();
+    for (int value = 2; value < hashes.length; value++) {
+      index.add(hashes[value], value);
+      int oldest = value - alive;
+      if (oldest >= 2 && oldest % 2 == 0) {
+        index.removeLowest(oldest);
+      } else if (oldest >= 2) {
+        index.remove(hashes[oldest], oldest);
+      }
+      int asked = Math.max(2, value - random.nextInt(2 * alive));
+      assertThat(index.find(hashes[asked], any -> true)).isEqualTo(asked > oldest ? asked : 0);
+      pager.releaseSome();
+    }
+    assertThat(file.bytes()).isLessThan(250_000);
+  }
+
+  @Test
+  void aListWhoseFirstEntriesAreFreedKeepsTheRestOnLittleDisk() {
+    Pager pager = scratchFile.newPager(0, new SpareMemory(0));
+    Lists lists = new Lists(pager.newScratch(), Arena.SUMMARIES, 1);
+    long list = lists.create();
+    for (long freed = 0; lists.size(list) < 3_000_000; pager.releaseSome()) {
+      long size = lists.size(list);
+      long[] added = LongStream.range(size, size + 1 + random.nextInt(3_000)).toArray();
+      lists.appendAll(list, added, added.length);
+      long first = Math.max(freed, size - random.nextInt(5_000));
+      lists.free(list, freed, first);
+      pager.releaseSome();
+      freed = first;
+
+      long[] kept = new long[(int) (lists.size(list) - freed)];
+      lists.getAll(list, freed, kept);
+      assertThat(kept).isEqualTo(LongStream.range(freed, lists.size(list)).toArray());
+      assertThat(lists.countAtMost(list, freed, 0, 0)).isEqualTo(Math.max(1, freed));
+    }
+    assertThat(file.bytes()).as("of 24 MB, with the page table").isLessThan(150_000);
   }
 
   @Test

@@ -78,7 +78,9 @@ class SnapshotTest {
     } else if (random.nextInt(300) == 0 && scratch.clear()) {
       scratch.allocate(Arena.INDEX, MANY_WORDS);
       words.replaceAll((any, value) -> 0L);
-    } else if (random.nextInt(10) == 0 && scratch.release(address)) {
+    } else if (random.nextInt(10) == 0 && pager.isSealed()) {
+      scratch.free(address, address + PAGE_WORDS);
+      pager.releaseSome();
       words.put(address, 0L);
     } else {
       assertThat(scratch.get(address)).isEqualTo(words.getOrDefault(address, 0L));

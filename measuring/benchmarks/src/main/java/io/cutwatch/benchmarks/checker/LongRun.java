@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.NeedsSurvey;
@@ -191,13 +192,7 @@ public final class LongRun implements Findings {
     base = base.next(new BaseMaker(base.base(), this::read, lengths, facts, List.of(needs)), ids);
     baseBytesWritten += base.ownBytes();
     measureDisk();
-    file.delete();
-    file = new DiskPageFile(directory.resolve(Long.toString(shipments)));
-    snapshot = null;
-    checker = open();
-    while (checker.step(nowNanos)) {
-      Thread.onSpinWait();
-    }
+    checker.rebase(KeptBases.of(base.base()));
     trimmingNanos += cpuNanos() - began;
   }
 

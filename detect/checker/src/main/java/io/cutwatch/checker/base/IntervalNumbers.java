@@ -1,0 +1,63 @@
+package io.cutwatch.checker.base;
+
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.watch.Condition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Says how many intervals the parts of one watch had in a base's cut, so that numbering goes on.
+ */
+public final class IntervalNumbers {
+  private final Base base;
+  private final Condition condition;
+  private final boolean counted;
+
+  public IntervalNumbers(Base base, Condition condition) {
+    this.base = base;
+    this.condition = condition;
+    counted = base.hasCounted(condition);
+  }
+
+  /** How many of the part's intervals start in the cut, or at the start of the history. */
+  public long startedInCut(long history, Set<Ground> part, Map<String, String> bindings) {
+    long fromStart = part.stream().allMatch(Ground::negated) ? 1 : 0;
+    Cutoff cutoff = base.cutoff(history);
+    if (cutoff.position() == 0) {
+      return fromStart;
+    }
+    for (PartShape shape : PartShape.of(condition, cutoff.process())) {
+      List<String> keys =
+          shape.variables().stream().map(key -> Objects.requireNonNull(bindings.get(key))).toList();
+      if (part.equals(ground(shape, keys))) {
+        boolean whole =
+            counted || (base.hasWholeCounts() && base.tables(history).containsKey(shape.text()));
+        return fromStart
+            + base.count(history, shape, keys)
+            + (whole ? 0 : inPrelude(history, part));
+      }
+    }
+    return fromStart + inPrelude(history, part);
+  }
+
+  private static Set<Ground> ground(PartShape shape, List<String> keys) {
+    return shape.slots().stream()
+        .map(s -> new Ground(s.negated(), s.flag().name(), s.flag().keyed(), s.keyIn(keys)))
+        .collect(Collectors.toSet());
+  }
+
+  /** How many intervals the events of the history's prelude start. */
+  private long inPrelude(long history, Set<Ground> part) {
+    long[] started = {0};
+    var counter =
+        new IntervalCounter(List.of(PartShape.of(part)), (shape, keys, more) -> started[0] += more);
+    Replay replay = Replay.of(base.prelude(history));
+    for (int type = replay.next(); type != HistoryDecoder.INCOMPLETE; type = replay.next()) {
+      counter.take(type, replay);
+    }
+    return started[0];
+  }
+}
