@@ -19,7 +19,9 @@ import java.util.Set;
 /** What the matchers of one watch share: its limits, and the instances that it has reported. */
 final class WatchContext {
   static final int MAX_GAPS_NAMED = 16;
-  private static final int DETECTION_EFFORT = 500;
+
+  /** Proving and handing over one takes about 20 us, and a turn must stay short in a flood. */
+  private static final int DETECTION_EFFORT = 4_000;
 
   private final Shard shard;
   private final RunIndex run;

@@ -126,7 +126,8 @@ class EffortTest {
     checking.shipAll();
     checking.catchUp();
     assertThat(checking.detections).hasSize(keys);
-    assertThat(checking.checker.effort() / keys).isLessThan(3_000);
+    // Each detection is charged 4,000, whatever its proof.
+    assertThat(checking.checker.effort() / keys).isLessThan(4_000 + 2_500);
   }
 
   @Test
