@@ -10,7 +10,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Ends a node whose heap is exhausted, so that its peers take over. The JVM would not: libraries
- * catch the error and go on, and a heap that is nearly full is collected for ever.
+ * catch the error and go on, and a heap that is nearly full is collected for ever. Until then, it
+ * keeps the heap {@linkplain HeapTrim trim}.
  */
 final class HeapWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -34,9 +35,13 @@ final class HeapWatch {
 
   private static void awaitExhaustion(
       SoftReference<Object> canary, List<GarbageCollectorMXBean> collectors) {
+    // With another collector, a marking would stop the node.
+    boolean concurrent = collectors.stream().anyMatch(each -> each.getName().startsWith("G1"));
+    var trim = new HeapTrim(Runtime.getRuntime()::totalMemory, concurrent ? System::gc : () -> {});
     long collectedMillis = 0;
     for (int thrashing = 0; thrashing < THRASHING_PERIODS && canary.get() != null; ) {
       LockSupport.parkNanos(PERIOD.toNanos());
+      trim.look();
       long before = collectedMillis;
       collectedMillis = 0;
       for (GarbageCollectorMXBean collector : collectors) {
