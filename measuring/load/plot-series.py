@@ -41,8 +41,8 @@ def plots(rows: Rows) -> list[tuple[str, bool, Lines, Lines]]:
 
     return [
         ("Delay, ms", True,
-         {"p99": column(rows, "delay_p99_ms"), "p50": column(rows, "delay_p50_ms")},
-         {"p50 25": level(25), "p99 100": level(100), "p99 1,000 in a fault": level(1000)}),
+         {"longest": column(rows, "delay_max_ms"), "p50": column(rows, "delay_p50_ms")},
+         {"p50 20": level(20), "p99 50": level(50), "longest 1,000 in a fault": level(1000)}),
         ("Resident memory of the largest, MiB", False,
          {"node": column(rows, "node_resident_bytes", MIB),
           "shipper": column(rows, "shipper_resident_bytes", MIB)},
@@ -50,13 +50,13 @@ def plots(rows: Rows) -> list[tuple[str, bool, Lines, Lines]]:
         ("Disk, GiB", False, {"the nodes that are up": disk},
          {"6 bytes a message for each copy": [(0, first_disk), (end, first_disk + disk_allowed)]}),
         ("Traffic, as a share of the application's", False,
-         {"stamps and debugger": column(rows, "traffic_share")}, {"0.25": level(0.25)}),
+         {"stamps and debugger": column(rows, "traffic_share")}, {"0.2": level(0.2)}),
         ("The application's messages a second, millions", False,
          {"delivered": column(rows, "messages_per_s", 1e6)}, {"offered": level(offered / 1e6)}),
         ("CPU, cores", False,
          {"nodes and shippers": column(rows, "debugger_cores"),
           "busiest node": column(rows, "busiest_node_cores")},
-         {"750,000 messages a core, the application's rise included": level(offered / 750_000)}),
+         {"1,250,000 messages a core, on separate machines": level(offered / 1_250_000)}),
     ]
 
 
