@@ -1,14 +1,17 @@
+import io.cutwatch.model.Pieces;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.server.CredentialGenerator;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.Page;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,9 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -28,9 +29,9 @@ import java.util.stream.IntStream;
  * Times the data path alone, on Linux: real probes, one shipper process and some store processes,
  * with no ledger or checker. With several hosts, the one process runs a shipper for each.
  *
- * <p>Arguments: HISTORIES HOSTS STORES MESSAGES_PER_SECOND SECONDS [backlog | storm]. It measures
+ * <p>Arguments: HISTORIES HOSTS STORES MESSAGES_PER_SECOND SECONDS [backlog | tls]. It measures
  * for SECONDS after as long again of warming up. With "backlog", the shipper starts only after the
- * load. With "storm", links are TLS, and the stores start once all shippers are dialling them.
+ * load. With "tls", links are TLS, and the stores start once all shippers are dialling them.
  */
 public final class DataPathLoad {
   private static final String RUN = "load";
@@ -56,7 +57,7 @@ public final class DataPathLoad {
         addresses.add(freeAddress());
       }
       String stores = String.join(",", addresses);
-      if (mode.equals("storm")) {
+      if (mode.equals("tls")) {
         CredentialGenerator.create(root.resolve("credential"));
       }
       Probe[] probes = new Probe[sizes[0]];
@@ -74,7 +75,7 @@ public final class DataPathLoad {
         Thread.sleep(10);
       }
       for (int i = 0; i < sizes[2]; i++) {
-        children.add(spawn("-Xmx1g -XX:+UseSerialGC -XX:ActiveProcessorCount=4", "store", root, stores, i));
+        children.add(spawn(System.getProperty("store"), "store", root, stores, i));
       }
       if (backlog) {
         Thread.sleep(15_000);
@@ -84,6 +85,7 @@ public final class DataPathLoad {
       long[] before = children.stream().mapToLong(DataPathLoad::cpuMillis).toArray();
       if (!backlog) {
         tell(children, 'r');
+        System.out.println("measuring");
         exchange(probes, rate, seconds, true);
       }
       for (int i = 0; i < children.size(); i++) {
@@ -106,8 +108,16 @@ public final class DataPathLoad {
     }
   }
 
-  /** Each probe hears from 30 peers, and changes a flag once in 12 messages. */
+  /** A thread plays every 4M messages a second, among probes of its own. */
   private static void exchange(Probe[] probes, int rate, int seconds, boolean paced) {
+    int threads = 1 + (rate - 1) / 4_000_000;
+    int each = probes.length / threads;
+    IntStream.range(0, threads).parallel().forEach(thread ->
+        play(Arrays.copyOfRange(probes, thread * each, (thread + 1) * each), rate / threads, seconds, paced));
+  }
+
+  /** Each probe hears from 30 peers, and changes a flag once in 12 messages. */
+  private static void play(Probe[] probes, int rate, int seconds, boolean paced) {
     SplittableRandom random = new SplittableRandom();
     ByteBuffer stamp = ByteBuffer.allocate(64);
     Flag[] flags = Arrays.stream(probes).map(probe -> probe.flag("busy")).toArray(Flag[]::new);
@@ -127,27 +137,27 @@ public final class DataPathLoad {
     }
   }
 
-  /** The age of a batch is that of its oldest byte, which the shipper's sighting gives. */
+  /** The age of a page is that of its oldest byte, which the shipper's sighting gives. */
   private static void store(Path root, List<Address> stores, int index) throws Exception {
     long[] ages = new long[10_000];
-    long[] growth = new long[4];
-    Map<Long, long[]> lengths = new HashMap<>();
-    long startMillis = System.currentTimeMillis();
+    long[] growth = new long[3];
+    GrowthListener listener = new GrowthListener() {
+      @Override
+      public void historyGrew(String run, long history, long length, long aliveMicros) {}
+
+      @Override
+      public void pageConfirmed(String run, Pieces page, Page.Transit transit) {
+        long now = System.currentTimeMillis();
+        growth[0] += page.bytes().length;
+        growth[1] = growth[1] == 0 ? now : growth[1];
+        growth[2] = now;
+        ages[(int) Math.max(0, Math.min(ages.length - 1, now - page.aliveMicros()[0] / 1_000))]++;
+      }
+    };
     StoreServer store =
         StoreServer.start(
             new StoreConfig("n" + index, root.resolve("store-" + index), stores.get(index), credential(root)),
-            (run, history, length, aliveMicros) -> {
-              long[] last = lengths.computeIfAbsent(history, id -> new long[1]);
-              if (length > last[0]) {
-                long now = System.currentTimeMillis();
-                growth[0] += length - last[0];
-                growth[1] = growth[1] == 0 ? now : growth[1];
-                growth[2] = now;
-                growth[3] = last[0] == 0 ? now : growth[3];
-                last[0] = length;
-                ages[(int) Math.max(0, Math.min(ages.length - 1, now - aliveMicros / 1_000))]++;
-              }
-            },
+            listener,
             request -> CompletableFuture.completedFuture(null));
     var members = IntStream.range(0, stores.size()).mapToObj(i -> new ClusterView.Member("n" + i, stores.get(i)));
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
@@ -156,8 +166,8 @@ public final class DataPathLoad {
     for (int order = System.in.read(); order == 'r'; order = System.in.read()) {
       Arrays.fill(ages, 0);
     }
-    System.out.println(String.format("%d histories by %d ms; confirmed %,d bytes in %d ms, disk %,d; age p50 %d ms, p99 %d ms",
-        lengths.size(), growth[3] - startMillis, growth[0],
+    System.out.println(String.format("%d hosts; confirmed %,d bytes of pages in %d ms, disk %,d; age p50 %d ms, p99 %d ms",
+        store.status().hosts().size(), growth[0],
         growth[2] - growth[1], store.status().diskBytes(), quantile(ages, 0.5), quantile(ages, 0.99)));
   }
 

@@ -50,7 +50,7 @@ public final class Dispatcher {
   /**
    * For the copy that no reader waits for. It bounds the delay when one of the other two stalls.
    */
-  private static final long LAZY_MILLIS = 40;
+  private static final long LAZY_MILLIS = 80;
 
   private static final long IDLE_TICK_MILLIS = 50;
   private static final long UPKEEP_MILLIS = 100;
@@ -120,7 +120,8 @@ public final class Dispatcher {
     runs.values().forEach(run -> attempt(() -> run.discover(false)));
     long wallMillis = Math.round(clock.wallMicros() / 1e3 / tickMillis) * tickMillis;
     ship(wallMillis);
-    if (now >= processCheckAtMillis) {
+    boolean checked = now >= processCheckAtMillis;
+    if (checked) {
       checkProcesses(now);
     }
     runs.forEach(
@@ -128,7 +129,7 @@ public final class Dispatcher {
           if (isFinished(name)) {
             attempt(run::finish);
           } else {
-            attempt(() -> run.archive(upkeep));
+            attempt(() -> run.archive(checked));
           }
         });
     if (upkeep) {
@@ -149,7 +150,7 @@ public final class Dispatcher {
       router.route(placement, streams.all());
     }
     streams.write(clock);
-    long lazyTurn = wallMillis / Math.max(LAZY_MILLIS, 2 * tickMillis);
+    long lazyTurn = wallMillis / LAZY_MILLIS;
     for (StreamWriter stream : streams.all()) {
       stream.send(lazyTurn != lastLazyTurn);
     }

@@ -113,8 +113,13 @@ final class LocalSpools implements Spools {
         }
 
         @Override
-        public void prefetch() {
-          scan.prefetch();
+        public void readAhead() {
+          scan.readAhead();
+        }
+
+        @Override
+        public void sighted(long[] wallMicros) {
+          scan.sighted(wallMicros);
         }
       };
     }

@@ -50,15 +50,22 @@ final class Shipment {
     }
   }
 
-  /** Notes any growth up to a length that was measured after this wall time. */
-  void look(long measured, long wallMicros) {
-    if (measured > length) {
+  /**
+   * Notes any growth up to a length that was measured after this wall time.
+   *
+   * @return a sighting that the caller must give to the spool at once, or 0
+   */
+  long look(long measured, long wallMicros) {
+    boolean longer = measured > length;
+    if (longer) {
+      length = measured;
       // The process wrote since the last look, so it was alive then.
-      advance(measured, lookedAtMicros);
+      aliveMicros = Math.max(aliveMicros, lookedAtMicros);
       grew = true;
       state = State.CHANGING;
     }
     lookedAtMicros = wallMicros;
+    return longer ? aliveMicros : 0;
   }
 
   /** As {@link #checkProcess}, unless growth has shown that the process lives. */

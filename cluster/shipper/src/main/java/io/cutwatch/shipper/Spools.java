@@ -31,7 +31,22 @@ public interface Spools {
 
     /** Takes histories that {@link #open} gave. It is good until one of them is closed. */
     default Scan scan(List<History> histories) {
-      return () -> histories.stream().mapToLong(History::length).toArray();
+      return new Scan() {
+        @Override
+        public long[] lengths() {
+          return histories.stream().mapToLong(History::length).toArray();
+        }
+
+        @Override
+        public void readAhead() {}
+
+        @Override
+        public void sighted(long[] wallMicros) {
+          for (int i = 0; i < histories.size(); i++) {
+            histories.get(i).sighted(wallMicros[i]);
+          }
+        }
+      };
     }
 
     /** From now on no history starts or restarts here. */
@@ -47,7 +62,9 @@ public interface Spools {
   interface Scan {
     long[] lengths();
 
-    default void prefetch() {}
+    void readAhead();
+
+    void sighted(long[] wallMicros);
   }
 
   /** One history's spool. The methods are those of {@link SpoolReader}. */

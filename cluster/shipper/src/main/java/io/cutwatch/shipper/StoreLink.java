@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class StoreLink extends DialledLink {
   private static final int FRAME_BYTES = 128 << 10;
 
-  /** A store that has synced nothing for this long no longer counts as one of the prompt two. */
-  private static final long STALLED_MILLIS = 300;
+  /** A store that has synced nothing for so long no longer counts as one of the prompt two. */
+  private static final long STALLED_TICKS = 3L * Message.Hints.TICKS_PER_ACKNOWLEDGEMENT;
 
   private static final long NOTHING_AWAITED = Long.MAX_VALUE;
 
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
-  private Message.Hints hints = new Message.Hints(List.of(), 0);
+  private Message.Hints hints = new Message.Hints(List.of(), Message.Hints.SHORTEST_TICK_MILLIS);
   private @Nullable String cluster;
   private String member = "";
   private long awaitingSinceMillis = NOTHING_AWAITED;
@@ -94,7 +94,7 @@ final class StoreLink extends DialledLink {
   }
 
   boolean isStalled() {
-    return dispatcher.clock.millis() - awaitingSinceMillis > STALLED_MILLIS;
+    return dispatcher.clock.millis() - awaitingSinceMillis > STALLED_TICKS * hints.tickMillis();
   }
 
   Message.Hints hints() {

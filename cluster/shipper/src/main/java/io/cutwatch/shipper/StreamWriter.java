@@ -57,6 +57,7 @@ final class StreamWriter {
   private Spools.@Nullable Scan scan;
 
   private long[] measured = {};
+  private long[] sightings = {};
   private long first;
   private long confirmed;
 
@@ -100,16 +101,18 @@ final class StreamWriter {
   private Spools.Scan scan() {
     if (scan == null) {
       scan = spools.scan(shipments.stream().map(shipment -> shipment.spool).toList());
+      sightings = new long[shipments.size()];
     }
     return scan;
   }
 
   /** Writes pages with the bytes up to the measured lengths, within its share of the window. */
   void write(PageBuilder page, long wallMicros, long share) {
-    scan().prefetch();
+    scan().readAhead();
     for (int i = 0; i < shipments.size(); i++) {
-      shipments.get(i).look(measured[i], wallMicros);
+      sightings[i] = shipments.get(i).look(measured[i], wallMicros);
     }
+    scan().sighted(sightings);
     releaseConfirmed();
     dropConfirmed();
     shareBytes = share;
@@ -180,7 +183,7 @@ final class StreamWriter {
     confirmed = Math.max(confirmed, upTo);
   }
 
-  /** It waits for a tick, when the spools' headers are in the cache anyway. */
+  /** It waits for a tick, when the shipments are in the cache anyway. */
   private void releaseConfirmed() {
     if (released < confirmed) {
       for (; released < confirmed; released++) {

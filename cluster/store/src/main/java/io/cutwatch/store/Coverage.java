@@ -2,6 +2,7 @@ package io.cutwatch.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,10 @@ final class Coverage {
     return new Length(rows[row + HISTORY], rows[row + LENGTH], rows[row + ALIVE_MICROS]);
   }
 
+  long aliveMicrosAt(int row) {
+    return rows[row + ALIVE_MICROS];
+  }
+
   void addAt(int row, long from, long to, long aliveMicros) {
     rows[row + CHANGED_AT] = ++version;
     if (from > rows[row + LENGTH]) {
@@ -90,9 +95,9 @@ final class Coverage {
 
   /** The first offset from this one on that cannot be had. */
   synchronized long firstMissing(long history, long from) {
-    int row = COLUMNS * slots.find(history);
+    int row = COLUMNS * slots.follow(history);
     long offset = Math.max(from, row < 0 ? 0 : rows[row + LENGTH]);
-    Ranges later = afterHoles.get(history);
+    Ranges later = afterHoles.isEmpty() ? null : afterHoles.get(history);
     return later == null ? offset : later.firstMissing(offset);
   }
 
@@ -111,7 +116,9 @@ final class Coverage {
     return version;
   }
 
-  /** The histories that have changed since it had this version. With 0, all. */
+  /**
+   * The histories that have changed since it had this version, in the order of ids. With 0, all.
+   */
   synchronized List<Length> changedSince(long earlier) {
     List<Length> changed = new ArrayList<>();
     for (int row = 0; row < end && version > earlier; row += COLUMNS) {
@@ -119,6 +126,7 @@ final class Coverage {
         changed.add(at(row));
       }
     }
+    changed.sort(Comparator.comparingLong(Length::history));
     return changed;
   }
 

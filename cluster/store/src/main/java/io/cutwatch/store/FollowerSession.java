@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** A store's end of the link on which another store hears what it holds, and fetches from it. */
 final class FollowerSession implements Link.Handler {
@@ -67,6 +66,8 @@ final class FollowerSession implements Link.Handler {
         .removeIf(
             partition ->
                 follow.placement() != placement
+                    || (!surplusGroups.contains(partition.group)
+                        && follow.surplusGroups().contains(partition.group))
                     || (!mirrors(partition) && follow.mirroredRuns().contains(partition.run.name)));
     member = follow.member();
     mirroredRuns = new HashSet<>(follow.mirroredRuns());
@@ -94,20 +95,21 @@ final class FollowerSession implements Link.Handler {
   /** Only a follower that mirrors a run has a reader waiting to hear of each sync. */
   void synced(List<Stream> streams) {
     if (!mirroredRuns.isEmpty()) {
-      tellPositions(streams, this::mirrors);
+      tellPositions(streams, true);
     }
   }
 
   /** Tells where all streams stand, whatever it told before, so that no lost word matters. */
   void tellPositions() {
-    tellPositions(store.catalog.streams(), this::isConcerned);
+    tellPositions(store.catalog.streams(), false);
   }
 
-  private void tellPositions(Collection<Stream> streams, Predicate<Partition> wanted) {
+  private void tellPositions(Collection<Stream> streams, boolean onlyMirrored) {
     if (link.isWritable()) {
       List<Message.Position> positions = new ArrayList<>();
       for (Stream stream : streams) {
-        if (stream.synced > 0 && wanted.test(stream.partition)) {
+        if (stream.synced > 0
+            && (onlyMirrored ? mirrors(stream.partition) : isConcerned(stream.partition))) {
           positions.add(stream.position());
         }
       }
@@ -123,10 +125,11 @@ final class FollowerSession implements Link.Handler {
     }
     for (Partition partition : store.catalog.partitions()) {
       if (isConcerned(partition) || told.containsKey(partition)) {
+        boolean surplus = surplusGroups.contains(partition.group);
         Long before = told.put(partition, partition.coverage.version());
         sendInParts(
             partition.coverage.changedSince(before == null ? 0 : before).stream()
-                .map(partition::holding)
+                .map(each -> partition.holding(each, surplus))
                 .toList(),
             holdings -> new Message.Holdings(partition.run.name, partition.group, holdings));
       }
@@ -135,8 +138,8 @@ final class FollowerSession implements Link.Handler {
 
   private <T> void sendInParts(List<T> items, Function<List<T>, Message> message) {
     for (int from = 0; from < items.size(); from += MAX_ITEMS_PER_MESSAGE) {
-      link.send(
-          message.apply(items.subList(from, Math.min(items.size(), from + MAX_ITEMS_PER_MESSAGE))));
+      int to = Math.min(items.size(), from + MAX_ITEMS_PER_MESSAGE);
+      link.send(message.apply(to - from == items.size() ? items : items.subList(from, to)));
     }
   }
 

@@ -19,27 +19,38 @@ final class HistorySlots {
 
   /** Finds or makes a history's slot. */
   int slotOf(long history) {
+    int slot = follow(history);
+    return slot < 0 ? add(history) : slot;
+  }
+
+  /** As {@link #find}, but quick if histories are asked for in the same order as before. */
+  int follow(long history) {
+    if (histories[last] == history) {
+      return last;
+    }
     int slot = successors[last];
     if (histories[slot] != history) {
-      slot = search(history);
+      searches++;
+      slot = find(history);
+      if (slot < 0) {
+        return slot;
+      }
       successors[last] = slot;
     }
     last = slot;
     return slot;
   }
 
-  private int search(long history) {
-    searches++;
-    int slot = find(history);
-    if (slot < 0) {
-      slot = size++;
-      if (slot == histories.length) {
-        histories = Arrays.copyOf(histories, 2 * slot);
-        successors = Arrays.copyOf(successors, 2 * slot);
-      }
-      histories[slot] = history;
-      byHistory.put(history, slot);
+  private int add(long history) {
+    int slot = size++;
+    if (slot == histories.length) {
+      histories = Arrays.copyOf(histories, 2 * slot);
+      successors = Arrays.copyOf(successors, 2 * slot);
     }
+    histories[slot] = history;
+    byHistory.put(history, slot);
+    successors[last] = slot;
+    last = slot;
     return slot;
   }
 
@@ -62,7 +73,7 @@ final class HistorySlots {
     return size;
   }
 
-  /** How often {@link #slotOf} has guessed wrong. */
+  /** How often it has guessed wrong. */
   long searches() {
     return searches;
   }

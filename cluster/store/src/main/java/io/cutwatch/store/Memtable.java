@@ -43,11 +43,20 @@ final class Memtable {
   /** Extents double up to this size, and then grow by a quarter, to leave little room unused. */
   private static final int SMALL_BYTES = 512;
 
+  /** So many pages are merged at once: about as many streams of reads as a processor follows. */
+  private static final int MERGE_WIDTH = 16;
+
+  private static final long ENDED = Long.MAX_VALUE;
+
   private final BlockPool pool;
   private final List<byte[]> blocks = new ArrayList<>();
   private final HistorySlots slots = new HistorySlots();
   private final IntArrayList changed = new IntArrayList();
   private int[] newestBySlot = new int[1];
+
+  /** One more than each history's row in the one coverage that it serves, or 0. */
+  private int[] rowsBySlot = new int[1];
+
   private long[] extents = new long[COLUMNS];
   private int extentsEnd = COLUMNS;
   private long batch;
@@ -62,10 +71,8 @@ final class Memtable {
   void add(List<Page> pages, @Nullable Coverage coverage) {
     batch++;
     changed.clear();
-    for (Page page : pages) {
-      for (PageCursor piece = new PageCursor(page); piece.next(); ) {
-        add(piece, page.bytes());
-      }
+    for (int from = 0; from < pages.size(); from += MERGE_WIDTH) {
+      merge(pages.subList(from, Math.min(pages.size(), from + MERGE_WIDTH)));
     }
     if (coverage != null) {
       synchronized (coverage) {
@@ -76,11 +83,40 @@ final class Memtable {
     }
   }
 
-  private void add(PageCursor piece, byte[] bytes) {
-    int slot = slots.slotOf(piece.history());
+  /** Goes by history and not by page, so that it both reads and writes in long runs. */
+  private void merge(List<Page> pages) {
+    PageCursor[] cursors = new PageCursor[pages.size()];
+    long[] heads = new long[cursors.length];
+    long least = ENDED;
+    for (int i = 0; i < cursors.length; i++) {
+      cursors[i] = new PageCursor(pages.get(i));
+      heads[i] = cursors[i].next() ? cursors[i].history() : ENDED;
+      least = Math.min(least, heads[i]);
+    }
+    while (least != ENDED) {
+      long history = least;
+      int slot = slotOf(history);
+      least = ENDED;
+      for (int i = 0; i < cursors.length; i++) {
+        while (heads[i] == history) {
+          add(slot, cursors[i]);
+          heads[i] = cursors[i].next() ? cursors[i].history() : ENDED;
+        }
+        least = Math.min(least, heads[i]);
+      }
+    }
+  }
+
+  private int slotOf(long history) {
+    int slot = slots.slotOf(history);
     if (slot == newestBySlot.length) {
       newestBySlot = Arrays.copyOf(newestBySlot, 2 * slot);
+      rowsBySlot = Arrays.copyOf(rowsBySlot, 2 * slot);
     }
+    return slot;
+  }
+
+  private void add(int slot, PageCursor piece) {
     int extent = newestBySlot[slot];
     long offset = piece.offset();
     long end = offset + piece.length();
@@ -99,7 +135,7 @@ final class Memtable {
       int count =
           (int) Math.min(Math.min(end, extents[extent + LIMIT]) - at, pool.blockBytes - within);
       System.arraycopy(
-          bytes,
+          piece.bytes(),
           piece.start() + (int) (at - offset),
           blocks.get(pool.blockOf(address)),
           within,
@@ -188,9 +224,15 @@ final class Memtable {
   }
 
   private void cover(int extent, Coverage coverage) {
-    int row = coverage.row(slots.historyAt((int) extents[extent + SLOT]));
+    int slot = (int) extents[extent + SLOT];
+    if (rowsBySlot[slot] == 0) {
+      rowsBySlot[slot] = 1 + coverage.row(slots.historyAt(slot));
+    }
     coverage.addAt(
-        row, extents[extent + FROM], extents[extent + TO], extents[extent + ALIVE_MICROS]);
+        rowsBySlot[slot] - 1,
+        extents[extent + FROM],
+        extents[extent + TO],
+        extents[extent + ALIVE_MICROS]);
   }
 
   /** The bytes that it has taken for its extents. */

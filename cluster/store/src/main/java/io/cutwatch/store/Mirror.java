@@ -79,15 +79,16 @@ final class Mirror {
 
   /** Some store can serve so much of a history. */
   void raise(long id, long length, long aliveMicros) {
-    Coverage.Length before;
     Coverage.Length after;
     synchronized (coverage) {
       int row = coverage.row(id);
-      before = coverage.at(row);
+      if (length <= coverage.lengthAt(row) && aliveMicros <= coverage.aliveMicrosAt(row)) {
+        return;
+      }
       coverage.addAt(row, 0, length, aliveMicros);
       after = coverage.at(row);
     }
-    if (after.length() > 0 && !after.equals(before)) {
+    if (after.length() > 0) {
       listener.historyGrew(run, id, after.length(), after.aliveMicros());
     }
   }

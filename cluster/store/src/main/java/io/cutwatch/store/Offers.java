@@ -4,7 +4,7 @@ import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +15,23 @@ import org.jspecify.annotations.Nullable;
 final class Offers {
   /** The offers for one partition. */
   static final class OfPartition {
-    final Map<Long, Message.Holding> latest = new HashMap<>();
+    private final HistorySlots slots = new HistorySlots();
+    private final List<Message.Holding> latestBySlot = new ArrayList<>();
 
     /** Offers that no page has met, in the order in which to fetch them. */
     final Map<Long, Message.Holding> lacking = new LinkedHashMap<>();
 
     long askAgainAtMillis;
     private int losses;
+
+    private void note(Message.Holding holding) {
+      int slot = slots.slotOf(holding.history());
+      if (slot < latestBySlot.size()) {
+        latestBySlot.set(slot, holding);
+      } else {
+        latestBySlot.add(holding);
+      }
+    }
   }
 
   private record News(Partition partition, List<Message.Holding> holdings, long atMillis) {}
@@ -38,7 +48,7 @@ final class Offers {
       throw new MalformedException("a history is not of group " + partition.group);
     }
     OfPartition offers = byPartition.computeIfAbsent(partition, key -> new OfPartition());
-    holdings.forEach(holding -> offers.latest.put(holding.history(), holding));
+    holdings.forEach(offers::note);
     waiting.add(new News(partition, holdings, nowMillis));
   }
 
@@ -50,7 +60,7 @@ final class Offers {
           int losses = partition.losses.get();
           if (losses != offers.losses) {
             offers.losses = losses;
-            waiting.add(new News(partition, List.copyOf(offers.latest.values()), nowMillis));
+            waiting.add(new News(partition, List.copyOf(offers.latestBySlot), nowMillis));
           }
           offers.lacking.values().removeIf(holding -> !isLacking(partition, holding));
         });
@@ -66,12 +76,14 @@ final class Offers {
   private static void review(Partition partition, OfPartition offers, Message.Holding holding) {
     if (isLacking(partition, holding)) {
       offers.lacking.put(holding.history(), holding);
-    } else {
+    } else if (!offers.lacking.isEmpty()) {
       offers.lacking.remove(holding.history());
     }
     Mirror mirror = partition.run.mirror;
     // A peer that has trimmed more than this node knows of cannot serve the bytes between.
-    if (mirror != null && mirror.coverage.firstMissing(holding.history(), 0) >= holding.start()) {
+    if (mirror != null
+        && (holding.start() == 0
+            || mirror.coverage.firstMissing(holding.history(), 0) >= holding.start())) {
       mirror.raise(holding.history(), holding.length(), holding.aliveMicros());
     }
   }
@@ -88,7 +100,8 @@ final class Offers {
   /** Null if the peer has said nothing of the history. */
   Message.@Nullable Holding of(Partition partition, long history) {
     OfPartition offers = byPartition.get(partition);
-    return offers == null ? null : offers.latest.get(history);
+    int slot = offers == null ? -1 : offers.slots.find(history);
+    return offers == null || slot < 0 ? null : offers.latestBySlot.get(slot);
   }
 
   void clear() {

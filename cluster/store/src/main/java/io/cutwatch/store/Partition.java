@@ -73,9 +73,9 @@ final class Partition {
     losses.incrementAndGet();
   }
 
-  Message.Holding holding(Coverage.Length of) {
+  Message.Holding holding(Coverage.Length of, boolean filedToo) {
     long start = run.start(of.history());
-    long filed = segments.firstMissing(of.history(), start);
+    long filed = !filedToo ? 0 : segments.firstMissing(of.history(), start);
     return new Message.Holding(of.history(), start, of.length(), filed, of.aliveMicros());
   }
 

@@ -31,6 +31,7 @@ final class ShipperSession implements Link.Handler {
   private @Nullable ClusterView shown;
   private Message.@Nullable Hints shownHints;
   private long unacknowledgedBytes;
+  private int turnsWaited;
   private int openRequests;
 
   ShipperSession(Store store, Link link, String host) {
@@ -69,8 +70,15 @@ final class ShipperSession implements Link.Handler {
     store.shippers.pagesCame();
   }
 
-  int spools() {
-    return use.spools();
+  /**
+   * Acknowledges once in so many turns. The host's name says in which, so that all its stores
+   * choose the same, and it wakes once for them.
+   */
+  void acknowledgeInTurn(long turn, long turns) {
+    if (++turnsWaited >= turns || Math.floorMod(turn + host.hashCode(), turns) == 0) {
+      turnsWaited = 0;
+      acknowledge();
+    }
   }
 
   void synced() {
@@ -119,7 +127,7 @@ final class ShipperSession implements Link.Handler {
     return true;
   }
 
-  void acknowledge() {
+  private void acknowledge() {
     if (!streams.isEmpty() && link.isWritable()) {
       unacknowledgedBytes = 0;
       link.send(new Message.Positions(streams.values().stream().map(Stream::position).toList()));

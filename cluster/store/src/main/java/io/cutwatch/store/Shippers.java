@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The shippers that are connected to a store, and what they are all told. */
 final class Shippers {
 
-  // Each host's page and each history's piece has a fixed cost, so each bound passed doubles it.
-  private static final int[] HOSTS_PER_TICK = {48, 192};
-  private static final int[] SPOOLS_PER_TICK = {3_000, 6_000};
+  /** Each host's tick has a fixed cost, there and here, so each bound passed doubles the tick. */
+  private static final int[] HOSTS_PER_TICK = {4, 192};
 
   private static final int SYNC_PATIENCE_MILLIS = 2;
 
@@ -28,7 +27,6 @@ final class Shippers {
   private boolean reading = true;
   private long syncsStarted;
   private int heard;
-  private long ticks;
 
   Shippers(Store store) {
     this.store = store;
@@ -55,11 +53,7 @@ final class Shippers {
   }
 
   void hintsChanged() {
-    long spools = sessions.stream().mapToLong(ShipperSession::spools).sum();
-    long doublings =
-        Math.max(
-            Arrays.stream(HOSTS_PER_TICK).filter(most -> sessions.size() > most).count(),
-            Arrays.stream(SPOOLS_PER_TICK).filter(most -> spools > most).count());
+    long doublings = Arrays.stream(HOSTS_PER_TICK).filter(most -> sessions.size() > most).count();
     var next = new Message.Hints(store.repairer.mirroredRuns(), SHORTEST_TICK_MILLIS << doublings);
     shown &= next.equals(hints);
     hints = next;
@@ -68,9 +62,12 @@ final class Shippers {
   void tick() {
     hintsChanged();
     show();
-    // Shippers need to hear only in order to free their spools, so many of them hear less often.
-    if (hints.tickMillis() == SHORTEST_TICK_MILLIS || ++ticks % 2 == 0) {
-      sessions.forEach(ShipperSession::acknowledge);
+    // Many shippers take turns, since answering all at once would keep their next pages waiting.
+    long turns =
+        (long) hints.tickMillis() * Message.Hints.TICKS_PER_ACKNOWLEDGEMENT / Store.TICK_MILLIS;
+    long turn = store.clock.wallMicros() / 1_000 / Store.TICK_MILLIS;
+    for (ShipperSession session : sessions) {
+      session.acknowledgeInTurn(turn, turns);
     }
   }
 

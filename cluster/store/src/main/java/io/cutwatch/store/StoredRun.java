@@ -54,7 +54,8 @@ final class StoredRun {
   }
 
   long start(long history) {
-    return starts.getOrDefault(history, 0L);
+    Map<Long, Long> all = starts;
+    return all.isEmpty() ? 0 : all.getOrDefault(history, 0L);
   }
 
   /** Its starts, with those that these offsets raise. */

@@ -186,8 +186,10 @@ final class WriteAheadLog {
   }
 
   private void spend() {
-    spent.addAll(sealed);
-    sealed.clear();
+    if (!sealed.isEmpty()) {
+      spent.addAll(sealed);
+      sealed.clear();
+    }
   }
 
   /** The files that hold nothing but what is in a later file, or with a partition. */

@@ -33,11 +33,14 @@ public sealed interface Message {
    * What a shipper paces itself by. It changes no answer.
    *
    * @param mirroredRuns those that the store's node reads as they come
-   * @param tickMillis how often the store would have pages, given its hosts and their spools
+   * @param tickMillis how often the store would have pages, given how many hosts it has
    */
   record Hints(List<String> mirroredRuns, int tickMillis) implements Message {
     /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */
     public static final int SHORTEST_TICK_MILLIS = 10;
+
+    /** A shipper hears from a store once in so many of its ticks, or sooner if it is busy. */
+    public static final int TICKS_PER_ACKNOWLEDGEMENT = 10;
   }
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
@@ -95,7 +98,8 @@ public sealed interface Message {
    *
    * @param start the bytes before this are trimmed
    * @param length it can serve all from the start to here; this can fall
-   * @param filed and has all to here in its segments
+   * @param filed and has all to here in its segments; 0 unless the group is among the surplus ones
+   *     of the follower
    * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
    */
   record Holding(long history, long start, long length, long filed, long aliveMicros) {}

@@ -3,7 +3,7 @@ package io.cutwatch.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** A link on a Netty channel. An empty frame is a pulse. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in Handler.closed.
-final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
 
   private static final int MAX_SILENT_CHECKS = 5;
@@ -111,9 +111,14 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    if (frame.isReadable() && !closed && handler != null) {
-      handler.received(codec.read(frame));
+  public void channelRead(ChannelHandlerContext context, Object read) {
+    ByteBuf frame = (ByteBuf) read;
+    try {
+      if (frame.isReadable() && !closed && handler != null) {
+        handler.received(codec.read(frame));
+      }
+    } finally {
+      frame.release();
     }
   }
 

@@ -7,7 +7,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -59,6 +58,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private final EventLoopGroup group;
   private final EventLoop loop;
   private final FrameCodec codec = new FrameCodec();
+  private final ReadBuffers reads = new ReadBuffers();
   private final List<TcpLink> links = new ArrayList<>();
   private final ExecutorService lookups;
   private final ExecutorService handshakeWork;
@@ -163,7 +163,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
 
   private void configure(Channel channel, TcpLink link, boolean client) {
     channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
-    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 1 << 18));
+    channel.config().setRecvByteBufAllocator(reads);
     channel.config().setAllocator(BUFFERS);
     links.add(link);
     if (credential != null) {
@@ -213,8 +213,13 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
 
   /** Closes every link, and returns once the thread has ended. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    boolean first = !group.isShuttingDown();
     group.shutdownGracefully(0, CLOSE_MILLIS, MILLISECONDS).awaitUninterruptibly();
+    if (first) {
+      codec.close();
+      reads.close();
+    }
     lookups.shutdown();
     handshakeWork.shutdownNow();
   }

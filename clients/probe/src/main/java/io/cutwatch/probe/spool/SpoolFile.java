@@ -58,7 +58,7 @@ class SpoolFile {
   private static final int ID_AT = 16;
   private static final int OPENED_AT = 24;
   private static final int ARCHIVABLE_AT = 32;
-  private static final int SPILLED_AT = 72;
+  static final int SPILLED_AT = 72;
   private static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
   private static final int SLOT_TABLE_AT = 256;

@@ -44,8 +44,6 @@ public final class SpoolReader implements AutoCloseable {
    */
   static final int MAPPED_SLOTS = 3;
 
-  static final int NO_ADDRESS = -1;
-
   private final SpoolEntry entry;
   private final SpoolFile file;
   private final Overflow overflow;
@@ -57,7 +55,13 @@ public final class SpoolReader implements AutoCloseable {
   private long released;
   private long knownLength;
   private long block = -1;
+  private boolean blockIsMapped;
   private int blockAddress;
+
+  // A copy of the last bytes before the known length, which a SpoolScan has made.
+  private byte[] ahead = {};
+  private int aheadEnd;
+  private int aheadCount;
 
   SpoolReader(SpoolEntry entry, int mappedSlots) throws IOException {
     this.entry = entry;
@@ -91,6 +95,10 @@ public final class SpoolReader implements AutoCloseable {
     if (offset < released() || count < 0 || isPastEnd(offset + count)) {
       throw new IndexOutOfBoundsException(
           count + " bytes at " + offset + " are outside " + released() + " to " + length());
+    }
+    if (offset >= knownLength - aheadCount && offset + count <= knownLength) {
+      System.arraycopy(ahead, aheadEnd - (int) (knownLength - offset), into, at, count);
+      return;
     }
     for (int done = 0; done < count; ) {
       done += readSome(offset + done, into, at + done, count - done);
@@ -210,16 +218,26 @@ public final class SpoolReader implements AutoCloseable {
     return file.map();
   }
 
-  /**
-   * Takes a length read elsewhere. Returns a mapped word near the first new byte, if it knows one.
-   */
-  int noteLength(long length) {
-    long from = knownLength;
+  long knownLength() {
+    return knownLength;
+  }
+
+  /** Where in the map some bytes are, if all are in the block that it read last. Otherwise -1. */
+  int mappedAddress(long from, long to) {
+    long start = block * BLOCK_BYTES;
+    return from >= start && to <= start + BLOCK_BYTES && blockIsMapped
+        ? blockAddress + (int) (from - start)
+        : -1;
+  }
+
+  /** Takes a length, and a copy of so many bytes before it, which is good until the next call. */
+  void readAhead(long length, byte[] bytes, int at, int count) {
     knownLength = length;
-    int address = (blockAddress + (int) (from % BLOCK_BYTES)) & -Long.BYTES;
-    return length > from && from / BLOCK_BYTES == block && file.isMapped(address)
-        ? address
-        : NO_ADDRESS;
+    aheadEnd = at + count;
+    aheadCount = count;
+    if (ahead != bytes) { // Storing a reference would mark a card for the collector.
+      ahead = bytes;
+    }
   }
 
   private boolean isPastEnd(long offset) {
@@ -232,6 +250,7 @@ public final class SpoolReader implements AutoCloseable {
       if (block != offset / BLOCK_BYTES) {
         block = offset / BLOCK_BYTES;
         blockAddress = file.addressOf(block * BLOCK_BYTES);
+        blockIsMapped = file.isMapped(blockAddress);
       }
       readSlot(blockAddress + (int) (offset % BLOCK_BYTES), into, at, count);
       VarHandle.acquireFence();
