@@ -16,15 +16,16 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Makes the next base from an earlier one and the histories since. It reads those twice, and holds
- * the flags of one history at a time. What it writes follows what has changed since.
+ * Makes the next base from an earlier one and the histories since. It reads those once, or twice if
+ * the cut takes a search, and holds the flags of one history at a time. What it writes follows what
+ * has changed since.
  */
 public final class BaseMaker {
   private final Base parent;
   private final HistorySource source;
   private final Map<Long, Long> lengths = new TreeMap<>();
   private final List<Needs> needs;
-  private final ConsistentCut cut;
+  private final Cut cut;
 
   /**
    * Finds the cut.
@@ -49,13 +50,11 @@ public final class BaseMaker {
             .map(RunFacts.Loss::history)
             .filter(Objects::nonNull)
             .collect(Collectors.toSet());
-    long hint = needs.stream().mapToLong(Needs::consistentThrough).min().orElse(0);
-    var hasty = new ConsistentCut(parent, source, lengths, this::spare, lost);
+    Cut offered = LamportCut.offeredBy(needs, parent, confirmed, this::spare);
     cut =
-        hasty.takeThrough(hint)
-            ? hasty
+        offered != null && lost.isEmpty()
+            ? offered
             : new ConsistentCut(parent, source, lengths, this::spare, lost);
-    cut.complete();
   }
 
   private long spare(long history) {
@@ -67,27 +66,17 @@ public final class BaseMaker {
 
   /** Whether the cut is beyond the parent's. */
   public boolean advances() {
-    return freedBytes() > 0;
+    return cut.advances();
   }
 
   /** Whether the cut has all of another base's. Checkers never go back behind a cut. */
   public boolean reaches(Base other) {
-    return other.cutoffs().stream()
-        .allMatch(at -> cut.bytes(at.history()) >= parent.length(at.history(), at.offset()));
-  }
-
-  /** How many bytes of history lie between the parent's cut and this one. */
-  public long freedBytes() {
-    return lengths.keySet().stream()
-        .mapToLong(id -> Math.max(0, cut.bytes(id) - parent.length(id, 0)))
-        .sum();
-  }
-
-  /** How many lie beyond this cut. */
-  public long keptBytes() {
-    return lengths.entrySet().stream()
-        .mapToLong(history -> history.getValue() - cut.bytes(history.getKey()))
-        .sum();
+    return other.number() == parent.number()
+        || other.cutoffs().stream()
+            .allMatch(
+                at ->
+                    cut.lastTime(at.history()) > at.time()
+                        && cut.bytes(at.history()) >= parent.length(at.history(), at.offset()));
   }
 
   /** The late histories that held the cut back. */
@@ -113,15 +102,13 @@ public final class BaseMaker {
 
     var out = new Output(sink);
     CountsWriter writer = parent.nextCounts(out);
-    var condenser =
-        new Condenser(parent, source, List.copyOf(conditions.values()), cut.silent(), writer);
+    var condenser = new Condenser(parent, source, List.copyOf(conditions.values()), cut, writer);
 
     Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
     boolean droppedTables = false;
     for (long history : lengths.keySet()) {
       if (cut.bytes(history) > 0) {
-        var entry =
-            condenser.condense(history, cut.bytes(history), cut.newsOfSuspects(history), out);
+        var entry = condenser.condense(history, out);
         histories.put(history, entry);
         droppedTables |= !entry.tables().keySet().containsAll(parent.tables(history).keySet());
       }
@@ -139,7 +126,7 @@ public final class BaseMaker {
           watches.put(watch, new Contents.WatchEntry(id, standing, uncounted));
         });
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
-    Map<Long, Long> untraced = cut.untraced();
+    Map<Long, Long> untraced = new TreeMap<>(cut.untraced());
     parent.untraced().forEach((history, time) -> untraced.merge(history, time, Math::max));
     out.write(
         new Contents(true, hidden, parent.hasUnnamedLosses(), untraced, counts, histories, watches)

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,18 +28,15 @@ final class Condenser {
   private final List<Condition> conditions;
   private final List<Condition> countedBefore;
   private final Prelude.Wanted wanted;
+  private final Cut cut;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
   private final CountsWriter counts;
   private final Map<Term, long[]> uncounted = new HashMap<>();
 
-  /**
-   * {@code source} has the parent's preludes. Nothing more will be heard from the {@code silent}.
-   */
+  /** {@code source} has the parent's preludes. */
   Condenser(
-      Base parent,
-      HistorySource source,
-      List<Condition> conditions,
-      Set<Long> silent,
-      CountsWriter counts) {
+      Base parent, HistorySource source, List<Condition> conditions, Cut cut, CountsWriter counts) {
+    this.cut = cut;
     this.counts = counts;
     this.parent = parent;
     this.source = source;
@@ -48,7 +46,7 @@ final class Condenser {
     terms.stream().filter(t -> t.key() instanceof Name).forEach(t -> uncounted.put(t, new long[1]));
     wanted =
         new Prelude.Wanted(
-            flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), silent);
+            flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), cut.silent());
   }
 
   private static Set<FlagKind> flagsOf(Stream<Term> terms) {
@@ -60,24 +58,21 @@ final class Condenser {
     return uncounted.getOrDefault(term, new long[1])[0];
   }
 
-  /**
-   * Condenses so many bytes into {@code out}.
-   *
-   * @param receives where those to keep end, in ascending order
-   */
-  Contents.HistoryEntry condense(long history, long bytes, long[] receives, Output out) {
-    var replay = new Replay(source, history, bytes, BUFFER_BYTES);
-    var prelude = new Prelude(replay, wanted, receives);
+  /** Condenses the history's part of the cut into {@code out}. */
+  Contents.HistoryEntry condense(long history, Output out) {
+    var replay = new Replay(source, history, cut.bytes(history), buffer);
+    replay.limit(parent.length(history, 0), cut.lastTime(history));
+    var prelude = new Prelude(replay, wanted, cut.newsOfSuspects(history));
     prelude.take(replay.next());
-    Replay.Receives ignored = (peer, heardAt, sentAt) -> prelude.ignores(peer);
+
     var tables = new Tables(history, prelude.process(), replay);
-    var intervals = new IntervalCounter(tables.shapes.values(), tables::add);
+    var intervals = new IntervalCounter(tables.shapes.values(), tables);
     var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
       intervals.take(type, replay);
       omitted.take(replay, 1);
       prelude.take(type);
-      replay.skip(ignored);
+      prelude.skipReceives();
     }
     byte[] condensed = prelude.finish();
     for (Replay kept = Replay.of(condensed); kept.next() != INCOMPLETE; ) {
@@ -90,7 +85,7 @@ final class Condenser {
         new Cutoff(
             history,
             prelude.process(),
-            parent.cutoff(history).offset() + bytes - parent.length(history, 0),
+            parent.cutoff(history).offset() + replay.offset() - parent.length(history, 0),
             last.time(),
             last.position(),
             last.wall(),
@@ -100,10 +95,11 @@ final class Condenser {
   }
 
   /** One history's tables of {@link Counts}. A shape gets its table with its first count. */
-  private final class Tables {
+  private final class Tables implements IntervalCounter.Totals {
     final long history;
     final Map<String, PartShape> shapes = new LinkedHashMap<>();
     final Map<String, Long> numbers;
+    final IdentityHashMap<PartShape, Long> byShape = new IdentityHashMap<>();
 
     final Replay replay;
     final long preludeBytes;
@@ -125,18 +121,35 @@ final class Condenser {
       numbers.values().forEach(table -> counts.keep(history, table));
     }
 
-    void add(PartShape shape, List<String> binding, long more) {
-      if (replay.offset() <= preludeBytes && whole.contains(shape.text())) {
-        return;
+    @Override
+    public void add(PartShape shape, List<String> binding, long more) {
+      if (isNew(shape)) {
+        counts.add(history, tableOf(shape), PartShape.spell(binding), more);
       }
-      long table = numbers.computeIfAbsent(shape.text(), absent -> counts.newTable());
-      counts.add(history, table, PartShape.spell(binding), more);
+    }
+
+    @Override
+    public void addOne(PartShape shape, long key) {
+      if (isNew(shape)) {
+        counts.addOne(history, tableOf(shape), key);
+      }
+    }
+
+    private boolean isNew(PartShape shape) {
+      return replay.offset() > preludeBytes || !whole.contains(shape.text());
+    }
+
+    private long tableOf(PartShape shape) {
+      return byShape.computeIfAbsent(
+          shape, first -> numbers.computeIfAbsent(shape.text(), absent -> counts.newTable()));
     }
   }
 
   /** Counts one history's changes up, and those of its new prelude down. */
   private final class Omitted {
     final Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
+    final ByKind<List<Map.Entry<Term, long[]>>> termsByKind =
+        new ByKind<>(flag -> terms.getOrDefault(flag, List.of()));
     long[] changes;
 
     Omitted(String process, long[] before) {
@@ -157,7 +170,7 @@ final class Condenser {
           Base.indexOfChanges((int) replay.record.argument(), flag.keyed(), replay.raises());
       changes = index < changes.length ? changes : Arrays.copyOf(changes, index + 1);
       changes[index] += sign;
-      for (Map.Entry<Term, long[]> term : terms.getOrDefault(flag, List.of())) {
+      for (Map.Entry<Term, long[]> term : termsByKind.of(replay)) {
         term.getValue()[0] += comesToHold(term.getKey(), replay.key(), replay.raises()) ? sign : 0;
       }
     }

@@ -17,7 +17,6 @@ import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,14 +25,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Finds the largest cut within some limits that has the sending of each message it receives. No
  * chain of messages leads into such a cut, so what is left alone says whether a later end precedes
  * a start.
  */
-final class ConsistentCut {
+final class ConsistentCut implements Cut {
   private static final int ALL_BUFFERS_BYTES = 32 << 20;
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
@@ -48,7 +46,7 @@ final class ConsistentCut {
   private long hiddenThrough;
 
   /**
-   * Starts with nothing in the cut. Call {@link #complete}.
+   * Reads the histories in step, up to the cut.
    *
    * @param lengths of the histories as {@code source} has them, preludes included
    * @param spare for a history, the latest time that may be in the cut
@@ -70,19 +68,10 @@ final class ConsistentCut {
           edges.put(
               history, new Edge(history, length, bufferBytes, limit, parent.length(history, 0)));
         });
+    complete();
   }
 
-  /**
-   * Takes each history up to one time, by itself, which is several times faster than keeping them
-   * in step. If that was not consistent after all, or met {@link Suspects}, it returns false, and
-   * the cut is then of no use.
-   */
-  boolean takeThrough(long time) {
-    return edges.values().stream().allMatch(edge -> edge.takeThrough(time))
-        && edges.values().stream().allMatch(Edge::hasEverySender);
-  }
-
-  void complete() {
+  private void complete() {
     List<Edge> moving = new ArrayList<>(edges.values());
     for (boolean moved = true; moved; moving.removeIf(edge -> edge.stopped)) {
       moved = false;
@@ -99,23 +88,28 @@ final class ConsistentCut {
         });
   }
 
-  /** How many of the history's bytes are in the cut. */
-  long bytes(long history) {
+  @Override
+  public long bytes(long history) {
     return edgeOf(history).bytes;
   }
 
-  /** The histories that are lost, or that end at the cut or soon after it. */
-  Set<Long> silent() {
+  @Override
+  public boolean advances() {
+    return edges.values().stream().anyMatch(edge -> edge.bytes > edge.preludeBytes);
+  }
+
+  @Override
+  public Set<Long> silent() {
     return silent;
   }
 
-  /** Where the history's receives end that brought news of {@link Suspects}, in ascending order. */
-  long[] newsOfSuspects(long history) {
+  @Override
+  public long[] newsOfSuspects(long history) {
     return edgeOf(history).suspects.receives();
   }
 
-  /** By history, the latest of its suspects whose news some prelude leaves out. */
-  Map<Long, Long> untraced() {
+  @Override
+  public Map<Long, Long> untraced() {
     Map<Long, Long> untraced = new TreeMap<>();
     edges.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
     absent.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
@@ -123,13 +117,13 @@ final class ConsistentCut {
     return untraced;
   }
 
-  /** Lost records in the cut may have heard anything older than this time. */
-  long hiddenThrough() {
+  @Override
+  public long hiddenThrough() {
     return hiddenThrough;
   }
 
-  /** The histories that are late, and that the cut could not pass without. */
-  List<Needs.Hold> holds() {
+  @Override
+  public List<Needs.Hold> holds() {
     return holds;
   }
 
@@ -171,16 +165,13 @@ final class ConsistentCut {
     /** The type of a record that has been read and waits, or else INCOMPLETE. */
     int waiting = INCOMPLETE;
 
-    /** By peer, the latest time that {@link #takeThrough} took a receive of. */
-    long[] heard = {};
-
     boolean inHole;
     boolean ended;
 
     Edge(long history, long length, int bufferBytes, long limit, long preludeBytes) {
       this.limit = limit;
       this.preludeBytes = preludeBytes;
-      replay = new Replay(source, history, length, bufferBytes);
+      replay = new Replay(source, history, length, new byte[(int) Math.min(length, bufferBytes)]);
       name = "history " + HistoryIds.format(history);
       isLost = lost.contains(history);
       exhausted = length == 0;
@@ -188,47 +179,6 @@ final class ConsistentCut {
 
     Edge sender() {
       return peers.get((int) replay.record.argument());
-    }
-
-    boolean takeThrough(long hint) {
-      long last = Math.min(hint, limit);
-      Replay.Receives taking =
-          (peer, heardAt, sentAt) -> heardAt <= last && noteHeard(peer, sentAt);
-      for (int type = read(); !exhausted; type = read()) {
-        if (replay.record.time() > last) {
-          waiting = type;
-          return true;
-        }
-        if (type == DAMAGE || type == GAP) {
-          return false;
-        }
-        if (type == HEARD) {
-          noteHeard((int) replay.record.argument(), replay.record.sentAt());
-        } else {
-          take(type);
-        }
-        if (type != NOTE) {
-          long before = replay.offset();
-          replay.skip(taking);
-          ended &= replay.offset() == before;
-          moveOn();
-        }
-      }
-      stopped = true;
-      return true;
-    }
-
-    private boolean noteHeard(int peer, long sentAt) {
-      if (peer >= heard.length) {
-        heard = Arrays.copyOf(heard, 2 * peer + 1);
-      }
-      heard[peer] = Math.max(heard[peer], sentAt);
-      return true;
-    }
-
-    boolean hasEverySender() {
-      return IntStream.range(0, Math.min(heard.length, peers.size()))
-          .allMatch(peer -> heard[peer] <= peers.get(peer).time);
     }
 
     /** Returns whether anything changed that another edge may be waiting for. */

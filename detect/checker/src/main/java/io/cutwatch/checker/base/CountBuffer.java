@@ -20,17 +20,33 @@ final class CountBuffer {
   private long[] order = new long[2];
 
   private int size;
+  private int firstOfHistory;
+  private long latestHistory;
   private long firstHistory = Long.MAX_VALUE;
   private long lastHistory = Long.MIN_VALUE;
 
   void add(long history, long table, String binding, long more) {
     makeRoom();
+    addWritten(history, CountKey.write(table, binding, keys, starts[size]), more);
+  }
+
+  void addOne(long history, long table, long key) {
+    makeRoom();
+    addWritten(history, CountKey.write(table, key, keys, starts[size]), 1);
+  }
+
+  /** The entry's key has been written up to this index. */
+  private void addWritten(long history, int to, long more) {
+    firstOfHistory = history == latestHistory ? firstOfHistory : size;
+    latestHistory = history;
     int from = starts[size];
-    int to = CountKey.write(table, binding, keys, from);
     long hash = CountKey.hash(keys, from, to);
     int slot = (int) hash & (latest.length - 1);
     int same = latest[slot] - 1;
-    if (same >= 0 && Arrays.equals(keys, starts[same], starts[same + 1], keys, from, to)) {
+    // An entry of an earlier history is of another table, and would only be a cache miss.
+    if (same >= firstOfHistory
+        && order[same] >>> INDEX_BITS == hash
+        && Arrays.equals(keys, starts[same], starts[same + 1], keys, from, to)) {
       counts[same] += more;
       return;
     }

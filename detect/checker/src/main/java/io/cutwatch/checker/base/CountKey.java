@@ -28,6 +28,21 @@ final class CountKey {
     return next + text.length;
   }
 
+  /** The same for a binding of one key, as {@link PartShape#spell} has it, that is this number. */
+  static int write(long table, long key, byte[] into, int at) {
+    int digits = 1;
+    for (long rest = key / 10; rest > 0; rest /= 10) {
+      digits++;
+    }
+    int next = Packing.number(table, into, at);
+    into[next] = (byte) ('0' + digits);
+    long rest = key;
+    for (int i = digits; i > 0; i--, rest /= 10) {
+      into[next + i] = (byte) ('0' + rest % 10);
+    }
+    return next + 1 + digits;
+  }
+
   private static byte[] digest(byte[] text) {
     try {
       return MessageDigest.getInstance("SHA-256").digest(text);

@@ -48,6 +48,16 @@ final class CountsWriter {
 
   void add(long history, long table, String binding, long more) {
     buffer.add(history, table, binding, more);
+    spillIfFull();
+  }
+
+  /** Adds one, for the binding of one variable to a key that is this number. */
+  void addOne(long history, long table, long key) {
+    buffer.addOne(history, table, key);
+    spillIfFull();
+  }
+
+  private void spillIfFull() {
     if (buffer.isFull()) {
       layers.add(buffer.writeLayer(out.offset(), out::write));
       buffer = new CountBuffer();

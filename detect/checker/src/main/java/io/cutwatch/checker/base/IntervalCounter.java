@@ -1,6 +1,7 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.checker.base.PartShape.Slot;
+import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,19 +11,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the intervals that the events of one history start, for every binding of some shapes. */
 final class IntervalCounter {
-  @FunctionalInterface
   interface Totals {
     void add(PartShape shape, List<String> binding, long more);
+
+    /** One more interval of a shape whose one variable is bound to this number. */
+    default void addOne(PartShape shape, long key) {
+      add(shape, List.of(Long.toString(key)), 1);
+    }
   }
+
+  /**
+   * One flag's shapes. If any rise starts an interval of each, {@code numbers} has the keys that
+   * are up and are numbers, which spares making their text.
+   */
+  private record Flag(FlagKind kind, List<PartShape> shapes, @Nullable LongHashSet numbers) {}
 
   private final Collection<PartShape> allShapes;
   private final Totals totals;
   private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
   private final Map<FlagKind, Set<String>> up = new HashMap<>();
+  private final ByKind<Flag> flags = new ByKind<>(this::flagOf);
   private boolean inGap;
 
   IntervalCounter(Collection<PartShape> shapes, Totals totals) {
@@ -42,13 +55,32 @@ final class IntervalCounter {
         || type == HistoryFormat.RESTART) {
       split(type);
     } else if (replay.isChange()) {
-      change(replay.flag(), replay.key(), replay.raises());
+      Flag flag = flags.of(replay);
+      long number = replay.keyNumber();
+      if (flag.numbers == null || number == HistoryDecoder.TEXT_KEY) {
+        change(flag, replay);
+      } else if (!replay.raises()) {
+        flag.numbers.remove(number);
+      } else if (flag.numbers.add(number) && !inGap) {
+        for (PartShape shape : flag.shapes) {
+          totals.addOne(shape, number);
+        }
+      }
     }
   }
 
-  private void change(FlagKind flag, String key, boolean raised) {
-    List<PartShape> shapes = shapesByFlag.get(flag);
-    if (shapes == null || !(raised ? keysUp(flag).add(key) : keysUp(flag).remove(key)) || inGap) {
+  private Flag flagOf(FlagKind kind) {
+    List<PartShape> shapes = shapesByFlag.getOrDefault(kind, List.of());
+    boolean simple = shapes.stream().allMatch(PartShape::isOneFlagUp);
+    return new Flag(kind, shapes, simple ? new LongHashSet() : null);
+  }
+
+  private void change(Flag changed, Replay replay) {
+    FlagKind flag = changed.kind;
+    String key = replay.key();
+    boolean raised = replay.raises();
+    List<PartShape> shapes = changed.shapes;
+    if (shapes.isEmpty() || !(raised ? keysUp(flag).add(key) : keysUp(flag).remove(key)) || inGap) {
       return;
     }
     for (PartShape shape : shapes) {
@@ -77,6 +109,13 @@ final class IntervalCounter {
     inGap = type == HistoryFormat.GAP;
     if (type != HistoryFormat.RESUME) {
       up.clear();
+    }
+    for (Flag flag : flags.all().toList()) {
+      if (flag.numbers != null && type != HistoryFormat.RESUME) {
+        flag.numbers.clear();
+      } else if (flag.numbers != null) {
+        flag.numbers.forEachLong(key -> flag.shapes.forEach(shape -> totals.addOne(shape, key)));
+      }
     }
     for (PartShape shape : inGap ? Set.<PartShape>of() : allShapes) {
       Set<List<String>> bindings = new HashSet<>();

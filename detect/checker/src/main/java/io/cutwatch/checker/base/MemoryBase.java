@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A base in the heap, with the earlier bytes that it refers to, for trimming with no ledger. */
@@ -49,6 +51,13 @@ public final class MemoryBase {
   }
 
   public long allBytes() {
-    return stored.values().stream().mapToLong(bytes -> bytes.length).sum();
+    return bytesOf(List.of(this));
+  }
+
+  /** What a ledger keeps for these bases, which share some bytes. */
+  public static long bytesOf(Collection<MemoryBase> bases) {
+    Map<Long, byte[]> all = new HashMap<>();
+    bases.forEach(base -> all.putAll(base.stored));
+    return all.values().stream().mapToLong(bytes -> bytes.length).sum();
   }
 }

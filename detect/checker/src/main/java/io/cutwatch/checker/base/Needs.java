@@ -2,22 +2,34 @@ package io.cutwatch.checker.base;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one checker's watches still need. It holds only once all that the checker had found by then
  * is committed.
  *
  * @param spare by history, the time up to which they need no record; 0 for one that is not here
- * @param consistentThrough a hint: no receive up to this time seems to name what cannot be spared
+ * @param timeCut null if the run has lost or damaged records, which only a search can allow for
  * @param holds why the watches that need old history do so
  */
 public record Needs(
-    Map<Long, Long> spare, long consistentThrough, List<Standing> standings, List<Hold> holds) {
+    Map<Long, Long> spare, @Nullable TimeCut timeCut, List<Standing> standings, List<Hold> holds) {
   /** Whether the watches need nothing in this base's cut. */
   public boolean spares(Base base) {
     return base.cutoffs().stream()
         .allMatch(at -> spare.getOrDefault(at.history(), 0L) >= at.time());
   }
+
+  /**
+   * A consistent cut that needs no search: all that can be spared, up to one Lamport time.
+   *
+   * @param readBytes by history, how many of the store's bytes the checker has read
+   * @param ended the histories whose process has ended
+   * @param nearlyLargest the largest consistent cut has little more
+   */
+  public record TimeCut(
+      long time, Map<Long, Long> readBytes, Set<Long> ended, boolean nearlyLargest) {}
 
   /**
    * Something that keeps history from being trimmed.

@@ -51,7 +51,9 @@ final class Prelude {
    */
   record Wanted(Set<FlagKind> watched, Set<FlagKind> negated, Set<Long> silent) {}
 
-  private record Key(FlagKind flag, String key) {}
+  /** The last changes of one flag's keys. A key is a Long if it is a number, and else its text. */
+  private record Changes(
+      boolean watched, boolean keepsFalls, Map<Object, Kept> rises, Map<Object, Kept> falls) {}
 
   /** A record, with the reader's numbers after it. {@code number} is a key, or a time heard. */
   private record Kept(
@@ -70,8 +72,7 @@ final class Prelude {
   private final long[] receives;
   private final BitSet silentPeers = new BitSet();
   private final Map<Long, Kept> lastWords = new HashMap<>();
-  private final Map<Key, Kept> rises = new HashMap<>();
-  private final Map<Key, Kept> falls = new HashMap<>();
+  private final ByKind<Changes> changes;
   private final List<Kept> rare = new ArrayList<>();
   private final Packing out = new Packing();
   private @Nullable String note;
@@ -90,6 +91,14 @@ final class Prelude {
     this.receives = receives;
     this.replay = replay;
     this.wanted = wanted;
+    changes =
+        new ByKind<>(
+            flag ->
+                new Changes(
+                    wanted.watched().contains(flag),
+                    !flag.keyed() || wanted.negated().contains(flag),
+                    new HashMap<>(),
+                    new HashMap<>()));
   }
 
   /** Takes the record that the replay has just read. */
@@ -130,9 +139,11 @@ final class Prelude {
     }
   }
 
-  /** Whether it has no use for a receive from this peer. */
-  boolean ignores(int peer) {
-    return receives.length == 0 && !silentPeers.get(peer);
+  /** Has the replay pass over the receives that come next, as far as it has no use for them. */
+  void skipReceives() {
+    if (receives.length == 0) {
+      replay.skipReceives(silentPeers);
+    }
   }
 
   private void open(HistoryDecoder record) {
@@ -143,20 +154,21 @@ final class Prelude {
   }
 
   private void change(int type) {
-    var key = new Key(replay.flag(), replay.key());
-    Kept change = keep(type);
-    boolean up = rises.containsKey(key) && !falls.containsKey(key);
-    if (replay.raises() == up) {
-      return;
+    Changes flag = changes.of(replay);
+    Object key = replay.keyNumber() == HistoryDecoder.TEXT_KEY ? replay.key() : replay.keyNumber();
+    lastEvent = flag.watched ? replay.record.time() : lastEvent;
+    if (replay.raises()) {
+      if (flag.keepsFalls && flag.falls.remove(key) != null) {
+        flag.rises.put(key, keep(type));
+      } else {
+        flag.rises.putIfAbsent(key, keep(type));
+      }
+    } else if (!flag.keepsFalls) {
+      flag.rises.remove(key);
+    } else if (flag.rises.containsKey(key)) {
+      flag.falls.putIfAbsent(key, keep(type));
     }
-    if (!up) {
-      rises.put(key, change);
-      falls.remove(key);
-    } else if (!key.flag().keyed() || wanted.negated().contains(key.flag())) {
-      falls.put(key, change);
-    } else {
-      rises.remove(key);
-    }
+    note = null;
   }
 
   private void split(int type) {
@@ -164,8 +176,8 @@ final class Prelude {
     endMark = MARK_ALIVE;
     inHole = type == GAP;
     if (type != RESUME) {
-      rises.clear();
-      falls.clear();
+      changes.all().forEach(flag -> flag.rises.clear());
+      changes.all().forEach(flag -> flag.falls.clear());
     }
   }
 
@@ -173,10 +185,7 @@ final class Prelude {
     HistoryDecoder record = replay.record;
     String own = null;
     if (isEvent(type)) {
-      lastEvent =
-          replay.isChange() && !wanted.watched().contains(replay.flag())
-              ? lastEvent
-              : record.time();
+      lastEvent = replay.isChange() ? lastEvent : record.time();
       own = note;
       note = null;
     }
@@ -209,8 +218,8 @@ final class Prelude {
     replay.peers.forEachOrderedLong(peer -> head(PEER, 0).fixed(peer, ID_BYTES));
     replay.flags.forEach(name -> head(FLAG, 0).text(name));
     List<Kept> all = new ArrayList<>(rare);
-    all.addAll(rises.values());
-    all.addAll(falls.values());
+    changes.all().forEach(flag -> all.addAll(flag.rises.values()));
+    changes.all().forEach(flag -> all.addAll(flag.falls.values()));
     all.addAll(lastWords.values());
     all.sort(Comparator.comparingLong(Kept::offset));
     all.forEach(this::write);

@@ -2,6 +2,7 @@ package io.cutwatch.checker.base;
 
 import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.PEER;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
@@ -10,17 +11,13 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one history forward, and keeps its tables. The getters describe the last record read. */
 final class Replay {
-  /** Is shown receives in order, until it declines one. */
-  @FunctionalInterface
-  interface Receives {
-    boolean passes(int peer, long heardAt, long sentAt);
-  }
 
   private static final int RECEIVES_AT_ONCE = 32;
 
@@ -30,7 +27,7 @@ final class Replay {
 
   private final HistorySource source;
   private final long history;
-  private final long length;
+
   private final byte[] buffer;
   private final int[] senders = new int[RECEIVES_AT_ONCE];
   private final long[] times = new long[2 * RECEIVES_AT_ONCE];
@@ -42,32 +39,48 @@ final class Replay {
   private long bufferOffset;
   private long bufferEnd;
   private int type;
+  private long end;
+  private long lastTime = Long.MAX_VALUE;
+  private long limitedFrom;
 
-  Replay(HistorySource source, long history, long length, int bufferBytes) {
+  // The decoder's state after the last record that was no note.
+  private long wholeOffset;
+  private long wholeTime;
+  private long wholePosition;
+  private long wholeWall;
+
+  Replay(HistorySource source, long history, long length, byte[] buffer) {
     this.source = source;
     this.history = history;
-    this.length = length;
-    buffer = new byte[(int) Math.min(length, bufferBytes)];
+    end = length;
+    this.buffer = buffer;
   }
 
   /** Of bytes that are at hand. */
   static Replay of(byte[] bytes) {
     HistorySource source = (id, at, into, size) -> System.arraycopy(bytes, (int) at, into, 0, size);
-    return new Replay(source, 0, bytes.length, bytes.length);
+    return new Replay(source, 0, bytes.length, new byte[bytes.length]);
+  }
+
+  /** Beyond this offset, the history ends before the first record that is later than the time. */
+  void limit(long fromOffset, long time) {
+    limitedFrom = fromOffset;
+    lastTime = time;
   }
 
   /**
    * Passes over receives, several times faster than {@link #next}, which must read any that it
    * leaves. Of the getters, only the time and the offset follow it.
+   *
+   * @param wanted it stops at a receive from one of these peers
    */
-  void skip(Receives receives) {
-    for (int passed = RECEIVES_AT_ONCE; passed == RECEIVES_AT_ONCE; ) {
+  void skipReceives(BitSet wanted) {
+    for (int passed = RECEIVES_AT_ONCE; passed == RECEIVES_AT_ONCE && type != NOTE; ) {
       int from = record.offset();
       long time = record.time();
       int count = record.nextReceives(peers.size(), senders, times, 0, RECEIVES_AT_ONCE);
-      passed = 0;
-      while (passed < count
-          && receives.passes(senders[passed], times[2 * passed], times[2 * passed + 1])) {
+      passed = count == 0 || (wanted.isEmpty() && times[2 * count - 2] <= lastTime) ? count : 0;
+      while (passed < count && times[2 * passed] <= lastTime && !wanted.get(senders[passed])) {
         passed++;
       }
       if (passed < count) {
@@ -81,15 +94,23 @@ final class Replay {
   /** As {@link HistoryDecoder#next}, but INCOMPLETE only at the end. */
   int next() {
     key = null;
+    if (type != NOTE) {
+      wholeOffset = offset();
+      wholeTime = record.time();
+      wholePosition = record.position();
+      wholeWall = record.wall();
+    }
     type = record.next();
-    if (type == HistoryDecoder.INCOMPLETE && bufferEnd < length) {
+    if (type == HistoryDecoder.INCOMPLETE && bufferEnd < end) {
       bufferOffset = offset();
-      bufferEnd = Math.min(length, bufferOffset + buffer.length);
+      bufferEnd = Math.min(end, bufferOffset + buffer.length);
       source.read(history, bufferOffset, buffer, (int) (bufferEnd - bufferOffset));
       record.feed(buffer, 0, (int) (bufferEnd - bufferOffset));
       type = record.next();
     }
-    if (type == HistoryDecoder.HEARD || isChange()) {
+    if (isBeyondLimit()) {
+      endAtLastWholeRecord();
+    } else if (type == HistoryDecoder.HEARD || isChange()) {
       if (record.argument() >= (type == HistoryDecoder.HEARD ? peers.size() : flags.size())) {
         throw new CorruptHistoryException("a record uses a peer or flag that was never declared");
       }
@@ -101,6 +122,22 @@ final class Replay {
       kinds.add(new FlagKind(record.text(), true));
     }
     return type;
+  }
+
+  private boolean isBeyondLimit() {
+    long time = type == HistoryDecoder.HEARD ? record.heardAt() : record.time();
+    boolean loneNote = type == HistoryDecoder.INCOMPLETE && offset() > wholeOffset;
+    return loneNote || (time > lastTime && offset() > limitedFrom);
+  }
+
+  /** A note stays with its event. */
+  private void endAtLastWholeRecord() {
+    type = HistoryDecoder.INCOMPLETE;
+    end = wholeOffset;
+    bufferOffset = wholeOffset;
+    bufferEnd = wholeOffset;
+    record.resume(record.direct(), wholeTime, wholePosition, wholeWall);
+    record.feed(buffer, 0, 0);
   }
 
   /** The first byte after the record. */
@@ -117,7 +154,17 @@ final class Replay {
   }
 
   FlagKind flag() {
-    return kinds.get(2 * (int) record.argument() + (type >= RAISE_KEY ? 1 : 0));
+    return kinds.get(kind());
+  }
+
+  /** A small number for the {@link #flag}, within this history. */
+  int kind() {
+    return 2 * (int) record.argument() + (type >= RAISE_KEY ? 1 : 0);
+  }
+
+  /** The key as a number, which is cheaper than its text; or {@link HistoryDecoder#TEXT_KEY}. */
+  long keyNumber() {
+    return type >= RAISE_KEY ? record.keyNumber() : HistoryDecoder.TEXT_KEY;
   }
 
   /** Empty for a flag without keys. */

@@ -114,6 +114,11 @@ public final class Supply {
     return read;
   }
 
+  /** The offset in the store up to which it has been read, once any prelude has. */
+  public long storedBytesRead() {
+    return read - shift;
+  }
+
   public long unreadBytes() {
     return corruption.isEmpty() && confirmed > tried ? confirmed - read : 0;
   }

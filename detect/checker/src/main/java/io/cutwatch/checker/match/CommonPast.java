@@ -1,13 +1,19 @@
 package io.cutwatch.checker.match;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a pattern with variables can spare, apart from the instances that wait to be decided.
@@ -15,8 +21,10 @@ import java.util.function.ToLongFunction;
  * <p>Any match that it has yet to report has a start that it has yet to see. So an interval can go
  * once its end is in the past of every process that could supply such a start. To show that with
  * one full search, all of them are shown to follow one point, on the <em>pivot</em>.
+ *
+ * <p>It notes at once how far the matcher has got, and searches in slices between later steps.
  */
-final class CommonPast {
+final class CommonPast implements Spare.Search {
   private static final int MAX_TURNS = 256;
   private static final int MAX_EVENTS_PASSED = 10_000;
 
@@ -24,92 +32,123 @@ final class CommonPast {
   private final RunIndex run;
   private final Pattern pattern;
   private final BitSet flags;
-  private final ToLongFunction<Timeline> seenThrough;
+  private final Spare spare;
+  private final Cone past;
+  private final List<Timeline> parties;
+
+  /** By party, the time up to which its starts could bring no further match. */
+  private final Map<Timeline, Long> seenThrough = new HashMap<>();
+
+  private final Queue<Timeline> unaskedSources;
+  private final Queue<Timeline> unlimitedParties = new ArrayDeque<>();
+  private @Nullable Timeline pivot;
+  private @Nullable Timeline slowest;
+  private long point;
+  private long startWall;
+  private int turns;
 
   CommonPast(
-      WatchContext watch, Pattern pattern, BitSet flags, ToLongFunction<Timeline> seenThrough) {
+      WatchContext watch,
+      Pattern pattern,
+      BitSet flags,
+      ToLongFunction<Timeline> seen,
+      Spare spare) {
     this.watch = watch;
     this.pattern = pattern;
     this.flags = flags;
-    this.seenThrough = seenThrough;
+    this.spare = spare;
     run = watch.run();
-  }
-
-  void limit(Spare spare) {
+    past = watch.handoffs().cones().create();
     Roles roles = watch.origin().roles();
-    List<Timeline> parties = run.opened().stream().filter(roles::includes).toList();
+    parties = run.opened().stream().filter(roles::includes).toList();
+    parties.forEach(party -> seenThrough.put(party, seen.applyAsLong(party)));
     parties.stream()
         .filter(this::mayStartInTime)
-        .forEach(party -> spare.keepFor(null, party, seenThrough.applyAsLong(party)));
+        .forEach(party -> spare.keepFor(null, party, seen(party)));
     List<Timeline> sources =
-        sources(parties).stream()
-            .filter(p -> !spare.isGone(p) || seenThrough.applyAsLong(p) < p.known())
+        sources().stream()
+            .filter(p -> !roles.isSolo() && (!spare.isGone(p) || seen(p) < p.known()))
             .filter(this::mayStartInTime)
             .toList();
-    if (roles.isSolo() || sources.isEmpty()) {
-      return;
+    unaskedSources = new ArrayDeque<>(sources);
+    if (!sources.isEmpty()) {
+      pivot = spare.pivots().among(sources, run.frontier());
+      slowest = pivot;
+      point = seen(pivot);
+      startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
+      unlimitedParties.addAll(parties);
     }
-    Timeline pivot = pivot(sources);
-    Cone past = watch.handoffs().cones().create();
-    Timeline slowest = pivot;
-    long point = seenThrough.applyAsLong(pivot);
-    for (Timeline source : sources) {
+  }
+
+  @Override
+  public boolean advance() {
+    if (pivot == null) {
+      return false;
+    }
+    if (!unaskedSources.isEmpty()) {
+      askNextSource(pivot);
+    } else if (turns < MAX_TURNS) {
+      // Completing the cone would decode every history back to a summary, to gain a few records.
+      turns = past.explore(found -> {}) ? turns + 1 : MAX_TURNS;
+    } else if (!unlimitedParties.isEmpty()) {
+      limit(unlimitedParties.remove());
+    } else {
+      spare.keepSignsOfLife(parties, watch.limits());
+      return false;
+    }
+    return true;
+  }
+
+  private void askNextSource(Timeline chosen) {
+    Timeline source = unaskedSources.remove();
+    long heard =
+        spare.pivots().heard(chosen, watch.origin().floor(chosen), source, seen(source), past);
+    if (heard < point) {
+      point = heard;
+      slowest = source;
+    }
+    if (point == 0 || unaskedSources.isEmpty()) {
+      unaskedSources.clear();
       past.clear();
-      past.add(source, seenThrough.applyAsLong(source));
-      long heard = past.reaches(pivot, watch.origin().floor(pivot) + 1) ? past.reached(pivot) : 0;
-      if (heard < point) {
-        point = heard;
-        slowest = source;
-      }
-      if (point == 0) {
-        break;
-      }
+      past.add(chosen, point);
     }
-    past.clear();
-    past.add(pivot, point);
-    // Completing the cone would decode every history back to a summary, to gain a few records.
-    int turns = 0;
-    while (turns < MAX_TURNS && past.explore(found -> {})) {
-      turns++;
-    }
-    long startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
-    for (Timeline party : parties) {
-      past.reaches(party, watch.origin().floor(party) + 1);
-      long dead = Math.max(past.reached(party), lastTooEarly(party, startWall));
-      spare.keepFor(slowest, party, beforeNextChange(party, dead));
-    }
-    spare.keepSignsOfLife(parties, watch.limits());
+  }
+
+  private void limit(Timeline party) {
+    past.reaches(party, watch.origin().floor(party) + 1);
+    long dead = Math.max(past.reached(party), lastTooEarly(party));
+    spare.keepFor(slowest, party, beforeNextChange(party, dead));
+  }
+
+  private long seen(Timeline party) {
+    return requireNonNull(seenThrough.get(party));
   }
 
   /** False once the watch was re-armed before all that is left to see of the process. */
   private boolean mayStartInTime(Timeline party) {
-    return !watch.endedBefore(party, seenThrough.applyAsLong(party));
+    return !watch.endedBefore(party, seen(party));
   }
 
   /** If a process that is named has a flag yet to raise, every match waits for that one. */
-  private List<Timeline> sources(List<Timeline> parties) {
+  private List<Timeline> sources() {
     for (Atom atom : pattern.triggers()) {
       Timeline named = atom.process();
-      if (named != null && named.changeCount(atom.flag(), true) == 0) {
+      if (named != null
+          && seenThrough.containsKey(named)
+          && named.changeCount(atom.flag(), true) == 0) {
         return List.of(named);
       }
     }
     return parties;
   }
 
-  private Timeline pivot(List<Timeline> sources) {
-    return sources.stream()
-        .max(Comparator.comparingLong(source -> run.frontier().lastHeard(source.number())))
-        .orElseThrow();
-  }
-
   private long nextStartWall(Timeline source) {
-    long seen = seenThrough.applyAsLong(source);
+    long seen = seen(source);
     return seen == source.known() ? source.latestWall() : watch.limits().wallAt(source, seen);
   }
 
   /** A time by which every end is one that the watch's limits rule out. */
-  private long lastTooEarly(Timeline party, long startWall) {
+  private long lastTooEarly(Timeline party) {
     long low = Math.min(watch.origin().floor(party), party.known());
     long high = watch.limits().any() ? party.known() : low;
     while (low < high) {

@@ -71,7 +71,7 @@ final class DormantMatcher implements Matcher {
     if (!isWoken()) {
       var flags = new BitSet();
       pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
-      new CommonPast(watch, pattern, flags, Timeline::known).limit(spare);
+      spare.searchLater(new CommonPast(watch, pattern, flags, Timeline::known, spare));
     }
     return !woken;
   }

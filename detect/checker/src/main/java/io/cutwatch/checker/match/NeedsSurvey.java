@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.index.RunIndex;
@@ -17,13 +18,19 @@ import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a checker's watches what history they still need, one watch between two of its steps. */
+/** Asks a checker's watches what history they still need, in slices between its steps. */
 public final class NeedsSurvey {
   /** A watch that cannot say mostly can a step or two later. */
   private static final int TRIES_PER_WATCH = 50;
 
-  /** About ten milliseconds. */
-  private static final long EFFORT_PER_WATCH = 2_000_000;
+  /** About a millisecond. */
+  private static final long SLICE_EFFORT = 200_000;
+
+  /** For a watch that could not say within a slice, since many of its instances wait. */
+  private static final long RETRY_EFFORT = 10 * SLICE_EFFORT;
+
+  /** A cut by time will do if the largest cut frees at most this part more. */
+  private static final double LEFT_OVER = 1.0 / 8;
 
   private final RunIndex run;
   private final long goneBeforeMicros;
@@ -35,6 +42,12 @@ public final class NeedsSurvey {
   private final Set<String> unsure = new HashSet<>();
 
   private final List<Needs.Hold> holds = new ArrayList<>();
+  private final Pivots pivots = new Pivots();
+  private final Set<Base> bases = new HashSet<>();
+
+  /** Of the watch at the head of the queue, while its searches go on. */
+  private @Nullable Spare searching;
+
   private int tries;
 
   /** A process that ended before {@code goneBeforeMicros} is not expected back. */
@@ -51,28 +64,44 @@ public final class NeedsSurvey {
     if (watch == null) {
       standings.keySet().removeAll(unsure);
       return new Needs(
-          through,
-          consistentThrough(),
-          List.copyOf(standings.values()),
-          holds.stream().distinct().toList());
+          through, timeCut(), List.copyOf(standings.values()), holds.stream().distinct().toList());
     }
-    var spare = new Spare(run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros);
-    Standing standing = hasRead(watch.origin().base()) ? watch.need(spare, EFFORT_PER_WATCH) : null;
+    Spare spare = searching;
+    if (spare == null) {
+      searching = ask(watch);
+    } else if (!watch.search(spare, SLICE_EFFORT)) {
+      conclude(watch, spare);
+    }
+    return null;
+  }
+
+  /** Null if it is to be asked again. */
+  private @Nullable Spare ask(WatchChecker watch) {
+    var spare =
+        new Spare(run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros, pivots);
+    Base base = watch.origin().base();
+    boolean ready = bases.contains(base) || hasRead(base);
+    Standing standing = ready ? watch.need(spare, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
     if (standing != null) {
       standings.merge(watch.assignment().key(), standing, Standing::and);
+      bases.add(base);
     } else if (++tries < TRIES_PER_WATCH) {
       return null;
     } else {
       unsure.add(watch.assignment().key());
       spare.keepAll("too much of it waits for history or for the ledger");
     }
+    tries = 0;
+    return spare;
+  }
+
+  private void conclude(WatchChecker watch, Spare spare) {
     through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, spare, history)));
     if (spare.oldestHold() != null) {
       holds.add(spare.oldestHold());
     }
     unasked.remove();
-    tries = 0;
-    return null;
+    searching = null;
   }
 
   /** No watch needs what is in its base's cut, even if its cursors have yet to leave that. */
@@ -81,6 +110,43 @@ public final class NeedsSurvey {
     return Math.max(watch.origin().floor(timeline), spare.through(timeline));
   }
 
+  private Needs.@Nullable TimeCut timeCut() {
+    Map<Long, Long> readBytes = new HashMap<>();
+    Set<Long> ended = new HashSet<>();
+    for (Timeline timeline : run.all()) {
+      if (timeline.lossCause() != null || timeline.breaks().isTainted(Long.MAX_VALUE)) {
+        return null;
+      }
+      if (through.containsKey(timeline.history())) {
+        readBytes.put(timeline.history(), timeline.supply().storedBytesRead());
+      }
+      if (timeline.hasEnded()) {
+        ended.add(timeline.history());
+      }
+    }
+    long time = consistentThrough();
+    boolean enough = bases.size() == 1 && leavesLittle(time, bases.iterator().next());
+    return run.hasHoles() ? null : new Needs.TimeCut(time, readBytes, ended, enough);
+  }
+
+  /** It takes the bytes of each history to be spread evenly over its Lamport times. */
+  private boolean leavesLittle(long time, Base base) {
+    double freed = 0;
+    double left = 0;
+    for (Map.Entry<Long, Long> spared : through.entrySet()) {
+      Timeline timeline = run.timeline(spared.getKey());
+      Cutoff floor = base.cutoff(timeline.history());
+      double density =
+          (timeline.supply().storedBytesRead() - floor.offset())
+              / (timeline.known() - floor.time() + 1.0);
+      long cut = Math.max(floor.time(), Math.min(time, spared.getValue()));
+      freed += density * (cut - floor.time());
+      left += density * (spared.getValue() - cut);
+    }
+    return freed > 0 && left <= LEFT_OVER * freed;
+  }
+
+  /** No receive up to this time names what cannot be spared, or has not been read. */
   private long consistentThrough() {
     long time = run.wholeThrough();
     for (Timeline timeline : run.all()) {

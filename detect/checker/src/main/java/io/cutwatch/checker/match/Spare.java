@@ -5,14 +5,24 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How much of each history one watch can do without: at most, all that has been read. */
 final class Spare {
+  /** Work that makes the watch keep more, and that may be done between later steps. */
+  interface Search {
+    /** Does a little, and returns whether there is more to do. */
+    boolean advance();
+  }
+
+  private final Queue<Search> searches = new ArrayDeque<>();
+  private final Pivots pivots;
   private final RunIndex run;
   private final Origin origin;
   private final String watch;
@@ -21,12 +31,29 @@ final class Spare {
   private Needs.@Nullable Hold oldest;
 
   /** A process that ended before {@code goneBeforeMicros} is not expected back. */
-  Spare(RunIndex run, Origin origin, String watch, long goneBeforeMicros) {
+  Spare(RunIndex run, Origin origin, String watch, long goneBeforeMicros, Pivots pivots) {
+    this.pivots = pivots;
     this.run = run;
     this.origin = origin;
     this.watch = watch;
     this.goneBeforeMicros = goneBeforeMicros;
     through = run.all().stream().mapToLong(Timeline::known).toArray();
+  }
+
+  Pivots pivots() {
+    return pivots;
+  }
+
+  void searchLater(Search search) {
+    searches.add(search);
+  }
+
+  /** Returns whether a search is left. Until none is, {@link #through} may be too late. */
+  boolean searchSome() {
+    if (!searches.isEmpty() && !searches.element().advance()) {
+      searches.remove();
+    }
+    return !searches.isEmpty();
   }
 
   /** Whether nothing is kept for its sake. Should it return, it is one of the {@link Strangers}. */

@@ -240,7 +240,7 @@ final class VariableMatcher implements Matcher {
   public boolean need(Spare spare) {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(spare) : null;
     if (decidedThrough != null) {
-      new CommonPast(watch, pattern, flags, decidedThrough).limit(spare);
+      spare.searchLater(new CommonPast(watch, pattern, flags, decidedThrough, spare));
     }
     return decidedThrough != null;
   }

@@ -38,6 +38,9 @@ public final class WatchChecker {
   /** Further behind than this, the checker may yet come to history of that time. */
   private static final long SLIGHT_LAG_BYTES = 1 << 20;
 
+  /** Of one piece of a search for what can be spared, beside the records that it scans. */
+  private static final int SEARCH_EFFORT = 200;
+
   private final RunIndex run;
   private final Assignment assignment;
   private final Condition condition;
@@ -235,6 +238,19 @@ public final class WatchChecker {
       return null;
     }
     return origin.standing(spare, context.hasSkipped(), context.deaths().gaps());
+  }
+
+  /**
+   * Goes on with the searches that {@link #need} has left, and returns whether any is left still.
+   */
+  boolean search(Spare spare, long allowedEffort) {
+    effort.allow(allowedEffort);
+    boolean more = true;
+    while (more && !effort.exhausted()) {
+      effort.spend(SEARCH_EFFORT);
+      more = spare.searchSome();
+    }
+    return more;
   }
 
   /** A few intervals around the latest near miss. */

@@ -49,8 +49,10 @@ final class TrimmedRun implements Findings {
       needs = survey.step();
     }
     var maker = new BaseMaker(stored.base(), this::read, lengths(), RunFacts.NONE, List.of(needs));
-    assertThat(maker.keptBytes()).isLessThan(1_000);
     stored = stored.next(maker, Map.of("clash", 0L));
+    lengths()
+        .forEach(
+            (id, length) -> assertThat(length - stored.base().cutoff(id).offset()).isLessThan(500));
   }
 
   private Map<Long, Long> lengths() {

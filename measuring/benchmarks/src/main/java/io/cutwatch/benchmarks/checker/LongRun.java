@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.MemoryBase;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LongRun implements Findings {
   private static final long SNAPSHOT_MICROS = 30_000_000;
+  private static final int BASES_KEPT = 3;
 
   private final Recording recording;
   private final boolean freshKeys;
@@ -50,9 +54,13 @@ public final class LongRun implements Findings {
   private final Set<List<String>> committed = new HashSet<>();
   private final Histogram stepMicros = new Histogram(2);
   private final Histogram saveMicros = new Histogram(2);
-  private MemoryBase base = MemoryBase.START;
-  private DiskPageFile file;
-  private Checker checker;
+  private final Histogram surveyMicros = new Histogram(2);
+
+  /** As on a node: one for each half of the retention, and the one that history is trimmed to. */
+  private final Deque<MemoryBase> bases = new ArrayDeque<>(List.of(MemoryBase.START));
+
+  private final DiskPageFile file;
+  private final Checker checker;
   private @Nullable Snapshot snapshot;
   private long shipments;
   private long nowNanos;
@@ -90,7 +98,7 @@ public final class LongRun implements Findings {
     long period = Long.parseLong(args[1]) * perMinute;
     long betweenBases = Long.parseLong(args[3]) * perMinute / 2;
     System.out.println(
-        "minutes; ns a message: checking, saving, trimming; ms: step p99.9, step max, save max;"
+        "minutes; ns a message: checking, saving, trimming; ms: step p99.9, step max, save max, survey max;"
             + " heap MiB; scratch MiB; state KiB; bases written MiB, kept MiB; detections");
     try {
       while (run.shipments < period * Long.parseLong(args[2])) {
@@ -109,8 +117,7 @@ public final class LongRun implements Findings {
   }
 
   private Checker open() {
-    var opened =
-        Checker.at(base.base(), new Checker.Resources(this::read, file, memoryBytes), this);
+    var opened = Checker.at(Base.START, new Checker.Resources(this::read, file, memoryBytes), this);
     opened.factsChanged(facts);
     recording.watches().forEach((name, text) -> opened.addWatch(new WatchSpec(name, text, null)));
     histories.forEach((id, history) -> opened.historyGrew(id, history.length(shipments), 0));
@@ -118,7 +125,7 @@ public final class LongRun implements Findings {
   }
 
   private void read(long id, long offset, byte[] into, int length) {
-    if (offset < base.base().cutoff(id).offset()) {
+    if (offset < bases.getFirst().base().cutoff(id).offset()) {
       throw new AssertionError("a read of trimmed history");
     }
     requireNonNull(histories.get(id)).read(offset, into, 0, length);
@@ -174,7 +181,10 @@ public final class LongRun implements Findings {
     }
   }
 
-  /** All that a node does on other threads for a base, and the survey, which is a pause. */
+  /**
+   * All that a node does on other threads for a base, and the survey and the change of bases, which
+   * are pauses.
+   */
   private void trim() throws IOException {
     long began = cpuNanos();
     NeedsSurvey survey = checker.survey(Long.MIN_VALUE);
@@ -182,17 +192,24 @@ public final class LongRun implements Findings {
     while (needs == null) {
       long before = cpuNanos();
       needs = survey.step();
-      saveMicros.recordValue((cpuNanos() - before) / 1_000);
+      surveyMicros.recordValue((cpuNanos() - before) / 1_000);
       checker.step(nowNanos);
     }
     Map<Long, Long> lengths = new HashMap<>();
     histories.forEach((id, history) -> lengths.put(id, history.length(shipments)));
     Map<String, Long> ids = new HashMap<>();
     recording.watches().keySet().forEach(name -> ids.put(name, 0L));
-    base = base.next(new BaseMaker(base.base(), this::read, lengths, facts, List.of(needs)), ids);
-    baseBytesWritten += base.ownBytes();
+    MemoryBase parent = bases.getLast();
+    bases.add(
+        parent.next(new BaseMaker(parent.base(), this::read, lengths, facts, List.of(needs)), ids));
+    baseBytesWritten += bases.getLast().ownBytes();
+    if (bases.size() > BASES_KEPT) {
+      bases.remove();
+    }
     measureDisk();
-    checker.rebase(KeptBases.of(base.base()));
+    long before = cpuNanos();
+    checker.rebase(new KeptBases(bases.getFirst().base(), bases.getLast().base()));
+    surveyMicros.recordValue((cpuNanos() - before) / 1_000);
     trimmingNanos += cpuNanos() - began;
   }
 
@@ -203,11 +220,12 @@ public final class LongRun implements Findings {
 
   private void print(long minutes, long period) {
     measureDisk();
+    long baseBytes = MemoryBase.bytesOf(bases);
     System.gc();
     long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     double messages = (double) recording.messages() * period / recording.lengths().size();
     System.out.printf(
-        "%d; %.1f, %.1f, %.1f; %.1f, %.1f, %.1f; %d; %d; %d; %d, %d; %d%n",
+        "%d; %.1f, %.1f, %.1f; %.1f, %.1f, %.1f, %.1f; %d; %d; %d; %d, %d; %d%n",
         minutes,
         checkingNanos / messages,
         savingNanos / messages,
@@ -215,15 +233,17 @@ public final class LongRun implements Findings {
         stepMicros.getValueAtPercentile(99.9) / 1e3,
         stepMicros.getMaxValue() / 1e3,
         saveMicros.getMaxValue() / 1e3,
-        (heap - base.allBytes()) >> 20,
+        surveyMicros.getMaxValue() / 1e3,
+        (heap - baseBytes) >> 20,
         mostDiskBytes >> 20,
         stateBytes >> 10,
         baseBytesWritten >> 20,
-        base.allBytes() >> 20,
+        baseBytes >> 20,
         committed.size());
     checkingNanos = savingNanos = trimmingNanos = baseBytesWritten = mostDiskBytes = 0;
     stepMicros.reset();
     saveMicros.reset();
+    surveyMicros.reset();
   }
 
   /** With the same keys, later laps repeat the instances of the first. */
