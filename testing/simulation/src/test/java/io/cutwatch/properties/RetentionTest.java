@@ -51,6 +51,7 @@ class RetentionTest {
     Seeds.check(Shape.SMALL, 200, exact);
     Seeds.check(Shape.MEDIUM, 20, exact);
     Seeds.check(Shape.CROWD, 1, exact);
+    Seeds.check(10, SharedHoldsTest::mixed, exact);
     assertThat(trimmedBytes.sum()).isGreaterThan(bytes.sum() / 3);
     assertThat(foundAfterATrim.sum()).isGreaterThan(100);
     assertThat(verifiedAfterATrim.sum()).isGreaterThan(100);

@@ -152,12 +152,14 @@ final class Decider implements Decisions {
       return;
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
-      prospects.close(known);
-      if (!watch.yieldsToRival(instance)) {
-        watch.report(
-            instance, LeastBinding.of(pattern, instance, binding), watch.startProof(parts));
+      Proof proof = watch.yieldsToRival(instance) ? null : watch.startProof(parts);
+      if (proof == null || !proof.isPremature()) {
+        prospects.close(known);
+        if (proof != null) {
+          watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
+        }
+        return;
       }
-      return;
     }
     long prospect = known != NULL ? known : prospects.create(instance, binding, parts.size());
     prospects.suspend(prospect, parts);

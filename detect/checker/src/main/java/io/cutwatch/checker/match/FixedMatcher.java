@@ -77,6 +77,11 @@ final class FixedMatcher implements Matcher {
   /** Hundreds of clocks take long enough to hold up the other watches. */
   private boolean prove(Proof begun) {
     done = watch.yieldsToRival(instance);
+    if (!done && begun.isPremature()) {
+      outcome = Outcome.POSTPONED;
+      proof = null;
+      return false;
+    }
     proof = !done && begun.prepare() ? begun : null;
     if (!done && proof == null) {
       watch.report(instance, Map.of(), begun);

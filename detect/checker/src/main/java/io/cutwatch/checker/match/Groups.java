@@ -19,7 +19,8 @@ import java.util.function.LongConsumer;
  * held it, each with its track.
  *
  * <pre>
- * group:    key's number, flag, holders, {@link Turns}, then the key's text if it has no number
+ * group:    key's number, flag, holders, {@link HoldLog}, {@link Turns}, then the key's text if it
+ *           has no number
  * holders:  six words for {@link Succession}, table, size; made with the first track
  * table:    (timeline + 1) * 2^40 + track, or 0
  * </pre>
@@ -28,7 +29,8 @@ final class Groups {
   private static final int NUMBER = 0;
   private static final int FLAG = 1;
   private static final int HOLDERS = 2;
-  static final int TURNS = 3;
+  static final int HOLD_LOG = 3;
+  static final int TURNS = 4;
   static final int TEXT = TURNS + Turns.WORDS;
 
   private static final int TABLE = 6;
@@ -113,6 +115,15 @@ final class Groups {
   /** Where the group's words for {@link Succession} are, or NULL if it has no track. */
   long succession(long group) {
     return scratch.get(group + HOLDERS);
+  }
+
+  /** NULL if the group has none. One that has a log has no turns. */
+  long holdLog(long group) {
+    return scratch.get(group + HOLD_LOG);
+  }
+
+  void setHoldLog(long group, long log) {
+    scratch.set(group + HOLD_LOG, log);
   }
 
   /** NULL if the group is, or if that process never held it. */

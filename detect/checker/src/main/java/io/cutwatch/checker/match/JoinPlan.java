@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -69,6 +70,20 @@ final class JoinPlan {
     }
     List<Symmetry.Role> roles = peersOf(Symmetry.bit(trigger.processVariable()));
     return roles.isEmpty() || roles.get(0).key() != NO_VARIABLE ? 1 : roles.size();
+  }
+
+  /** Wherever a match has this flag up, at least so many processes hold it with that key. */
+  int holdersOfOneKey(int flag) {
+    List<Atom> own = triggers.stream().filter(atom -> atom.flag() == flag).toList();
+    return own.stream().mapToInt(atom -> holdersAmong(own, atom)).min().orElse(0);
+  }
+
+  private int holdersAmong(List<Atom> sameFlag, Atom atom) {
+    if (pattern.isLoose(atom)) {
+      return pattern.count(atom);
+    }
+    Stream<Atom> twins = sameFlag.stream().filter(other -> areTwins(atom, other));
+    return 1 + (int) twins.map(Atom::processVariable).distinct().count();
   }
 
   /** Whether no other term can be on the same process as this atom. */

@@ -28,6 +28,7 @@ final class KeyCollector {
       Groups groups,
       Tracks tracks,
       Turns turns,
+      HoldLog log,
       Succession succession,
       LastMiss lastMiss) {}
 
@@ -104,6 +105,9 @@ final class KeyCollector {
   /** Returns the new group, or NULL if nothing of this one is alive. */
   private long copy(long group) {
     boolean keepsLast = negated.get(groups.flag(group));
+    if (parts.log.select(group)) {
+      return copyWithLog(group, keepsLast);
+    }
     listHolders(group);
     if (keepsLast || hasLiveHolder()) {
       turns.enterInTracks(group);
@@ -116,6 +120,24 @@ final class KeyCollector {
     }
     long copy = groups.copyEmpty(group);
     turns.move(group, copy, floor);
+    return copy;
+  }
+
+  private long copyWithLog(long group, boolean keepsLast) {
+    if (keepsLast) {
+      parts.log.enterInTracks();
+    }
+    listHolders(group);
+    long copy;
+    if (keepsLast || hasLiveHolder()) {
+      copy = copyTracks(group, keepsLast);
+    } else {
+      holders.forEachOrderedLong(tracks::unlink);
+      copy = parts.log.outlasts(floor) ? groups.copyEmpty(group) : NULL;
+    }
+    if (copy != NULL) {
+      parts.log.move(copy, floor);
+    }
     return copy;
   }
 

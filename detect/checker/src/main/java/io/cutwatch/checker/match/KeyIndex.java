@@ -9,6 +9,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.SemiSpaces;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -24,11 +25,14 @@ final class KeyIndex {
   private final Newcomer newcomer;
   private final Succession succession;
   private final Turns turns;
+  private final HoldLog log;
+  private final SharedHolds shared;
   private final Prefetch prefetch;
   private final Prefetch notes;
   private final SearchPrefetch searches;
   private final Origin origin;
   private final KeyCollector collector;
+  private final List<Change> twinRises = new ArrayList<>();
   private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
@@ -57,13 +61,18 @@ final class KeyIndex {
     newcomer = new Newcomer(watch, tracks, lastMiss);
     succession = new Succession(shard.scratch(), groups, tracks, newcomer);
     turns = new Turns(shard, spaces, tracks, succession, newcomer);
-    var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, succession, lastMiss);
+    log = new HoldLog(shard, spaces, groups, tracks, succession);
+    var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
     flags.stream().filter(plan::choosesHolders).forEach(contested::set);
-    if (!watch.limits().hasSlack() && !plan.choosesKeys() && !gated) {
+    boolean timesSuffice = !watch.limits().hasSlack() && !plan.choosesKeys() && !gated;
+    shared =
+        new SharedHolds(shard, plan, timesSuffice ? contested : NO_FLAGS, groups, log, newcomer);
+    if (timesSuffice) {
       contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
       contested.stream().forEach(flag -> otherTwins.put(flag, plan.otherTwinsOf(flag)));
       rivals.values().removeIf(BitSet::isEmpty);
+      otherTwins.values().removeIf(BitSet::isEmpty);
     }
   }
 
@@ -76,6 +85,16 @@ final class KeyIndex {
       prefetch.add(groups.firstTried(change.flag(), change.key()));
       keyWords = Math.max(keyWords, change.key().wordCount());
     }
+    // A rise is also compared with the holder of its key under a twin flag.
+    twinRises.clear();
+    for (int i = 0; i < changes.size() && !otherTwins.isEmpty(); i++) {
+      Change change = changes.get(i);
+      int twin = otherTwins.getOrDefault(change.flag(), NO_FLAGS).nextSetBit(0);
+      if (change.raises() && twin >= 0) {
+        prefetch.add(groups.firstTried(twin, change.key()));
+        twinRises.add(change);
+      }
+    }
     prefetch.follow(0);
     prefetch.load(0, Groups.TEXT + keyWords);
     notes.clear();
@@ -85,7 +104,11 @@ final class KeyIndex {
         notes.add(turns.predictNote(prefetch.address(i)));
       }
     }
+    for (int i = 0; i < twinRises.size(); i++) {
+      turns.predictQuestion(prefetch.address(changes.size() + i), twinRises.get(i), searches);
+    }
     notes.load(0, 1);
+    shared.prefetch(prefetch, changes.size() + twinRises.size());
     searches.load();
   }
 
@@ -97,11 +120,16 @@ final class KeyIndex {
     newcomer.arrive(rise);
     long group = groups.find(flag, rise.key());
     group = group == NULL ? groups.create(flag, rise.key()) : group;
+    if (selectLogWithRoom(group, flag)) {
+      return raiseInLog(rise, group);
+    }
     BitSet against = rivals.get(flag);
-    if (against != null
-        && followsOtherRivals(rise, against)
-        && turns.begin(group, process, time, against.get(flag))) {
-      return NULL;
+    if (against != null && followsOtherRivals(rise, against)) {
+      boolean inTurn = turns.begin(group, process, time, against.get(flag));
+      shared.countRise(flag, !inTurn);
+      if (inTurn) {
+        return NULL;
+      }
     }
     if (turns.enterInTracks(group) && against != null && !against.get(flag)) {
       succession.turnsInterrupted(group);
@@ -122,11 +150,49 @@ final class KeyIndex {
     return track;
   }
 
+  /** False if the group has no {@link HoldLog}, and is to get none. */
+  private boolean selectLogWithRoom(long group, int flag) {
+    if (log.select(group)) {
+      if (log.hasRoom()) {
+        return true;
+      }
+      log.discard();
+    }
+    if (!shared.suits(flag)) {
+      return false;
+    }
+    turns.enterInTracks(group);
+    return log.create(group);
+  }
+
+  private long raiseInLog(Change rise, long group) {
+    boolean followsWriters = followsAnOtherTwin(rise);
+    log.select(group);
+    if (shared.add(group, rise.flag()) || followsWriters) {
+      return NULL;
+    }
+    log.enterInTracks();
+    return groups.track(group, rise.timeline());
+  }
+
+  private void enterInTracks(long group) {
+    if (group != NULL && log.select(group)) {
+      log.enterInTracks();
+    } else {
+      turns.enterInTracks(group);
+    }
+  }
+
+  /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
+  private boolean followsHolders(long group, int process) {
+    return log.select(group) ? shared.areAllFollowed(group) : turns.followsOthers(group, process);
+  }
+
   private boolean followsAnOtherTwin(Change rise) {
     BitSet twins = otherTwins.getOrDefault(rise.flag(), NO_FLAGS);
     for (int flag = twins.nextSetBit(0); flag >= 0; flag = twins.nextSetBit(flag + 1)) {
       long group = groups.find(flag, rise.key());
-      if (group == NULL || turns.followsOthers(group, rise.timeline())) {
+      if (group == NULL || followsHolders(group, rise.timeline())) {
         return true;
       }
     }
@@ -136,7 +202,7 @@ final class KeyIndex {
   private boolean followsOtherRivals(Change rise, BitSet against) {
     for (int flag = against.nextSetBit(0); flag >= 0; flag = against.nextSetBit(flag + 1)) {
       long group = flag == rise.flag() ? NULL : groups.find(flag, rise.key());
-      if (group != NULL && !turns.followsOthers(group, rise.timeline())) {
+      if (group != NULL && !followsHolders(group, rise.timeline())) {
         return false;
       }
     }
@@ -147,7 +213,7 @@ final class KeyIndex {
   void lower(Change fall, LongConsumer fell) {
     int process = fall.timeline();
     long group = groups.find(fall.flag(), fall.key());
-    if (group != NULL && !turns.end(group, process, fall.time())) {
+    if (group != NULL && !endOutsideTrack(group, process, fall.time())) {
       long track = groups.track(group, process);
       if (tracks.isUp(track)) {
         tracks.toggle(track, fall.time(), fall.wall());
@@ -156,9 +222,14 @@ final class KeyIndex {
     }
   }
 
+  private boolean endOutsideTrack(long group, int process, long time) {
+    return log.select(group) ? log.end(process, time) : turns.end(group, process, time);
+  }
+
   void lowerAll(Change clearing, int flag, LongConsumer fell) {
     Timeline process = clearing.process();
     turns.enterOpen();
+    log.endAll(process.number(), clearing.time());
     for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.firstUp(process, flag)) {
       tracks.toggle(up, clearing.time(), clearing.wall());
       fell.accept(up);
@@ -173,14 +244,16 @@ final class KeyIndex {
   /** {@code done} has timelines that hold the key, but need no visit. */
   void forEachRival(int flag, String key, BitSet done, LongConsumer action) {
     long group = upToDateGroup(flag, key);
-    if (group != NULL && done.cardinality() < groups.holders(group)) {
+    if (group != NULL
+        && done.cardinality() < groups.holders(group)
+        && !shared.forEachRival(group, done, action)) {
       succession.forEachRival(group, timeline -> !done.get(timeline), action);
     }
   }
 
   private long upToDateGroup(int flag, String key) {
     long group = groups.find(flag, Key.of(key));
-    turns.enterInTracks(group);
+    enterInTracks(group);
     return group;
   }
 
@@ -221,6 +294,7 @@ final class KeyIndex {
     groups.save(out);
     tracks.save(out);
     turns.save(out);
+    log.save(out);
     lastMiss.save(out);
     collector.save(out);
   }
@@ -229,6 +303,7 @@ final class KeyIndex {
     groups.load(in);
     tracks.load(in);
     turns.load(in);
+    log.load(in);
     lastMiss.load(in);
     collector.load(in);
   }

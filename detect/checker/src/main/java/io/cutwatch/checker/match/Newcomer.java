@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Window;
@@ -47,6 +48,17 @@ final class Newcomer {
     return handoffs.follows(process, start, lastReceive, timeline, time);
   }
 
+  /** The point is a {@link Heard} word, here and in the next. */
+  boolean follows(long point) {
+    return follows(Heard.timeline(point), Heard.time(point));
+  }
+
+  /** As {@link Handoffs#plainlyFollows}. */
+  boolean plainlyFollows(long point) {
+    Timeline other = run.numbered(Heard.timeline(point));
+    return handoffs.plainlyFollows(process(), start, other, Heard.time(point));
+  }
+
   /** Whether no interval that ends with this event, or before, can be in a match with it. */
   boolean excludes(Timeline timeline, long time) {
     return limits.excludesEnd(timeline, time, wall) || follows(timeline, time);
@@ -80,6 +92,14 @@ final class Newcomer {
 
   Timeline process() {
     return run.numbered(process);
+  }
+
+  int timeline() {
+    return process;
+  }
+
+  long lastReceive() {
+    return lastReceive;
   }
 
   long wall() {

@@ -37,6 +37,7 @@ public final class Proof {
   private final List<CutEntry> cut = new ArrayList<>();
   private final ArrayClock.Axes axes = new ArrayClock.Axes();
   private boolean bound;
+  private boolean premature;
 
   /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
   private final @Nullable ClockSweep sweep;
@@ -111,6 +112,14 @@ public final class Proof {
       }
     }
     return false;
+  }
+
+  /** Whether a narrow cut has a clock that is only a bound for want of history that is at hand. */
+  boolean isPremature() {
+    while (members.size() <= Cones.KEPT && hasClocksLeft()) {
+      addClocks();
+    }
+    return premature;
   }
 
   private boolean hasClocksLeft() {
@@ -229,6 +238,8 @@ public final class Proof {
       }
       Answer further = past.contains(timeline, Math.max(seen + 1, timeline.timeAfter(position)));
       if (further != Answer.YES) {
+        Timeline awaited = further == Answer.LATE ? past.awaited() : null;
+        premature |= awaited != null && awaited.supply().unreadBytes() > 0;
         boolean inGap = seen > 0 && timeline.breaks().lastMissing(seen) == seen;
         return further == Answer.NO && !inGap ? position : upperBound(member);
       }

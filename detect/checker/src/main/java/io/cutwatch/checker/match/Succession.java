@@ -35,6 +35,7 @@ final class Succession {
   private static final int BY_CAUSE = 1;
   private static final int BY_WALL = 2;
   private static final int FEW = 3;
+  private static final int MAX_ASKED = 4;
 
   /** Ends the active list. A track's link is NULL when it is not on the list. */
   private static final long END = -1;
@@ -51,7 +52,7 @@ final class Succession {
     this.newcomer = newcomer;
   }
 
-  /** The newcomer is the rise of this track. */
+  /** Call when the track gets another interval. */
   void admit(long track) {
     activate(tracks.group(track), track);
   }
@@ -68,7 +69,7 @@ final class Succession {
   /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
   void advance(long track) {
     long group = tracks.group(track);
-    if (scratch.get(word(group, STALE)) == 0) {
+    if (scratch.get(word(group, STALE)) == 0 || groups.holdLog(group) != NULL) {
       return;
     }
     dropBarrierUnlessFollowed(group);
@@ -141,26 +142,38 @@ final class Succession {
     }
   }
 
-  /** Whether it is plain that the newcomer follows the end of every holder. */
+  /** Whether a few questions show that the newcomer follows the end of every holder. */
   boolean followsAll(long group) {
-    long only = groups.holders(group) == 0 ? NULL : scratch.get(word(group, FIRST_ACTIVE));
-    return only == NULL
-        || (only == scratch.get(word(group, BARRIER_TRACK))
-            && scratch.get(only + Tracks.SUCCESSION) == END
-            && senseInWhichItIsOver(only) == BY_CAUSE);
+    if (groups.holders(group) == 0) {
+      return true;
+    }
+    long first = scratch.get(word(group, FIRST_ACTIVE));
+    int count = 0;
+    for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      if (++count > MAX_ASKED || tracks.isUp(active)) {
+        return false;
+      }
+    }
+    for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      if (senseInWhichItIsOver(active) != BY_CAUSE) {
+        return false;
+      }
+    }
+    return followsBarrier(group);
   }
 
-  /** Every other holder of the track's key went down before this start of it. */
-  void leaveOnly(long track, long start) {
+  /**
+   * Makes the end of a turn the barrier: every other holder of its key went down before it. A rise
+   * that overlaps the next turn still follows that end, so it need not visit every holder.
+   */
+  void leaveOnly(long track, long end) {
     long group = tracks.group(track);
-    long former = scratch.get(word(group, FIRST_ACTIVE));
-    if (former != NULL) {
-      scratch.set(former + Tracks.SUCCESSION, NULL);
-      scratch.set(word(group, FIRST_ACTIVE), NULL);
+    if (scratch.get(word(group, FIRST_ACTIVE)) != NULL) {
+      deactivate(group, any -> BY_CAUSE);
     }
     activate(group, track);
     scratch.set(word(group, BARRIER_TRACK), track);
-    scratch.set(word(group, BARRIER_TIME), start);
+    scratch.set(word(group, BARRIER_TIME), end);
     scratch.set(word(group, SENSES), BY_CAUSE);
     scratch.set(word(group, STALE), 0);
   }

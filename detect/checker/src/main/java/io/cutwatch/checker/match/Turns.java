@@ -186,8 +186,11 @@ final class Turns {
         track = tracks.findOrCreate(group, holder);
       }
       tracks.addInterval(track, Heard.time(starts[i]), ends[i]);
+      if (i == count - 2) {
+        succession.leaveOnly(track, ends[i]);
+      }
     }
-    succession.leaveOnly(track, Heard.time(starts[count - 1]));
+    succession.admit(track);
     scratch.set(group + COUNT, 0);
     open.remove(group);
     return true;

@@ -1,0 +1,85 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.causality.SearchPrefetch;
+import io.cutwatch.checker.index.Heard;
+
+/**
+ * Compares a writer with all earlier readers of its key, at the cost of one question for each
+ * reader since the last writer. Any two flags of which a watch wants one holder each are such a
+ * pair. Readers are never compared with each other.
+ *
+ * <p>A writer that follows all listed holds of the {@link HoldLog} <em>covers</em> them with its
+ * start. They retire once a reader follows that start too. It is not safe to retire them sooner:
+ * if writers may overlap as well, the next one need not follow the first.
+ */
+final class Readers {
+  private final HoldLog log;
+  private final Newcomer newcomer;
+  private final SearchPrefetch searches;
+
+  Readers(Shard shard, HoldLog log, Newcomer newcomer) {
+    searches = new SearchPrefetch(shard.handoffs(), shard.run().frontier());
+    this.log = log;
+    this.newcomer = newcomer;
+  }
+
+  /** The newcomer is a reader, of the selected log. */
+  void add() {
+    long cover = log.cover();
+    if (cover != 0 && newcomer.plainlyFollows(cover)) {
+      log.setBound(cover);
+      log.retireBefore(log.firstUncovered());
+      log.setCover(0, 0);
+    }
+    log.add(newcomer.timeline(), newcomer.start());
+  }
+
+  /** Whether the newcomer, a writer, follows the end of every other process's hold in the group. */
+  boolean areAllFollowed(long group) {
+    long first = firstNotKnownToBeFollowed();
+    long count = log.count();
+    if (first < 0 || !mayAllBeFollowed(first)) {
+      return false;
+    }
+    for (long index = count - 1; index >= first; index--) {
+      long end = log.endOf(index);
+      if (end != 0) {
+        if (!newcomer.follows(end)) {
+          return false;
+        }
+        newcomer.missed(group, Heard.timeline(end), Heard.time(end));
+      } else if (log.startOf(index) != 0) {
+        // The writer's own hold is open, so it stays uncovered.
+        log.moveToEnd(index);
+      }
+    }
+    log.setCover(Heard.of(newcomer.timeline(), newcomer.start()), count);
+    return true;
+  }
+
+  /** The newcomer follows the end of every hold before this one. -1 if retired ones are in doubt. */
+  long firstNotKnownToBeFollowed() {
+    long cover = log.cover();
+    if (cover != 0 && newcomer.plainlyFollows(cover)) {
+      return log.firstUncovered();
+    }
+    return log.bound() == 0 || newcomer.follows(log.bound()) ? log.firstListed() : -1;
+  }
+
+  /** Also loads what the questions will need into the processor's cache, all misses at once. */
+  private boolean mayAllBeFollowed(long first) {
+    int writer = newcomer.timeline();
+    boolean possible = true;
+    for (long index = log.count() - 1; index >= first && possible; index--) {
+      long start = log.startOf(index);
+      if (start != 0 && Heard.timeline(start) != writer) {
+        long end = log.endOf(index);
+        possible = end != 0 && Heard.time(end) < newcomer.start();
+        searches.expect(
+            writer, newcomer.start(), newcomer.lastReceive(), Heard.timeline(end), Heard.time(end));
+      }
+    }
+    searches.load();
+    return possible;
+  }
+}

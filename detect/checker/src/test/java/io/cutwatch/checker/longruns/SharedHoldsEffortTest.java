@@ -1,0 +1,104 @@
+package io.cutwatch.checker.longruns;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.checker.longruns.Relay.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bounds on the counted work for keys that have many holders, as in {@link EffortTest}. */
+class SharedHoldsEffortTest {
+  private static final int CLIENTS = 300;
+
+  private final Random random = new Random(1);
+  private final Relay relay = new Relay(new Shape(1 + CLIENTS, 0, 1, 0, 1));
+  private final Actor server = relay.actors.get(0);
+  private final Checking checking =
+      new Checking(
+          new Shipping(relay.actors, 0, Shipping.Mode.PAGES, 4, 0), 256 << 20, TaskRunner.INLINE);
+
+  private Actor grant(String flag, int key, List<Actor> but) {
+    Actor client = relay.actors.get(1 + random.nextInt(CLIENTS));
+    if (but.contains(client)) {
+      return grant(flag, key, but);
+    }
+    client.accept(server.stamp());
+    client.set(flag, Integer.toString(key).getBytes(UTF_8), true, null);
+    return client;
+  }
+
+  private void release(Actor client, String flag, int key) {
+    client.set(flag, Integer.toString(key).getBytes(UTF_8), false, null);
+    server.accept(client.stamp());
+  }
+
+  private void holdTogether(String flag, int key, int count) {
+    List<Actor> holders = new ArrayList<>();
+    while (holders.size() < count) {
+      holders.add(grant(flag, key, holders));
+    }
+    holders.forEach(holder -> release(holder, flag, key));
+  }
+
+  private long effortToCheck() {
+    long before = checking.checker.effort();
+    checking.shipAll();
+    checking.catchUp();
+    return checking.checker.effort() - before;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "write[$k]@$w AND read[$k]@$a, 1, 300",
+    "write[$k]@$w AND read[$k]@$a AND read[$k]@$b, 1, 300",
+    "write[$k]@$w AND read[$k]@$a, 3, 800"
+  })
+  void aReadCostsAFewQuestions(String watch, int writers, long mostEffort) {
+    checking.watch(watch);
+    for (int round = 0; round < 500; round++) {
+      holdTogether("read", round % 10, 10);
+      holdTogether("write", round % 10, writers);
+    }
+    assertThat(effortToCheck() / 5_000).isLessThan(mostEffort);
+    assertThat(checking.detections).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "30, false", "30, true"})
+  void aPermitCostsAFewQuestions(int permits, boolean onceTooMany) {
+    checking.watch("AT LEAST " + (permits + 1) + " permit[$k]@*");
+    holdTogether("permit", 0, onceTooMany ? permits + 1 : permits);
+    effortToCheck();
+    List<Actor> holders = new ArrayList<>();
+    for (int hold = 0; hold < 3_000; hold++) {
+      while (holders.size() == permits || (!holders.isEmpty() && random.nextInt(4) == 0)) {
+        release(holders.remove(random.nextInt(holders.size())), "permit", 0);
+      }
+      holders.add(grant("permit", 0, holders));
+    }
+    assertThat(effortToCheck() / 3_000).isLessThan(400);
+  }
+
+  @Test
+  void anOverlapOnAHotKeyVisitsNoEarlierHolder() {
+    checking.watch(Relay.TWO_HOLDERS);
+    for (int turn = 0; turn < 1_000; turn++) {
+      holdTogether("lock", 0, 1);
+    }
+    effortToCheck();
+    for (int overlap = 0; overlap < 50; overlap++) {
+      holdTogether("lock", 0, 2);
+      for (int turn = 0; turn < overlap % 5; turn++) {
+        holdTogether("lock", 0, 1);
+      }
+    }
+    assertThat(effortToCheck() / 50).isLessThan(2_500);
+    assertThat(checking.detections).hasSize(50);
+  }
+}
