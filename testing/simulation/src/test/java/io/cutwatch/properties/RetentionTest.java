@@ -51,10 +51,16 @@ class RetentionTest {
     Seeds.check(Shape.SMALL, 200, exact);
     Seeds.check(Shape.MEDIUM, 20, exact);
     Seeds.check(Shape.CROWD, 1, exact);
-    Seeds.check(10, SharedHoldsTest::mixed, exact);
     assertThat(trimmedBytes.sum()).isGreaterThan(bytes.sum() / 3);
     assertThat(foundAfterATrim.sum()).isGreaterThan(100);
     assertThat(verifiedAfterATrim.sum()).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soAreThoseForKeysWithManyHolders(StampKind kind) {
+    Seeds.check(30, SharedHoldsTest::mixed, (run, seed) -> agreesWithOracle(run, kind, seed));
+    assertThat(foundAfterATrim.sum()).isGreaterThan(30);
   }
 
   private void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {

@@ -20,8 +20,9 @@ public final class ClockEntries {
   /** The cone alone must say: the entry is old, or records that it needs are missing. */
   public static final long UNKNOWN = -1;
 
-  private static final int MAX_EVENTS = 1_000;
-  private static final int FREE_EVENTS = 8;
+  /** After so many events that are not in the past, the steps back double. */
+  private static final int SINGLE_STEPS = 6;
+
   private static final int EVENT_EFFORT = 10;
   private static final int TURN_EFFORT = 50;
   private static final long MAX_SPAN = 1L << 40;
@@ -41,6 +42,11 @@ public final class ClockEntries {
   private long backwardEffort;
   private boolean met;
 
+  /** No history that was heard of after {@code wholeFor} has an unread record before this time. */
+  private long wholeAbove;
+
+  private long wholeFor;
+
   ClockEntries(RunIndex run, Effort effort) {
     this.run = run;
     this.effort = effort;
@@ -58,33 +64,62 @@ public final class ClockEntries {
       return UNKNOWN;
     }
     begin(time);
-    long events = Math.min(atMost, target.positionAt(time - 1));
-    long wholeAbove = Long.MAX_VALUE;
-    long wholeFor = Long.MAX_VALUE;
-    for (int passed = 0; events > 0 && isWorthGoingOn(passed); passed++, events--) {
-      effort.spend(EVENT_EFFORT);
-      long event = target.timeAfter(events - 1);
-      // A base's prelude leaves events out.
-      if (time - event > MAX_SPAN || target.positionAt(event) != events) {
+    wholeFor = Long.MAX_VALUE;
+    long least = 0;
+    long most = Math.min(atMost, target.positionAt(time - 1));
+    long tried = least < most ? Math.min(most, likelyBound(target) + 1) : most;
+    for (int noes = 0; least < most; ) {
+      Answer inPast = contains(past, target, Math.max(tried, least + 1));
+      if (inPast == Answer.YES) {
+        least = Math.max(tried, least + 1);
+        // The future of an earlier event says nothing of a later one's.
+        begin(time);
+        tried = (least + most + 1) / 2;
+      } else if (inPast == Answer.NO) {
+        most = Math.max(tried, least + 1) - 1;
+        long stride = 1L << Math.min(Math.max(0, ++noes - SINGLE_STEPS), Integer.SIZE);
+        tried = Math.max(most + 1 - stride, (least + most + 1) / 2);
+      } else {
         return UNKNOWN;
       }
-      if (event < wholeFor) {
-        wholeFor = event - (time - event);
-        wholeAbove = frontier.leastKnownOfThoseHeardAfter(wholeFor);
-      }
-      reach(past, target.number(), event);
-      close(past, event, wholeAbove);
-      if (met || past.missingAbove(event) != Answer.NO) {
-        return met ? events : UNKNOWN;
+      // The position of a far older time would have to be read from the store.
+      if (past.reached(target) > Math.max(0, wholeFor)) {
+        least = Math.max(least, target.positionAt(past.reached(target)));
       }
     }
-    return events == 0 ? 0 : UNKNOWN;
+    return most;
   }
 
-  /** Where few messages pass between the events, the cone alone is quicker than visiting each. */
-  private boolean isWorthGoingOn(int eventsPassed) {
-    return eventsPassed < MAX_EVENTS
-        && (long) EVENT_EFFORT * (eventsPassed - FREE_EVENTS) < forwardEffort + backwardEffort;
+  /**
+   * How many events the target had when it sent the last message that anyone had received by the
+   * point's time. Where messages wait in queues, that is far below its position at that time.
+   */
+  private long likelyBound(Timeline target) {
+    Hearers hearers = frontier.hearers(target.number());
+    long newest = hearers.firstFrom(point) - 1;
+    long next = newest;
+    while (next > hearers.first() && hearers.receivedAt(next) > point) {
+      next--;
+    }
+    effort.spend((newest - next) / 2);
+    return target.positionAt(Math.min(point, hearers.latestAt(next)));
+  }
+
+  /** Whether the target's event of this position is in the past. LATE if the cone must say. */
+  private Answer contains(Cone past, Timeline target, long position) {
+    effort.spend(EVENT_EFFORT);
+    long event = target.timeAfter(position - 1);
+    // A base's prelude leaves events out.
+    if (point - event > MAX_SPAN || target.positionAt(event) != position) {
+      return Answer.LATE;
+    }
+    if (event < wholeFor) {
+      wholeFor = event - (point - event);
+      wholeAbove = frontier.leastKnownOfThoseHeardAfter(wholeFor);
+    }
+    reach(past, target.number(), event);
+    close(past, event, wholeAbove);
+    return met ? Answer.YES : past.missingAbove(event);
   }
 
   /** As {@link Cone#reaches}, for the cone of one point at this time. */
@@ -132,7 +167,8 @@ public final class ClockEntries {
       }
       if (crossed || !expandIfCheaper(past, expandedBelow)) {
         long before = effort.total();
-        past.explore(meeting);
+        // The future is likely to come half the way, so records below that would be read in vain.
+        past.explore(meeting, crossed ? event : (expandedBelow + scannedAbove - 1) / 2);
         backwardEffort += effort.total() - before;
       }
     }
@@ -140,13 +176,13 @@ public final class ClockEntries {
 
   private boolean expandIfCheaper(Cone past, long time) {
     Hearers hearers = frontier.hearers(unexpanded.topTimeline());
-    if (forwardEffort > backwardEffort || !hearers.isWholeFrom(time)) {
+    if (forwardEffort > backwardEffort) {
       return false;
     }
     // A late message is read long after those sent with it, so no entry can be left out.
     long from = hearers.firstFrom(time);
     long cost = TURN_EFFORT + (hearers.end() - from) / 2;
-    if (forwardEffort + cost > 2 * backwardEffort) {
+    if (forwardEffort + cost > 2 * backwardEffort || !hearers.isWholeFrom(time, from)) {
       return false;
     }
     unexpanded.removeTop();

@@ -26,6 +26,8 @@ public final class Cone {
   /**
    * How many records of one process are scanned before a newer stretch gets its turn. Short turns
    * find a near cause soonest; but each costs several cache misses, so they grow as a search goes.
+   * A turn that has had its first records also ends at twice the depth that the search has come to,
+   * or a search over thousands of processes would read far into the past of each.
    */
   private static final int FIRST_TURN_RECORDS = 32;
 
@@ -100,12 +102,12 @@ public final class Cone {
 
   /** Whether the records read so far put this time of the timeline in the cone. */
   public boolean reaches(Timeline timeline, long time) {
-    refresh();
-    int target = timeline.number();
-    if (reached[target] < time && time <= frontier.lastHeard(target)) {
-      search(target, time);
-    }
-    return reached[target] >= time;
+    return search(timeline.number(), time, false) == Answer.YES;
+  }
+
+  /** As {@link #reaches}, but LATE if the allowed effort runs out. Asked again, it goes on. */
+  Answer reachesInTime(Timeline timeline, long time) {
+    return search(timeline.number(), time, true);
   }
 
   /**
@@ -113,19 +115,31 @@ public final class Cone {
    * Heard point} that moves the cone further along its timeline. False if nothing was left to scan.
    */
   public boolean explore(LongConsumer found) {
+    return explore(found, 0);
+  }
+
+  /** The same, but the turn ends at this time, which must be below {@link #scannedAbove}. */
+  boolean explore(LongConsumer found, long floor) {
     refresh();
     if (unscanned.topNewest() == 0) {
       return false;
     }
     explorer = found;
-    scanNewest(0);
+    scanNewest(floor);
     explorer = null;
     return true;
   }
 
-  private void search(int target, long time) {
+  private Answer search(int target, long time, boolean mayStop) {
+    refresh();
+    if (reached[target] < time && time > frontier.lastHeard(target)) {
+      return Answer.NO;
+    }
     int witnessCount = -1;
     while (reached[target] < time && unscanned.topNewest() > time) {
+      if (mayStop && witnessCount >= 0 && effort.exhausted()) {
+        return Answer.LATE;
+      }
       witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
       scanNewest(time);
       for (int i = 0; i < witnessCount; i++) {
@@ -134,6 +148,7 @@ public final class Cone {
         }
       }
     }
+    return reached[target] >= time ? Answer.YES : Answer.NO;
   }
 
   /**
@@ -292,22 +307,25 @@ public final class Cone {
     long newest = unscanned.topNewest();
     unscanned.removeTop();
     turns = Math.min(turns + 1, MAX_GROWING_TURNS);
-    effort.spend(TURN_EFFORT + turns);
+    effort.spend(TURN_EFFORT);
     boolean direct = timeline.isDirect();
     if (direct && newest > run.wholeThrough()) {
       droppedBefore = Math.max(droppedBefore, timeline.breaks().lastMissing(newest));
     }
-    int left = FIRST_TURN_RECORDS + 8 * turns;
-    if (timeline.peerCount() <= left && timeline.heardNothingBeyond(newest, reached)) {
+    int most = FIRST_TURN_RECORDS + 8 * turns;
+    if (timeline.peerCount() <= most && timeline.heardNothingBeyond(newest, reached)) {
       return;
     }
     ReceiveWindow receives = timeline.receivesBy(newest);
     long previous = 0;
     long next = receives.lastBy(newest);
+    long last = next;
+    long deep = newest - (newestPoint - newest);
     for (long first = receives.first(); next > first; next--) {
       long at = receives.time(next);
       // The entries of one vector clock share a time, and a turn cannot end among them.
-      if (at <= after || ((left-- <= 0 || at <= floor) && at != previous)) {
+      boolean enough = last - next >= (at < deep ? FIRST_TURN_RECORDS : most) || at <= floor;
+      if (at <= after || (enough && at != previous)) {
         break;
       }
       previous = at;
@@ -317,6 +335,7 @@ public final class Cone {
         note(receives.heard(next));
       }
     }
+    effort.spend((last - next) / 2);
     long rest = receives.time(next);
     if (rest > Math.max(after, floor)) {
       long summarised = timeline.summaries().read(rest, newest, direct ? following : noting);

@@ -68,6 +68,11 @@ public final class Hearers extends Window {
     return time > Math.max(lastOmitted, latestAt(first()));
   }
 
+  /** The same with no cache miss, given the time's {@link #firstFrom}. */
+  public boolean isWholeFrom(long time, long firstFrom) {
+    return firstFrom > first() + 1 ? time > lastOmitted : isWholeFrom(time);
+  }
+
   @Override
   long highest() {
     return lastHeard;

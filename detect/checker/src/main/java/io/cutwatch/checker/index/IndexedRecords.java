@@ -251,7 +251,7 @@ public abstract sealed class IndexedRecords permits Timeline {
   }
 
   /** How many events have been read, or skipped in gaps. */
-  long position() {
+  public long position() {
     return position;
   }
 

@@ -203,6 +203,11 @@ final class Elimination {
       if (starved != null && part.end() > keepUpThrough) {
         return;
       }
+      // A search over thousands of processes must not hold up the other watches.
+      if (!quickly && mayPause(part, keepUpThrough)) {
+        paused = true;
+        return;
+      }
       if (quickly ? isPlainlyRuledOut(part) : isRuledOut(part)) {
         effort.spend(DROP_EFFORT);
         part.drop();
@@ -214,6 +219,15 @@ final class Elimination {
         anyKept = true;
       }
     }
+  }
+
+  /** Only {@link #resume} keeps what a search has found, and a base wants its answer at once. */
+  private boolean mayPause(Intervals part, long keepUpThrough) {
+    return resumed
+        && keepUpThrough != Long.MAX_VALUE
+        && !starts.areFew()
+        && !limits.excludesClosed(part, latestStartWall)
+        && starts.followInTime(part.timeline(), part.end()) == Answer.LATE;
   }
 
   private boolean isPlainlyRuledOut(Intervals part) {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 
 /** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
 final class LeastBinding {
@@ -19,7 +20,7 @@ final class LeastBinding {
   private static final int MAX_TRIES = 20_000;
 
   private final Pattern pattern;
-  private final Set<Object> terms;
+  private final Set<Object> terms = new HashSet<>();
   private final List<Timeline> processes;
   private final List<String> keys;
   private final Binding binding;
@@ -27,17 +28,19 @@ final class LeastBinding {
 
   private LeastBinding(Pattern pattern, Instance instance) {
     this.pattern = pattern;
-    List<Literal> literals = instance.literals();
-    terms = new HashSet<>(literals);
-    terms.addAll(instance.quotas());
-    processes = literals.stream().map(Literal::process).distinct().sorted(BY_NAME).toList();
-    keys =
-        Stream.concat(
-                literals.stream().map(Literal::key),
-                instance.quotas().stream().map(quota -> quota.value().key()))
-            .distinct()
-            .sorted()
-            .toList();
+    Set<Timeline> sortedProcesses = new TreeSet<>(BY_NAME);
+    Set<String> sortedKeys = new TreeSet<>();
+    for (Literal literal : instance.literals()) {
+      terms.add(literal);
+      sortedProcesses.add(literal.process());
+      sortedKeys.add(literal.key());
+    }
+    for (Quota quota : instance.quotas()) {
+      terms.add(quota);
+      sortedKeys.add(quota.value().key());
+    }
+    processes = new ArrayList<>(sortedProcesses);
+    keys = new ArrayList<>(sortedKeys);
     binding = new Binding(pattern);
   }
 

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -36,6 +37,15 @@ final class StreamedIntervals implements Intervals {
   private long start = NONE;
   private long end = NONE;
 
+  /**
+   * When the cursor was last at the end: the time, the position, and how many changes of the part's flags had
+   * been read. While that count stays, the events of other flags need not be looked at.
+   */
+  private long searchedThrough = NONE;
+
+  private long searchedPosition = NONE;
+  private long changesSearched = NONE;
+
   StreamedIntervals(List<Literal> part, WatchContext watch, Drops drops, int index) {
     this.drops = drops;
     this.index = index;
@@ -54,6 +64,22 @@ final class StreamedIntervals implements Intervals {
     if (countedThrough == NONE && (!effort.exhausted() || !cursor.hasNext())) {
       takeBasesCount();
     }
+    if (end == NONE && timeline.position() != searchedPosition) {
+      search();
+    }
+    return start != NONE;
+  }
+
+  private void search() {
+    long changes = 0;
+    for (Literal literal : literals) {
+      changes += timeline.changeCount(literal.flag(), true);
+      changes += timeline.changeCount(literal.flag(), false);
+    }
+    if (changes == changesSearched && timeline.breaks().nextSplit(searchedThrough) == Breaks.NEVER) {
+      cursor.skipAll();
+    }
+    changesSearched = NONE;
     while (end == NONE && cursor.hasNext() && !effort.exhausted()) {
       effort.spend(1);
       if (apply()) {
@@ -65,7 +91,11 @@ final class StreamedIntervals implements Intervals {
       }
       cursor.skip();
     }
-    return start != NONE;
+    if (!cursor.hasNext()) {
+      searchedThrough = timeline.known();
+      searchedPosition = timeline.position();
+      changesSearched = changes;
+    }
   }
 
   private void takeBasesCount() {
