@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a checker is given what its inbox holds. The first racer gets it at once. Any other
- * trails by a round or two, and so finds the first's detections committed: it neither proves nor
- * sends them, and its longer rounds cost less. A failure of the first adds only that to the delay.
+ * gets it in long rounds, which cost a third less, and only after a lag. By then it finds the
+ * first's detections committed, so it neither proves nor sends them. A failure of the first adds at
+ * most a round and a lag to the delay.
  */
 final class Feed {
-  private static final long TRAIL_ROUND_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long ROUND_NANOS = Duration.ofMillis(60).toNanos();
+  private static final long LAG_NANOS = Duration.ofMillis(15).toNanos();
 
   /** A checker puts some work off, so it needs steps with no input: fewer, the longer none came. */
   private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();
@@ -38,11 +40,12 @@ final class Feed {
   }
 
   void deliver(CheckSession session, boolean trail, long nowNanos) {
-    if (held != null) {
-      if (trail && nowNanos - inputNanos < TRAIL_ROUND_NANOS) {
-        return;
-      }
+    if (held != null && (!trail || quietNanos(nowNanos) >= LAG_NANOS)) {
       session.take(held);
+      held = null;
+    }
+    if (trail && roundIsDue && quietNanos(nowNanos) < ROUND_NANOS) {
+      return;
     }
     roundIsDue = false;
     Inbox.Batch batch = inbox.take();
@@ -59,8 +62,8 @@ final class Feed {
   /** How long a checker with nothing to do may wait, unless it is woken. */
   long waitNanos(long nowNanos) {
     long quietNanos = quietNanos(nowNanos);
-    return held != null
-        ? Math.max(0, TRAIL_ROUND_NANOS - quietNanos)
+    return roundIsDue
+        ? Math.max(0, (held != null ? LAG_NANOS : ROUND_NANOS) - quietNanos)
         : Math.max(MIN_IDLE_NANOS, Math.min(MAX_IDLE_NANOS, quietNanos / 4));
   }
 

@@ -4,6 +4,7 @@ import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Window;
@@ -20,6 +21,7 @@ public final class Handoffs {
   private static final int ANSWER_BITS = 14;
 
   private final RunIndex run;
+  private final Landmarks landmarks;
   private final BidirectionalSearch search;
   private final Cones cones;
   private final ClockEntries clockEntries;
@@ -31,6 +33,7 @@ public final class Handoffs {
     search = new BidirectionalSearch(run, effort);
     clockEntries = new ClockEntries(run, effort);
     this.run = run;
+    landmarks = run.landmarks();
     cones = new Cones(run, effort);
   }
 
@@ -93,18 +96,18 @@ public final class Handoffs {
   }
 
   /** Whether it is known with no search that the point follows the target's time. */
-  boolean isKnown(int from, long time, int target, long least) {
-    int slot = slot(from, target);
+  public boolean isKnown(int from, long time, int target, long least) {
     return least == 0
-        || (Heard.timeline(answers[slot]) == from
-            && Heard.time(answers[slot]) <= time
-            && Heard.timeline(answers[slot + 1]) == target
-            && Heard.time(answers[slot + 1]) >= least);
+        || landmarks.show(from, time, target, least)
+        || wasShown(from, time, target, least);
   }
 
-  /** Loads what {@link #isKnown} will read into the processor's cache. The result means nothing. */
-  long touch(int from, int target) {
-    return answers[slot(from, target)];
+  private boolean wasShown(int from, long time, int target, long least) {
+    int slot = slot(from, target);
+    return (Heard.timeline(answers[slot]) == from
+        && Heard.time(answers[slot]) <= time
+        && Heard.timeline(answers[slot + 1]) == target
+        && Heard.time(answers[slot + 1]) >= least);
   }
 
   private static int slot(int from, int target) {

@@ -165,9 +165,4 @@ final class EventWindow extends Window {
   long bytes() {
     return (long) Long.BYTES * (words.length + (texts == null ? 0 : texts.words.length));
   }
-
-  /** Loads the place of the next entry into the processor's cache. The result means nothing. */
-  long touch() {
-    return touchAhead() + (texts == null ? 0 : texts.touchAhead());
-  }
 }

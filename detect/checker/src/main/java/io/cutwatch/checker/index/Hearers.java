@@ -42,11 +42,6 @@ public final class Hearers extends Window {
     }
   }
 
-  /** A better guess at {@link #firstFrom} than the last, which is at first {@link #NO_GUESS}. */
-  public long approachFirstFrom(long guess, long time) {
-    return approach(guess, time - 1);
-  }
-
   void restore(long heard, long hearer) {
     lastOmitted = heard;
     lastHeard = heard;
@@ -65,7 +60,11 @@ public final class Hearers extends Window {
 
   /** Whether it has every receive of this time or later that has been read. */
   public boolean isWholeFrom(long time) {
-    return time > Math.max(lastOmitted, latestAt(first()));
+    if (time <= latestAt(first())) {
+      noteMiss();
+      return false;
+    }
+    return time > lastOmitted;
   }
 
   /** The same with no cache miss, given the time's {@link #firstFrom}. */

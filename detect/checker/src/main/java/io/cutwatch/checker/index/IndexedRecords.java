@@ -53,20 +53,6 @@ public abstract sealed class IndexedRecords permits Timeline {
     events = new EventWindow(run.budget(), 0, 0, NO_WALL);
   }
 
-  /**
-   * Loads what reading will need into the processor's cache, which is cold again at each tick. In a
-   * short loop over many timelines, the misses overlap. The result means nothing.
-   */
-  long touch(int comingBytes) {
-    // A receive takes about three bytes, and two words.
-    return declared.peers.length + receives.touchAhead(comingBytes * 2 / 3) + events.touch();
-  }
-
-  /** Loads the objects through which {@link #touch} goes. The result means nothing. */
-  long touchFields() {
-    return known + supply.readBytes() + declared.peerCount + receives.end() + events.end();
-  }
-
   /** Has the decoder go on from the last record that was read. */
   void resume(HistoryDecoder record) {
     if (opened) {
@@ -184,7 +170,11 @@ public abstract sealed class IndexedRecords permits Timeline {
 
   /** Has the receives just up to this time, which must be above 0, and perhaps later ones. */
   public ReceiveWindow receivesBy(long time) {
-    return time > receives.startTime() ? receives : blocks.at(time).receives;
+    if (time > receives.startTime()) {
+      return receives;
+    }
+    receives.noteMiss();
+    return blocks.at(time).receives;
   }
 
   /** The first time that the window {@link #receivesBy} this one lacks, or 0 if it is the last. */
@@ -242,12 +232,20 @@ public abstract sealed class IndexedRecords permits Timeline {
   /** Has the last event at or before this time, or else starts with the state after that. */
   private EventWindow eventsBy(long time) {
     long start = events.time(events.first());
-    return time > start || start == 0 ? events : blocks.at(time).events;
+    if (time > start || start == 0) {
+      return events;
+    }
+    events.noteMiss();
+    return blocks.at(time).events;
   }
 
   /** Has the first event or SKIP that goes beyond this position, if there is one. */
   EventWindow eventsAfterPosition(long passed) {
-    return passed >= events.position(events.first()) ? events : blocks.after(passed).events;
+    if (passed >= events.position(events.first())) {
+      return events;
+    }
+    events.noteMiss();
+    return blocks.after(passed).events;
   }
 
   /** How many events have been read, or skipped in gaps. */

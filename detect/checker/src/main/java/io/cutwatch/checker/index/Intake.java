@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Chooses the confirmed bytes that each step reads. Mostly they come in pages, as their hosts
@@ -41,6 +42,7 @@ final class Intake {
   private final List<Timeline> backlog = new ArrayList<>();
   private final List<Timeline> newlyBehind = new ArrayList<>();
   private final BitSet fromStore = new BitSet();
+  private final IntArrayList grown = new IntArrayList();
   private long queuedBytes;
   private long queuedMemory;
 
@@ -73,26 +75,25 @@ final class Intake {
   /** If too many pages wait, it keeps only the lengths, and reads the bytes from the store. */
   void offer(Pieces pieces) {
     boolean kept = pages.isEmpty() || queuedMemory < memoryBytes;
-    Timeline[] timelines = new Timeline[pieces.count()];
-    int[] numbers = new int[timelines.length];
-    for (int i = 0; i < timelines.length; i++) {
+    int[] numbers = new int[pieces.count()];
+    for (int i = 0; i < numbers.length; i++) {
       numbers[i] = run.numberOf(pieces.histories()[i]);
-      timelines[i] = run.numbered(numbers[i]);
     }
     long bytes = 0;
-    for (int i = 0; i < timelines.length; i++) {
-      Supply supply = timelines[i].supply();
+    for (int i = 0; i < numbers.length; i++) {
+      Timeline timeline = run.numbered(numbers[i]);
+      Supply supply = timeline.supply();
       long end = pieces.offsets()[i] + pieces.lengths()[i];
       bytes += pieces.lengths()[i];
       supply.grew(end, pieces.aliveMicros()[i]);
       if (kept && pieces.lengths()[i] > 0) {
         supply.offered(end);
       } else if (supply.needsStore()) {
-        fetchLater(timelines[i]);
+        fetchLater(timeline);
       }
     }
     if (kept) {
-      pages.add(new Skimmer.Page(pieces, timelines, numbers, bytes));
+      pages.add(new Skimmer.Page(pieces, numbers, bytes));
       queuedBytes += bytes;
       queuedMemory += memoryOf(pieces);
     }
@@ -182,7 +183,9 @@ final class Intake {
   }
 
   private void publish(List<Skimmer> chosen, TaskRunner tasks) {
-    chosen.forEach(Skimmer::publishProgress);
+    grown.clear();
+    chosen.forEach(skimmer -> skimmer.publishProgress(grown));
+    long recordsBefore = records;
     int parts = chosen.size();
     while (scatterers.size() < parts) {
       scatterers.add(new Scatterer(run.frontier(), scatterers.size()));
@@ -197,6 +200,7 @@ final class Intake {
       words += EventWindow.WIDTH * skimmer.eventsRead;
       skimmer.missed.stream().filter(t -> t.supply().unreadBytes() > 0).forEach(this::fetchLater);
     }
+    run.landmarks().update(grown, records - recordsBefore, run.liveCount(), run.all().size());
     run.skimmed(words);
   }
 

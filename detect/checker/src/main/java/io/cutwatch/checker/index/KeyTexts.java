@@ -29,6 +29,7 @@ final class KeyTexts extends Window {
   /** Null if it has been overwritten. */
   @Nullable Key get(long place) {
     if (place <= first()) {
+      noteMiss();
       return null;
     }
     long[] own = new long[Key.wordCount(words[(int) place & mask])];

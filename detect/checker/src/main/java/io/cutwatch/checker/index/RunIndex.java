@@ -41,6 +41,7 @@ public final class RunIndex {
   private final Scratch scratch;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
+  private final Landmarks landmarks;
   private final ChangeLogs changes = new ChangeLogs();
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class RunIndex {
     cache = new BlockCache(memoryBytes / 8);
     intake = new Intake(this, memoryBytes / 16);
     frontier = new Frontier(budget);
+    landmarks = new Landmarks(frontier);
   }
 
   public void resize(long memoryBytes) {
@@ -347,6 +349,10 @@ public final class RunIndex {
 
   public FlagNames flagNames() {
     return flagNames;
+  }
+
+  public Landmarks landmarks() {
+    return landmarks;
   }
 
   public Frontier frontier() {

@@ -12,6 +12,7 @@ import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Decodes one pass's new bytes of some histories into their windows. No two skimmers have the same
@@ -23,8 +24,8 @@ final class Skimmer implements Runnable {
 
   private static final int TOUCHED_TOGETHER = 16;
 
-  /** Pieces with the timeline of each, and its number, so that only its own skimmer loads it. */
-  record Page(Pieces pieces, Timeline[] timelines, int[] numbers, long bytes) {}
+  /** Pieces with the number of each one's timeline. */
+  record Page(Pieces pieces, int[] numbers, long bytes) {}
 
   /**
    * What all skimmers are to do in one pass.
@@ -57,9 +58,6 @@ final class Skimmer implements Runnable {
 
   /** The receives of this pass, once they are resolved. */
   final ReceivesBySender receives = new ReceivesBySender();
-
-  /** The own pieces of a page that are to be read together. */
-  private final int[] batch = new int[TOUCHED_TOGETHER];
 
   private final List<Timeline> grown = new ArrayList<>();
 
@@ -124,30 +122,12 @@ final class Skimmer implements Runnable {
 
   private void readPage(Page page) {
     int[] numbers = page.numbers();
-    for (int next = 0; next < numbers.length; ) {
-      int size = 0;
-      for (; next < numbers.length && size < batch.length; next++) {
-        batch[size] = next;
-        size += isOwn(numbers[next]) ? 1 : 0;
+    for (int piece = 0; piece < numbers.length; piece++) {
+      if (isOwn(numbers[piece])) {
+        readPiece(run.numbered(numbers[piece]), page.pieces(), piece);
       }
-      touch(page, size);
-      for (int i = 0; i < size; i++) {
-        readPiece(page.timelines()[batch[i]], page.pieces(), batch[i]);
-      }
-      resolve();
     }
-  }
-
-  /** First the batch's fields and then its entries, so that the misses of each kind overlap. */
-  private void touch(Page page, int size) {
-    long sum = 0;
-    for (int i = 0; i < size; i++) {
-      sum += page.timelines()[batch[i]].touchFields();
-    }
-    for (int i = 0; i < size; i++) {
-      sum += page.timelines()[batch[i]].touch(page.pieces().lengths()[batch[i]]);
-    }
-    touched += sum;
+    resolve();
   }
 
   private void readPiece(Timeline timeline, Pieces pieces, int index) {
@@ -294,10 +274,11 @@ final class Skimmer implements Runnable {
   }
 
   /** Call for every skimmer, on one thread, before any {@link Scatterer} runs. */
-  void publishProgress() {
+  void publishProgress(IntArrayList allGrown) {
     Frontier frontier = run.frontier();
     for (Timeline timeline : grown) {
       frontier.update(timeline);
+      allGrown.addInt(timeline.number());
     }
     grown.clear();
     changes.moveToLogs();

@@ -4,6 +4,9 @@ package io.cutwatch.checker.index;
  * Consecutive entries of one history, in a ring that overwrites its oldest. Entries are numbered
  * from the first ever added, and their first word never falls.
  *
+ * <p>A ring starts small, so that it stays in the processor's cache and spares the collector. It
+ * grows when a reader has missed an entry, as far as the {@link WindowBudget} allows.
+ *
  * <p>The entry at {@link #first} only marks where the window starts: every later one is here. One
  * thread may add while none reads, and any number may read while none adds.
  */
@@ -13,8 +16,8 @@ public abstract class Window {
 
   static final int MIN_ENTRIES = 4;
 
+  private static final int FIRST_DEMAND_WORDS = 1024;
   private static final int LINE_WORDS = 8;
-  private static final int MAX_TOUCHED_WORDS = 256;
   private static final int DENSITY_ENTRIES = 1024;
   private static final int MAX_REFINEMENTS = 3;
 
@@ -25,13 +28,15 @@ public abstract class Window {
   long end;
   private long oldestKept;
   private float density;
-  private int endAtTouch;
 
   /** While {@link #end} is below this, an entry can be added with no question asked. */
   private long freeUntil;
 
   /** The most entries that it may grow to, or 0 while the budget takes it to be idle. */
   int limit;
+
+  /** The most entries that its readers are known to need. */
+  private int demand;
 
   // For the budget.
   long endAtReview;
@@ -41,6 +46,7 @@ public abstract class Window {
     this.width = width;
     this.budget = budget;
     words = new long[MIN_ENTRIES * width];
+    demand = budget == WindowBudget.UNBOUNDED ? Integer.MAX_VALUE : FIRST_DEMAND_WORDS / width;
   }
 
   public final long first() {
@@ -60,29 +66,6 @@ public abstract class Window {
     return mask + 1;
   }
 
-  /**
-   * Loads about so many words after the last entry into the processor's cache. Stores that miss it
-   * wait for each other, but such loads overlap. The result means nothing.
-   */
-  final long touchAhead(int count) {
-    int from = ((int) end & mask) * width;
-    long sum = 0;
-    for (int at = from,
-            to = Math.min(words.length, from + Math.min(MAX_TOUCHED_WORDS, count) + LINE_WORDS);
-        at < to;
-        at += LINE_WORDS) {
-      sum += words[at];
-    }
-    return sum;
-  }
-
-  /** The same for as many words as were added since the last such call. */
-  final long touchAhead() {
-    int added = (int) end - endAtTouch;
-    endAtTouch = (int) end;
-    return touchAhead(added * width);
-  }
-
   /** Call before adding so many entries. They may still overwrite each other. */
   final void reserve(int entries) {
     if (end + entries > freeUntil) {
@@ -95,12 +78,21 @@ public abstract class Window {
       budget.admit(this);
     }
     int capacity = capacity();
-    while (end - first() + entries > capacity && capacity <= limit / 2) {
+    int most = Math.min(limit, demand);
+    while (end - first() + entries > capacity && capacity <= most / 2) {
       capacity *= 2;
     }
     resize(capacity);
     measureDensity();
-    freeUntil = capacity <= limit / 2 ? first() + capacity : Long.MAX_VALUE;
+    freeUntil = capacity <= most / 2 ? first() + capacity : Long.MAX_VALUE;
+  }
+
+  /** A reader wanted an entry that is gone. Readers may race here, since all write the same. */
+  final void noteMiss() {
+    if (end - first() > mask) {
+      demand = (int) Math.min(Integer.MAX_VALUE, 4L * capacity());
+      freeUntil = 0;
+    }
   }
 
   /** Sets the limit, and drops the oldest entries that {@code capacity} has no room for. */
@@ -184,26 +176,5 @@ public abstract class Window {
 
   private long guess(long bound) {
     return Math.max(first(), end - 1 - (long) ((highest() - bound) * density));
-  }
-
-  /**
-   * Takes one step of {@link #lastAtMost(long)} from a guess, which may be {@link #NO_GUESS}, and
-   * returns a better one. Taken for many windows in turn, the steps' cache misses overlap.
-   */
-  final long approach(long guess, long bound) {
-    if (guess == NO_GUESS) {
-      return Math.min(end - 1, guess(bound));
-    }
-    long off = (long) ((bound - words[((int) guess & mask) * width]) * density);
-    return Math.max(first(), Math.min(end - 1, guess + Math.min(off, mask)));
-  }
-
-  /** Loads some entries from this one on into the processor's cache. The result means nothing. */
-  public final long touch(long from, int entries) {
-    long sum = 0;
-    for (int word = 0; word < entries * width; word += LINE_WORDS) {
-      sum += words[((int) from * width + word) & (words.length - 1)];
-    }
-    return sum;
   }
 }

@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
@@ -63,9 +64,9 @@ final class Groups {
     return same;
   }
 
-  /** The address of a word that most likely points to this group. */
-  long firstTried(int flag, Key key) {
-    return index.firstTried(key.hash(flag));
+  /** Replaces each {@link Key#hash} of a flag by its group's likely address. */
+  void lookUp(Prefetch hashes) {
+    hashes.lookUpIn(index);
   }
 
   long create(int flag, Key key) {

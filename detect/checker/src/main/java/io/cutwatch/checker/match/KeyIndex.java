@@ -2,14 +2,12 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.SearchPrefetch;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.SemiSpaces;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -29,10 +27,8 @@ final class KeyIndex {
   private final SharedHolds shared;
   private final Prefetch prefetch;
   private final Prefetch notes;
-  private final SearchPrefetch searches;
   private final Origin origin;
   private final KeyCollector collector;
-  private final List<Change> twinRises = new ArrayList<>();
   private final Numbering numbering = new Numbering();
 
   /** The flags whose holders are looked up by key. */
@@ -54,7 +50,6 @@ final class KeyIndex {
     groups = new Groups(shard.scratch(), spaces);
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
-    searches = new SearchPrefetch(shard.handoffs(), shard.run().frontier());
 
     tracks = new Tracks(shard, spaces, groups, plan.choosesKeys());
     lastMiss = new LastMiss(shard.run(), groups);
@@ -78,38 +73,33 @@ final class KeyIndex {
 
   /** Loads what these changes will need into the processor's cache, many misses at a time. */
   void prefetch(List<Change> changes) {
-    prefetch.clear();
     int keyWords = 0;
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
-      prefetch.add(groups.firstTried(change.flag(), change.key()));
+      prefetch.add(change.key().hash(change.flag()));
       keyWords = Math.max(keyWords, change.key().wordCount());
     }
-    // A rise is also compared with the holder of its key under a twin flag.
-    twinRises.clear();
-    for (int i = 0; i < changes.size() && !otherTwins.isEmpty(); i++) {
-      Change change = changes.get(i);
-      int twin = otherTwins.getOrDefault(change.flag(), NO_FLAGS).nextSetBit(0);
-      if (change.raises() && twin >= 0) {
-        prefetch.add(groups.firstTried(twin, change.key()));
-        twinRises.add(change);
+    // A rise also looks up its key under the watch's other flags.
+    BitSet others = contested.cardinality() > 1 ? contested : NO_FLAGS;
+    for (int flag = others.nextSetBit(0); flag >= 0; flag = others.nextSetBit(flag + 1)) {
+      for (int i = 0; i < changes.size(); i++) {
+        Change change = changes.get(i);
+        if (change.flag() != flag && change.raises()) {
+          prefetch.add(change.key().hash(flag));
+        }
       }
     }
-    prefetch.follow(0);
-    prefetch.load(0, Groups.TEXT + keyWords);
-    notes.clear();
+    groups.lookUp(prefetch);
+    prefetch.load(Groups.TEXT + keyWords);
     for (int i = 0; i < changes.size(); i++) {
       if (changes.get(i).raises()) {
-        turns.predictQuestion(prefetch.address(i), changes.get(i), searches);
         notes.add(turns.predictNote(prefetch.address(i)));
       }
     }
-    for (int i = 0; i < twinRises.size(); i++) {
-      turns.predictQuestion(prefetch.address(changes.size() + i), twinRises.get(i), searches);
-    }
-    notes.load(0, 1);
-    shared.prefetch(prefetch, changes.size() + twinRises.size());
-    searches.load();
+    notes.load(1);
+    notes.clear();
+    shared.prefetch(prefetch);
+    prefetch.clear();
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */

@@ -158,6 +158,7 @@ final class MergedEvents {
   }
 
   long eventsBehind() {
+    followLogs();
     return scans.processes().stream().mapToLong(each -> each.eventsAfter(through(each))).sum();
   }
 

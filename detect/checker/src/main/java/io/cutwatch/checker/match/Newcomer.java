@@ -98,10 +98,6 @@ final class Newcomer {
     return process;
   }
 
-  long lastReceive() {
-    return lastReceive;
-  }
-
   long wall() {
     return wall;
   }

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.causality.SearchPrefetch;
 import io.cutwatch.checker.index.Heard;
 
 /**
@@ -9,16 +8,14 @@ import io.cutwatch.checker.index.Heard;
  * pair. Readers are never compared with each other.
  *
  * <p>A writer that follows all listed holds of the {@link HoldLog} <em>covers</em> them with its
- * start. They retire once a reader follows that start too. It is not safe to retire them sooner:
- * if writers may overlap as well, the next one need not follow the first.
+ * start. They retire once a reader follows that start too. It is not safe to retire them sooner: if
+ * writers may overlap as well, the next one need not follow the first.
  */
 final class Readers {
   private final HoldLog log;
   private final Newcomer newcomer;
-  private final SearchPrefetch searches;
 
-  Readers(Shard shard, HoldLog log, Newcomer newcomer) {
-    searches = new SearchPrefetch(shard.handoffs(), shard.run().frontier());
+  Readers(HoldLog log, Newcomer newcomer) {
     this.log = log;
     this.newcomer = newcomer;
   }
@@ -57,7 +54,9 @@ final class Readers {
     return true;
   }
 
-  /** The newcomer follows the end of every hold before this one. -1 if retired ones are in doubt. */
+  /**
+   * The newcomer follows the end of every hold before this one. -1 if retired ones are in doubt.
+   */
   long firstNotKnownToBeFollowed() {
     long cover = log.cover();
     if (cover != 0 && newcomer.plainlyFollows(cover)) {
@@ -66,7 +65,6 @@ final class Readers {
     return log.bound() == 0 || newcomer.follows(log.bound()) ? log.firstListed() : -1;
   }
 
-  /** Also loads what the questions will need into the processor's cache, all misses at once. */
   private boolean mayAllBeFollowed(long first) {
     int writer = newcomer.timeline();
     boolean possible = true;
@@ -75,11 +73,8 @@ final class Readers {
       if (start != 0 && Heard.timeline(start) != writer) {
         long end = log.endOf(index);
         possible = end != 0 && Heard.time(end) < newcomer.start();
-        searches.expect(
-            writer, newcomer.start(), newcomer.lastReceive(), Heard.timeline(end), Heard.time(end));
       }
     }
-    searches.load();
     return possible;
   }
 }

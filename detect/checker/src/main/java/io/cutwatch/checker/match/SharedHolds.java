@@ -39,7 +39,7 @@ final class SharedHolds {
       Shard shard, JoinPlan plan, BitSet flags, Groups groups, HoldLog log, Newcomer newcomer) {
     this.groups = groups;
     this.log = log;
-    readers = new Readers(shard, log, newcomer);
+    readers = new Readers(log, newcomer);
     chains = new ChainCover(shard, log, newcomer);
     prefetch = new Prefetch(shard.scratch());
     holdersNeeded = new int[flags.length()];
@@ -108,16 +108,16 @@ final class SharedHolds {
     return true;
   }
 
-  /** Loads the logs of the groups at these first addresses into the processor's cache. */
-  void prefetch(Prefetch ofGroups, int count) {
+  /** Loads the logs of the groups at these addresses into the processor's cache. */
+  void prefetch(Prefetch ofGroups) {
     if (used) {
       prefetch.clear();
-      for (int i = 0; i < count; i++) {
+      for (int i = 0; i < ofGroups.size(); i++) {
         prefetch.add(ofGroups.address(i));
       }
       prefetch.follow(Groups.HOLD_LOG);
       prefetch.follow(HoldLog.NEWEST_CHUNK);
-      prefetch.load(0, HoldLog.CHUNK_WORDS);
+      prefetch.load(HoldLog.CHUNK_WORDS);
     }
   }
 }

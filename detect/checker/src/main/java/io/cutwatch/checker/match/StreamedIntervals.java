@@ -38,8 +38,8 @@ final class StreamedIntervals implements Intervals {
   private long end = NONE;
 
   /**
-   * When the cursor was last at the end: the time, the position, and how many changes of the part's flags had
-   * been read. While that count stays, the events of other flags need not be looked at.
+   * When the cursor was last at the end: the time, the position, and how many changes of the part's
+   * flags had been read. While that count stays, the events of other flags need not be looked at.
    */
   private long searchedThrough = NONE;
 
@@ -76,7 +76,8 @@ final class StreamedIntervals implements Intervals {
       changes += timeline.changeCount(literal.flag(), true);
       changes += timeline.changeCount(literal.flag(), false);
     }
-    if (changes == changesSearched && timeline.breaks().nextSplit(searchedThrough) == Breaks.NEVER) {
+    if (changes == changesSearched
+        && timeline.breaks().nextSplit(searchedThrough) == Breaks.NEVER) {
       cursor.skipAll();
     }
     changesSearched = NONE;

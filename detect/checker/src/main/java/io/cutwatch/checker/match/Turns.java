@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.SearchPrefetch;
 import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -90,20 +89,6 @@ final class Turns {
     scratch.set(group + LATEST_END, 0);
     open.add(group);
     return true;
-  }
-
-  /**
-   * Tells {@code searches} what {@link #begin} would ask about a rise, if its group is at this
-   * address, which may be anything.
-   */
-  void predictQuestion(long group, Change rise, SearchPrefetch searches) {
-    int holder = Heard.timeline(scratch.peek(group + LATEST));
-    long end = scratch.peek(group + LATEST_END);
-    if (scratch.peek(group + COUNT) > 0 && holder < run.all().size()) {
-      // A turn that is still open is about to end.
-      long least = end > 0 ? end : rise.time() - 1;
-      searches.expect(rise.timeline(), rise.time(), rise.lastReceive(), holder, least);
-    }
   }
 
   /** The address at which {@link #begin} would note the latest turn, or else anything. */

@@ -66,9 +66,20 @@ public final class HashIndex {
     return value >= TOMBSTONE && value < removedBelow;
   }
 
-  /** The address of the first value that {@link #find} would look at, for a {@link Prefetch}. */
-  public long firstTried(long hash) {
-    return size == 0 ? NULL : table + 2 * home(hash, bits) + 1;
+  /** Loads the first slot that {@link #find} would try. The result means nothing. */
+  long peekFirstSlot(long hash) {
+    return scratch.peek(table + 2 * home(hash, Math.max(FIRST_BITS, bits)));
+  }
+
+  /** What {@link #find} most likely gives, or NULL. It reads no page from disk. */
+  long peek(long hash) {
+    for (long slot = home(hash, bits); size > 0; slot = after(slot, bits)) {
+      long value = scratch.peek(table + 2 * slot + 1);
+      if (value == NULL || (scratch.peek(table + 2 * slot) == hash && !isRemoved(value))) {
+        return value;
+      }
+    }
+    return NULL;
   }
 
   public void add(long hash, long value) {

@@ -31,15 +31,26 @@ public final class Prefetch {
     addresses[count++] = address;
   }
 
+  /** Replaces each address by the one that is stored at this offset from it, or by NULL. */
+  public void follow(int offset) {
+    for (int i = 0; i < count; i++) {
+      addresses[i] = scratch.peek(addresses[i] + offset);
+    }
+  }
+
+  public int size() {
+    return count;
+  }
+
   public long address(int index) {
     return addresses[index];
   }
 
-  /** Loads so many words, from this offset from each address. */
-  public void load(int offset, int words) {
+  /** Loads so many words from each address. */
+  public void load(int words) {
     long sum = 0;
     for (int word = 0; word < words + LINE_WORDS - 1; word += LINE_WORDS) {
-      int last = offset + Math.min(word, words - 1);
+      int last = Math.min(word, words - 1);
       for (int i = 0; i < count; i++) {
         sum += scratch.peek(addresses[i] + last);
       }
@@ -47,10 +58,15 @@ public final class Prefetch {
     loaded = sum;
   }
 
-  /** Replaces each address by the one that is stored at this offset from it, or by NULL. */
-  public void follow(int offset) {
+  /** Takes what was added for hashes, and replaces each by its likely value, or by NULL. */
+  public void lookUpIn(HashIndex index) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      addresses[i] = scratch.peek(addresses[i] + offset);
+      sum += index.peekFirstSlot(addresses[i]);
+    }
+    loaded = sum;
+    for (int i = 0; i < count; i++) {
+      addresses[i] = index.peek(addresses[i]);
     }
   }
 }

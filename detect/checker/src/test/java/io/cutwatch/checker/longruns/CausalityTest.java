@@ -127,6 +127,9 @@ class CausalityTest {
     boolean pastIsRead =
         actors.stream().allMatch(each -> point.clock()[each.number] <= timeline(each).known());
     String question = actor.name() + " at " + time + " follows " + other.name() + " at " + least;
+    if (run.landmarks().show(from.number(), time, target.number(), least)) {
+      assertThat(truth).as("by a landmark, " + question).isTrue();
+    }
     switch (random.nextInt(4)) {
       case 0 ->
           assertThat(handoffs.plainlyFollows(from, time, target, least))

@@ -54,6 +54,29 @@ class EffortTest {
     assertThat(checking.detections).isEmpty();
   }
 
+  @Test
+  void aKeyThatHasRestedNeedsNoSearch() {
+    start(new Shape(200, 1, 2, 0, 5), AMPLE_BYTES);
+    checking.watch("rested[$k]@$a AND rested[$k]@$b");
+    int keys = 20 * relay.actors.size();
+    holdEach(keys, 0);
+    keepUp(150);
+    holdEach(keys, 7);
+
+    // Taking a rise and a fall counts 60, and the shortest search 76 more.
+    assertThat(keepUp(1) / keys).isLessThan(70);
+    assertThat(checking.detections).isEmpty();
+  }
+
+  private void holdEach(int keys, int shift) {
+    for (int key = 0; key < keys; key++) {
+      int size = relay.actors.size();
+      Actor holder = relay.actors.get((key + shift * (1 + key / size)) % size);
+      holder.set("rested", Integer.toString(key).getBytes(UTF_8), true, null);
+      holder.set("rested", Integer.toString(key).getBytes(UTF_8), false, null);
+    }
+  }
+
   @ParameterizedTest(name = "{0} hubs")
   @ValueSource(ints = {0, 2})
   void nothingIsReadAgainWhileALiveRunKeepsUp(int hubs) {

@@ -1,0 +1,103 @@
+package io.cutwatch.checker.index;
+
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * One point of a run, with some of its causal past and future. Any point in that future follows any
+ * point in that past. Both are found cheaply and not completely, so it can only ever say yes.
+ */
+final class Landmark {
+  /** A look at a history covers this many receives. Few are needed once most senders are marked. */
+  private static final int RECEIVES_PER_LOOK = 8;
+
+  /** The search of the past goes on in a history until so many receives bring no new process. */
+  private static final int RECEIVES_IN_VAIN = 16;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Frontier frontier;
+
+  // By timeline: its latest time known to be in the past, and its earliest in the future.
+  private long[] past = {};
+  private long[] future = {};
+
+  /** The timelines in the past, in the order in which they were found. */
+  private final IntArrayList found = new IntArrayList();
+
+  private int searched;
+  private int followers;
+
+  Landmark(Frontier frontier) {
+    this.frontier = frontier;
+  }
+
+  /** Forgets what it knew, and stands for this point of a run with so many timelines. */
+  void moveTo(int timeline, long time, int timelines) {
+    if (past.length < timelines) {
+      past = new long[timelines + timelines / 8];
+      future = new long[past.length];
+    }
+    Arrays.fill(past, 0);
+    Arrays.fill(future, NEVER);
+    past[timeline] = time;
+    future[timeline] = time;
+    found.clear();
+    found.addInt(timeline);
+    searched = 0;
+    followers = 1;
+  }
+
+  /** Whether it lies between the target's time, which must be above 0, and the later point. */
+  boolean isBetween(int target, long least, int later, long time) {
+    return Math.max(target, later) < past.length && past[target] >= least && future[later] <= time;
+  }
+
+  /** How many timelines are known to have it in their past. */
+  int followers() {
+    return followers;
+  }
+
+  /** Searches its past breadth first, in up to so many more timelines. */
+  void extendPast(long timelines) {
+    for (long left = timelines; left > 0 && searched < found.size(); left--) {
+      int timeline = found.getInt(searched++);
+      if (frontier.isDirect(timeline)) {
+        searchPast(frontier.receives(timeline), past[timeline]);
+      }
+    }
+  }
+
+  private void searchPast(ReceiveWindow receives, long time) {
+    long next = receives.lastBy(time);
+    for (int left = RECEIVES_IN_VAIN; left > 0 && next > receives.first(); left--) {
+      long heard = receives.heard(next--);
+      int sender = Heard.timeline(heard);
+      if (sender < past.length && Heard.time(heard) > 0) {
+        if (past[sender] == 0) {
+          found.addInt(sender);
+          left = RECEIVES_IN_VAIN + 1;
+        }
+        past[sender] = Math.max(past[sender], Heard.time(heard));
+      }
+    }
+  }
+
+  /** Looks whether the latest receives of a timeline put it in the future. */
+  void extendFuture(int timeline) {
+    if (timeline >= future.length || future[timeline] != NEVER || !frontier.isDirect(timeline)) {
+      return;
+    }
+    ReceiveWindow receives = frontier.receives(timeline);
+    long next = Math.max(receives.first() + 1, receives.end() - RECEIVES_PER_LOOK);
+    for (; next < receives.end(); next++) {
+      long heard = receives.heard(next);
+      int sender = Heard.timeline(heard);
+      if (sender < future.length && future[sender] <= Heard.time(heard)) {
+        future[timeline] = receives.time(next);
+        followers++;
+        return;
+      }
+    }
+  }
+}
