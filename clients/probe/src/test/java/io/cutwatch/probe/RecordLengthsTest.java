@@ -56,7 +56,7 @@ class RecordLengthsTest {
     long time = 1L << 40;
     probe.accept(stamp(0, time++));
     List<String> expected = new ArrayList<>();
-    for (long peer = 0x100; peer < 0x100 + 70_000; ) { // Over four fillings of the peer table.
+    for (long peer = 0x100; peer < 0x100 + 140_000; ) { // Many full tables, and numbers of 18 bits.
       for (long edge : EDGES) {
         for (long sentAt : new long[] {time - edge, time + edge}) {
           probe.accept(stamp(++peer, sentAt));

@@ -9,18 +9,20 @@ import static io.cutwatch.probe.internal.TrueKeys.NONE;
 
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A flag's name, which serves both with and without a key. */
-final class DeclaredFlag implements Flag, KeyedFlag {
+/**
+ * A flag's name, which serves both with and without a key. Its own word counts the changes without
+ * one, so it is odd while that flag is true, and a {@link Proposal} can replace it.
+ */
+@SuppressWarnings("serial")
+final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   final String name;
   int number = UNNUMBERED;
 
   private final RecordingProbe probe;
   private final int index;
-
-  /** One word, which a {@link Proposal} can replace. It is odd while the flag is true. */
-  private final long[] changes = new long[1];
 
   DeclaredFlag(RecordingProbe probe, String name, int index) {
     this.probe = probe;
@@ -30,30 +32,28 @@ final class DeclaredFlag implements Flag, KeyedFlag {
 
   /** The value without a key. */
   boolean isTrue() {
-    return (changes[0] & 1) != 0;
+    return (get() & 1) != 0;
   }
 
   /** Makes that false, with no record. */
   void reset() {
-    changes[0] += changes[0] & 1;
+    setPlain(get() + (get() & 1));
   }
 
   @Override
   public void set(boolean value, @Nullable String note) {
     String storableNote = storableNote(note);
-    if (!probe.lock.tryLock()) {
-      if (race(value, storableNote)) {
-        return;
+    RecordingProbe owner = probe;
+    if (owner.tryLock() || lockUnless(race(value, storableNote))) {
+      try {
+        long changes = getPlain();
+        if (((int) changes & 1) != (value ? 1 : 0) && !owner.closed) {
+          setPlain(changes + 1);
+          owner.change(value ? RAISE : LOWER, number, 0, null, storableNote);
+        }
+      } finally {
+        owner.unlock();
       }
-      probe.lock.lock();
-    }
-    try {
-      if (isTrue() != value && !probe.closed) {
-        changes[0]++;
-        probe.change(value ? RAISE : LOWER, number, 0, null, storableNote);
-      }
-    } finally {
-      probe.lock.unlock();
     }
   }
 
@@ -78,38 +78,33 @@ final class DeclaredFlag implements Flag, KeyedFlag {
   }
 
   private void setKey(long key, @Nullable String text, boolean value, @Nullable String note) {
-    if (!probe.lock.tryLock()) {
-      if (raceKey(key, text, value, note)) {
-        return;
-      }
-      probe.lock.lock();
-    }
-    try {
-      if (probe.closed) {
-        return;
-      }
-      TrueKeys keys = probe.trueKeys;
-      int link = keys.find(index, key, text);
-      int cell = keys.cellAt(link);
-      if (cell == NONE && value) {
-        TrueKeys roomy = keys.add(link, index, key, text);
-        if (roomy != keys) {
-          probe.trueKeys = roomy;
+    RecordingProbe owner = probe;
+    if (owner.tryLock() || lockUnless(raceKey(key, text, value, note))) {
+      try {
+        int outcome = owner.closed ? TrueKeys.SAME : owner.trueKeys.set(index, key, text, value);
+        if (outcome == TrueKeys.FULL) {
+          owner.trueKeys = owner.trueKeys.addToFull(index, key, text);
         }
-      } else if (cell != NONE && !value) {
-        keys.remove(link, cell);
-      } else if (value || keys.isComplete()) {
-        return;
+        if (outcome != TrueKeys.SAME) {
+          owner.change(value ? RAISE_KEY : LOWER_KEY, number, key, text, note);
+        }
+      } finally {
+        owner.unlock();
       }
-      probe.change(value ? RAISE_KEY : LOWER_KEY, number, key, text, note);
-    } finally {
-      probe.lock.unlock();
     }
+  }
+
+  /** Returns whether it has locked. */
+  private boolean lockUnless(boolean done) {
+    if (!done) {
+      probe.lock();
+    }
+    return !done;
   }
 
   /** Returns false, having done nothing, if the call needs the lock. */
   private boolean race(boolean value, @Nullable String note) {
-    Sequencer sequencer = probe.lock.sequencer();
+    Sequencer sequencer = probe.sequencer();
     if (sequencer == null) {
       return false;
     }
@@ -117,8 +112,8 @@ final class DeclaredFlag implements Flag, KeyedFlag {
     try {
       while (sequencer.prepare(next)) {
         if (isTrue() != value) {
-          next.replace(changes, 0, changes[0] + 1);
-          next.event(value ? RAISE : LOWER, number, note, probe.writer.readWallClock());
+          next.increment(this);
+          next.event(value ? RAISE : LOWER, number, note, probe.readWallClock());
         }
         if (sequencer.commit(next)) {
           return true;
@@ -132,7 +127,7 @@ final class DeclaredFlag implements Flag, KeyedFlag {
 
   /** Returns false, having done nothing, if the call needs the lock. */
   private boolean raceKey(long key, @Nullable String text, boolean value, @Nullable String note) {
-    Sequencer sequencer = probe.lock.sequencer();
+    Sequencer sequencer = probe.sequencer();
     if (sequencer == null) {
       return false;
     }
@@ -174,7 +169,7 @@ final class DeclaredFlag implements Flag, KeyedFlag {
       return sequencer.commit(next);
     }
     int type = value ? RAISE_KEY : LOWER_KEY;
-    next.event(type, number, note, probe.writer.readWallClock()).key(key, text);
+    next.event(type, number, note, probe.readWallClock()).key(key, text);
     boolean done = sequencer.commit(next);
     int unlinked = done ? cell : added;
     if (unlinked != NONE) {

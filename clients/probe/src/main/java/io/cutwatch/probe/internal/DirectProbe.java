@@ -1,7 +1,6 @@
 package io.cutwatch.probe.internal;
 
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
 
 import io.cutwatch.probe.Channel;
 import java.lang.invoke.VarHandle;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Direct stamps: a message carries its sender's history id and Lamport time. A send takes no lock.
  * Stamps need no channel state, so the probe is its own channel.
  */
+@SuppressWarnings("serial")
 final class DirectProbe extends RecordingProbe implements Channel {
   private static final int STAMP_BYTES = DirectStamp.BYTES;
   private static final long LOW_HALF = 0xffff_ffffL;
@@ -27,8 +27,8 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   private final RunKeys keys;
   private final long key;
-  private long[] peers = HeardTable.empty();
-  private int peerMask = HeardTable.mask(peers);
+  private long[] heardTable = HeardTable.empty();
+  private int peerMask = HeardTable.mask(heardTable);
   private int peerCount;
 
   /**
@@ -85,15 +85,17 @@ final class DirectProbe extends RecordingProbe implements Channel {
   public void stamp(ByteBuffer into) {
     long now = clock;
     VarHandle.acquireFence();
-    if (now < 0 || into == null || into.remaining() < STAMP_BYTES) {
+    if (now >>> DirectStamp.TAGGED_CLOCK_BITS != 0
+        || into == null
+        || into.remaining() < STAMP_BYTES) {
       stampOtherwise(now, into);
       return;
     }
-    long field = DirectStamp.field(key, now);
+    long field = DirectStamp.taggedField(key, now);
     long first = DirectStamp.firstWord(id, field);
     long checked = lastSent;
     if ((checked & LOW_HALF) != now) {
-      checked = DirectStamp.check(key, first, field);
+      checked = DirectStamp.taggedCheck(first, field);
       if (now <= LOW_HALF) {
         lastSent = checked | now;
       }
@@ -110,23 +112,65 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   @Override
   public void accept(byte @Nullable [] stamp) {
-    if (stamp != null && stamp.length == STAMP_BYTES) {
-      acceptWords(LittleEndian.word(stamp, 0), LittleEndian.word(stamp, Long.BYTES));
-    } else {
-      acceptOtherLength(stamp);
-    }
+    accept(stamp == null ? null : ByteBuffer.wrap(stamp));
   }
 
+  /**
+   * News from a known peer, with nothing unusual about it, takes a path with few branches and
+   * calls: a process that has just woken mispredicts each branch and misses the cache on each
+   * method. See journal/probe-cost.md.
+   */
   @Override
   public void accept(@Nullable ByteBuffer from) {
-    if (from == null) {
-      acceptUnstamped();
-    } else if (from.remaining() == STAMP_BYTES) {
-      int at = from.position();
-      from.position(at + STAMP_BYTES);
-      acceptWords(LittleEndian.word(from, at), LittleEndian.word(from, at + Long.BYTES));
-    } else {
+    if (from == null || from.remaining() != STAMP_BYTES) {
       acceptOtherLength(from);
+      return;
+    }
+    int at = from.position();
+    long first = LittleEndian.word(from, at);
+    long second = LittleEndian.word(from, at + Long.BYTES);
+    from.position(at + STAMP_BYTES);
+    if (((first ^ heardFirst) | (second ^ heardSecond)) == 0 && !closed) {
+      VarHandle.acquireFence(); // The clock was shown before these words were stored.
+      return;
+    }
+    long unusual = 1;
+    if (tryLock()) {
+      try {
+        long field = DirectStamp.fieldOf(first, second);
+        long tagMask = DirectStamp.tagMaskOf(field);
+        unusual = DirectStamp.otherTag(field, key, tagMask);
+        unusual |= DirectStamp.failsAsTagged(first, second);
+        long sent = DirectStamp.untagged(field, tagMask);
+        unusual |= sent & ~clock & 1; // It brings a taint.
+        long sentAt = sent >>> 1;
+        long ahead = Encoder.zigzag(sentAt - time);
+        unusual |= longWay(ahead);
+
+        long[] table = heardTable;
+        long sender = first & HistoryFormat.ID_MASK;
+        long label = HeardTable.usualLabel(sender);
+        int slot = HeardTable.homeOf(sender, peerMask);
+        while (table[slot] != label && table[slot] != 0) {
+          slot = HeardTable.after(slot, peerMask);
+        }
+        int peer = HeardTable.lowNumber(table[slot + 1]);
+        long entry = HeardTable.entry(sentAt, peer);
+        unusual |= table[slot] ^ label;
+        unusual |= (entry - 1 - table[slot + 1]) >>> 63; // It is no news.
+        if (unusual == 0) {
+          table[slot + 1] = entry;
+          pass(sentAt, 1);
+          commitShort(2L * peer, ahead, NO_KEY);
+          show(time + time + (clock & 1));
+          remember(first, second);
+        }
+      } finally {
+        unlock();
+      }
+    }
+    if (unusual != 0) {
+      hear(first, second);
     }
   }
 
@@ -140,11 +184,11 @@ final class DirectProbe extends RecordingProbe implements Channel {
   }
 
   private void showWritersClock() {
-    show(writer.clock());
+    show(clock());
   }
 
   private void publishOtherwise() {
-    show(clockLost ? CLOCK_LOST : closed ? writer.clock() : CLOCK_IN_SINK);
+    show(clockLost ? CLOCK_LOST : closed ? clock() : CLOCK_IN_SINK);
   }
 
   @Override
@@ -183,8 +227,8 @@ final class DirectProbe extends RecordingProbe implements Channel {
     return shown == CLOCK_IN_SINK ? committed : shown;
   }
 
-  private void acceptOtherLength(ByteBuffer from) {
-    if (!from.hasRemaining()) {
+  private void acceptOtherLength(@Nullable ByteBuffer from) {
+    if (from == null || !from.hasRemaining()) {
       acceptUnstamped();
     } else if (from.remaining() > VectorCodec.MAX_STAMP_BYTES) {
       from.position(from.limit());
@@ -192,77 +236,12 @@ final class DirectProbe extends RecordingProbe implements Channel {
     } else {
       byte[] stamp = new byte[from.remaining()];
       from.get(stamp);
-      acceptOtherLength(stamp);
-    }
-  }
-
-  private void acceptOtherLength(byte @Nullable [] stamp) {
-    if (stamp == null || stamp.length == 0 || keys.isOfAnotherRun(stamp, stamp.length)) {
-      acceptUnstamped();
-    } else {
-      acceptUnreadable();
-    }
-  }
-
-  /**
-   * Takes in a stamp. News from a known peer, with nothing unusual about it, takes a path with few
-   * branches and no calls: a process that has just woken mispredicts each branch and misses the
-   * cache on each method. See journal/probe-cost.md.
-   */
-  private void acceptWords(long first, long second) {
-    if (((first ^ heardFirst) | (second ^ heardSecond)) == 0 && !closed) {
-      VarHandle.acquireFence(); // The clock was shown before these words were stored.
-      return;
-    }
-    if (lock.tryLock()) {
-      boolean sinkUsed = false;
-      try {
-        long[] table = peers;
-        long sender = first & HistoryFormat.ID_MASK;
-        int slot = HeardTable.homeOf(sender, peerMask);
-        long field = DirectStamp.fieldOf(first, second);
-        long tagMask = DirectStamp.tagMaskOf(field);
-        long sent = DirectStamp.untagged(field, tagMask);
-        long sentAt = sent >>> 1;
-        long ahead = Encoder.zigzag(sentAt - writer.time);
-        long unusual =
-            writer.longWay(ahead)
-                | DirectStamp.failsAsTagged(first, second)
-                | DirectStamp.otherTag(field, key, tagMask)
-                | (sent & ~writer.clock() & 1); // It brings a taint.
-        if (HeardTable.otherPeer(table, slot, sender) != 0) {
-          slot = HeardTable.slotOf(table, sender);
-          unusual |= HeardTable.otherPeer(table, slot, sender);
-        }
-        long head = (long) HeardTable.number(table, slot) << 1;
-        long isOld = (sentAt - 1 - HeardTable.time(table, slot)) >>> 63;
-        if ((unusual | isOld | head >>> Varints.SHORT_BITS) == 0) {
-          Tail tail = writer.tail;
-          long word = Varints.pair(head, ahead);
-          int length = Varints.pairLength(head, ahead);
-          if (tail.isNearBlockEnd()) {
-            sink.writeWord(word, length);
-            sinkUsed = true;
-          } else {
-            tail.put(word, length);
-          }
-          writer.pass(sentAt, 1);
-          tail.putTime(writer.time);
-          tail.publish();
-          HeardTable.setTime(table, slot, sentAt);
-          showWritersClock();
-          remember(first, second);
-          return;
-        }
-      } finally {
-        if (sinkUsed) {
-          lock.unlock();
-        } else {
-          lock.unlockPlainly();
-        }
+      if (keys.isOfAnotherRun(stamp, stamp.length)) {
+        acceptUnstamped();
+      } else {
+        acceptUnreadable();
       }
     }
-    hear(first, second);
   }
 
   private void remember(long first, long second) {
@@ -281,43 +260,40 @@ final class DirectProbe extends RecordingProbe implements Channel {
       }
       return;
     }
-    if (!lock.tryLock()) {
+    if (!tryLock()) {
       if (race(first & HistoryFormat.ID_MASK, sent)) {
         return;
       }
-      lock.lock();
+      lock();
     }
     try {
       if (closed) {
         loseClock();
         return;
       }
-      if ((sent & 1) != 0 && !writer.tainted) {
-        writer.taint();
+      if ((sent & 1) != 0 && !tainted) {
+        taint();
       }
       long sender = first & HistoryFormat.ID_MASK;
       long sentAt = sent >>> 1;
-      int slot = HeardTable.homeOf(sender, peerMask);
-      if (!HeardTable.holds(peers, slot, sender)) {
-        slot = findOrMeet(sender, sentAt);
-      }
+      int slot = findOrMeet(sender, sentAt);
       if (slot != NO_SLOT
-          && sentAt > HeardTable.time(peers, slot)
-          && writer.heard(HeardTable.number(peers, slot), sentAt, 1)) {
-        HeardTable.setTime(peers, slot, sentAt);
+          && sentAt > HeardTable.time(heardTable, slot)
+          && heard(HeardTable.number(heardTable, slot), sentAt, 1)) {
+        HeardTable.setTime(heardTable, slot, sentAt);
       }
       publishClock();
-      if (slot != NO_SLOT && !writer.dropping) {
+      if (slot != NO_SLOT && !dropping) {
         remember(first, second);
       }
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
   /** Returns false, having done nothing, if the call needs the lock. */
   private boolean race(long sender, long sent) {
-    Sequencer sequencer = lock.sequencer();
+    Sequencer sequencer = sequencer();
     if (sequencer == null) {
       return false;
     }
@@ -325,10 +301,10 @@ final class DirectProbe extends RecordingProbe implements Channel {
     Proposal next = sequencer.claim();
     try {
       while (sequencer.prepare(next)) {
-        long[] table = peers;
+        long[] table = heardTable;
         int slot = HeardTable.slotOf(table, sender);
         boolean isKnown = sender == id ? sentAt <= next.time : !HeardTable.isEmpty(table, slot);
-        if (!isKnown || closed || ((sent & 1) != 0 && !writer.tainted)) {
+        if (!isKnown || closed || ((sent & 1) != 0 && !tainted)) {
           return false;
         }
         if (sender != id && sentAt > HeardTable.time(table, slot)) {
@@ -347,27 +323,28 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   /** Returns a peer's slot, or deals with the stamp itself if there can be none. */
   private int findOrMeet(long sender, long sentAt) {
-    int slot = HeardTable.slotOf(peers, sender);
-    if (!HeardTable.isEmpty(peers, slot)) {
+    int slot = HeardTable.slotOf(heardTable, sender);
+    if (!HeardTable.isEmpty(heardTable, slot)) {
       return slot;
     }
     if (sender == id) {
-      if (sentAt > writer.time) {
+      if (sentAt > time) {
         event(DAMAGE); // This process never made that stamp.
       }
       return NO_SLOT;
     }
-    int number = writer.peer(sender);
+    int number = writePeer(sender);
     if (number == UNNUMBERED) {
-      writer.heard(number, sentAt, 1); // In a gap: only the time moves.
+      heard(number, sentAt, 1); // In a gap: only the time moves.
       return NO_SLOT;
     }
     if (peerCount == PeerTable.CAPACITY) {
-      peers = HeardTable.empty(); // Forgetting costs a second PEER record for those that come back.
+      heardTable =
+          HeardTable.empty(); // Forgetting costs a second PEER record for those that come back.
       peerCount = 0;
     }
-    peers = HeardTable.with(peers, peerCount++, sender, number);
-    peerMask = HeardTable.mask(peers);
-    return HeardTable.slotOf(peers, sender);
+    heardTable = HeardTable.with(heardTable, peerCount++, sender, number);
+    peerMask = HeardTable.mask(heardTable);
+    return HeardTable.slotOf(heardTable, sender);
   }
 }

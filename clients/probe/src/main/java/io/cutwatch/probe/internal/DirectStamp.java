@@ -34,27 +34,36 @@ public final class DirectStamp {
   private static final int SIZE_SHIFT = 45;
   private static final int MAX_SIZE = 3;
   private static final int LEAST_CLOCK_BITS = 13;
-  private static final long MOST_TAGGED_CLOCK =
-      (1L << (LEAST_CLOCK_BITS + Byte.SIZE * MAX_SIZE)) - 1;
   private static final long TAG_AND_CLOCK = (1L << SIZE_SHIFT) - 1;
+
+  /** The most bits of a clock that leave room for a tag. */
+  static final int TAGGED_CLOCK_BITS = LEAST_CLOCK_BITS + Byte.SIZE * MAX_SIZE;
+
+  private static final long FORM_0 = form(0);
+  private static final long FORM_1 = form(1);
+  private static final long FORM_2 = form(2);
+  private static final long FORM_3 = form(3);
 
   private DirectStamp() {}
 
   static long field(long key, long clock) {
-    return clock > MOST_TAGGED_CLOCK ? clock : prefix(key, size(clock)) | clock;
+    return clock >>> TAGGED_CLOCK_BITS == 0 ? taggedField(key, clock) : clock;
   }
 
-  private static int size(long clock) {
-    return exceeds(clock, 0) + exceeds(clock, 1) + exceeds(clock, 2);
+  static long taggedField(long key, long clock) {
+    return ((key | ~TAG_AND_CLOCK) & formFor(clock)) | clock;
   }
 
-  /** 1 if the clock has more bits than this size gives it, and otherwise 0. */
-  private static int exceeds(long clock, int size) {
-    return (int) (-(clock >>> (LEAST_CLOCK_BITS + Byte.SIZE * size)) >>> 63);
+  private static long formFor(long clock) {
+    return clock < 1L << (LEAST_CLOCK_BITS + Byte.SIZE) ? smallForm(clock) : largeForm(clock);
   }
 
-  private static long prefix(long key, int size) {
-    return TAGGED | ((long) size << SIZE_SHIFT) | (key & tagMask(size));
+  private static long smallForm(long clock) {
+    return clock < 1L << LEAST_CLOCK_BITS ? FORM_0 : FORM_1;
+  }
+
+  private static long largeForm(long clock) {
+    return clock < 1L << (LEAST_CLOCK_BITS + 2 * Byte.SIZE) ? FORM_2 : FORM_3;
   }
 
   /** Appends the stamp that this history would send at this clock. */
@@ -79,6 +88,10 @@ public final class DirectStamp {
   /** {@link Hash#of} over the id and the field, with the result left in the high half. */
   static long check(long key, long first, long field) {
     return hash(seed(key, field), first, field >>> LOW_FIELD_BITS) & ~LOW_HALF;
+  }
+
+  static long taggedCheck(long first, long field) {
+    return hash(TAGGED_SEED, first, field >>> LOW_FIELD_BITS) & ~LOW_HALF;
   }
 
   /** The clock that a stamp shows to the run of this key, or a negative reason why it has none. */
@@ -114,6 +127,11 @@ public final class DirectStamp {
 
   static long untagged(long field, long tagMask) {
     return field & TAG_AND_CLOCK & ~tagMask;
+  }
+
+  /** A tagged field of this size, with ones for its tag and no clock. */
+  private static long form(int size) {
+    return TAGGED | ((long) size << SIZE_SHIFT) | tagMask(size);
   }
 
   private static long seed(long key, long field) {

@@ -6,15 +6,17 @@ package io.cutwatch.probe.internal;
  *
  * <pre>
  * open addressing; a slot is two words:
- *   id (48 bits), 1, the number's high 15 bits
- *   time (46 bits, in 48), the number's low 16 bits
+ *   label: the number's high 15 bits, 1, id (48 bits)
+ *   entry: 0, time (46 bits), the number's low 17 bits
  * </pre>
  */
 final class HeardTable {
   private static final int SLOT_WORDS = 2;
   private static final int FIRST_SLOTS = 8;
-  private static final int MOST_SLOTS = 2 * PeerTable.CAPACITY;
-  private static final int PRESENT = 0x8000;
+  private static final long PRESENT = 1L << 48;
+  private static final int HIGH_SHIFT = 49;
+  private static final int LOW_BITS = 17;
+  private static final int LOW_MASK = (1 << LOW_BITS) - 1;
 
   private HeardTable() {}
 
@@ -32,20 +34,28 @@ final class HeardTable {
     return (int) ((id * Hash.GOLDEN_RATIO) >>> 48) & mask;
   }
 
-  static boolean holds(long[] table, int slot, long id) {
-    return otherPeer(table, slot, id) == 0;
+  static int after(int slot, int mask) {
+    return (slot + SLOT_WORDS) & mask;
   }
 
-  /** 0 if the slot holds this peer. */
-  static long otherPeer(long[] table, int slot, long id) {
-    return (table[slot] >>> 15) ^ ((id << 1) + 1);
+  /** A peer's label if its number is no more than {@link #lowNumber}. */
+  static long usualLabel(long id) {
+    return id | PRESENT;
+  }
+
+  static int lowNumber(long entry) {
+    return (int) entry & LOW_MASK;
+  }
+
+  static long entry(long time, int number) {
+    return (time << LOW_BITS) | (number & LOW_MASK);
   }
 
   /** The peer's slot, or the empty one that it would take. */
   static int slotOf(long[] table, long id) {
     int slot = homeOf(id, mask(table));
-    while (!holds(table, slot, id) && !isEmpty(table, slot)) {
-      slot = (slot + SLOT_WORDS) & mask(table);
+    while (!isEmpty(table, slot) && (table[slot] & HistoryFormat.ID_MASK) != id) {
+      slot = after(slot, mask(table));
     }
     return slot;
   }
@@ -55,32 +65,30 @@ final class HeardTable {
   }
 
   static int number(long[] table, int slot) {
-    return (((int) table[slot] & ~PRESENT) << 16) | (char) table[slot + 1];
+    return ((int) (table[slot] >>> HIGH_SHIFT) << LOW_BITS) | lowNumber(table[slot + 1]);
   }
 
   static long time(long[] table, int slot) {
-    return table[slot + 1] >>> 16;
+    return table[slot + 1] >>> LOW_BITS;
   }
 
   static void setTime(long[] table, int slot, long time) {
-    table[slot + 1] = (time << 16) | (char) table[slot + 1];
+    table[slot + 1] = entry(time, lowNumber(table[slot + 1]));
   }
 
   /** Leaves {@link #setTime} to whoever carries out the proposal. */
   static void proposeTime(Proposal proposal, long[] table, int slot, long time) {
-    proposal.replace(table, slot + 1, (time << 16) | (char) table[slot + 1]);
+    proposal.replace(table, slot + 1, entry(time, lowNumber(table[slot + 1])));
   }
 
   /**
-   * Adds an absent peer at time 0, and returns the table to use from now on. It is kept a quarter
-   * full, since a collision is a mispredicted branch, or half at the largest size.
+   * Adds an absent peer at time 0, and returns the table to use from now on, at most half full.
    *
    * @param size how many peers it has, below {@link PeerTable#CAPACITY}
    */
   static long[] with(long[] table, int size, long id, int number) {
-    int slots = table.length / SLOT_WORDS;
-    long[] roomy = size >= slots / 4 && slots < MOST_SLOTS ? doubled(table) : table;
-    put(roomy, (id << 16) | PRESENT | (number >>> 16), (char) number);
+    long[] roomy = size >= table.length / SLOT_WORDS / 2 ? doubled(table) : table;
+    put(roomy, ((long) (number >>> LOW_BITS) << HIGH_SHIFT) | usualLabel(id), entry(0, number));
     return roomy;
   }
 
@@ -94,9 +102,9 @@ final class HeardTable {
     return larger;
   }
 
-  private static void put(long[] table, long first, long second) {
-    int slot = slotOf(table, first >>> 16);
-    table[slot] = first;
-    table[slot + 1] = second;
+  private static void put(long[] table, long label, long entry) {
+    int slot = slotOf(table, label & HistoryFormat.ID_MASK);
+    table[slot] = label;
+    table[slot + 1] = entry;
   }
 }

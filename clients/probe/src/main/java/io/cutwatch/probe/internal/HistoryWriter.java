@@ -12,40 +12,32 @@ import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the records of {@link HistoryFormat} and keeps the numbers that a reader will derive from
  * them. When the sink has no room it writes a GAP, and then only counts. Not thread-safe.
- *
- * <p>A mostly idle process calls with cold caches, and pays for each object and method that it
- * touches. So the writer is its own state, and a short record goes straight to the {@link Tail}.
  */
-final class HistoryWriter extends WriterState {
+@SuppressWarnings("serial")
+abstract class HistoryWriter extends Tail {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
   /** Over two thousand years, and it fits in a record's head. */
   private static final long MAX_UNSEEN_MICROS = 1L << 56;
 
-  final Tail tail;
-
-  private final HistorySink sink;
   private final LongSupplier wallMicros;
-  private final BooleanSupplier resume;
   private final Encoder record = new Encoder();
   private long unwrittenUnstamped;
 
-  HistoryWriter(
-      HistorySink sink, WriterState state, LongSupplier wallMicros, BooleanSupplier resume) {
-    super(state);
-    this.sink = sink;
-    this.tail = sink.tail();
+  HistoryWriter(HistorySink sink, WriterState state, LongSupplier wallMicros) {
+    super(sink, state);
     this.wallMicros = wallMicros;
-    this.resume = resume;
   }
+
+  /** Tries to record again after a gap, and returns whether that is no longer needed. */
+  abstract boolean resume();
 
   /** Time * 2 + taint. */
   long clock() {
@@ -57,27 +49,27 @@ final class HistoryWriter extends WriterState {
     return wallMicros.getAsLong();
   }
 
-  void open(int bits, long id, String process, String host) {
+  void writeOpen(int bits, long id, String process, String host) {
     wall = wallMicros.getAsLong();
     record.clear().head(OPEN, bits).varint(HistoryFormat.VERSION).id(id).text(process).text(host);
     record.varint(Encoder.zigzag(wall));
     append();
-    sink.commit(this);
+    sink.commit();
   }
 
   /** Returns the peer's number, or {@link #UNNUMBERED} in a gap. */
-  int peer(long id) {
+  int writePeer(long id) {
     record.clear().head(PEER, 0).id(id);
     int number = append() ? peers++ : UNNUMBERED;
-    sink.commit(this);
+    sink.commit();
     return number;
   }
 
   /** Returns the flag's number, or {@link #UNNUMBERED} in a gap. */
-  int flag(String name) {
+  int writeFlag(String name) {
     record.clear().head(FLAG, 0).text(name);
     int number = append() ? flags++ : UNNUMBERED;
-    sink.commit(this);
+    sink.commit();
     return number;
   }
 
@@ -88,16 +80,9 @@ final class HistoryWriter extends WriterState {
     if (longWay(head | ahead) != 0) {
       return heardAtLength(head, ahead, sentAt, tick);
     }
-    sink.writeWord(Varints.pair(head, ahead), Varints.pairLength(head, ahead));
     pass(sentAt, tick);
-    tail.putTime(time);
-    tail.publish();
+    commitShort(head, ahead, NO_KEY);
     return true;
-  }
-
-  /** 0 if a record whose first two numbers have these bits can go straight to the tail. */
-  long longWay(long bits) {
-    return (bits >>> Varints.SHORT_BITS) | tail.lacksRoom();
   }
 
   /** Moves the time to {@code tick} past the later of itself and a peer's. */
@@ -114,32 +99,19 @@ final class HistoryWriter extends WriterState {
    * Records a RAISE or a LOWER, with or without a key. That is the text, or the number if the text
    * is null. With no key, they are 0 and null.
    */
-  void change(int type, int flag, long number, @Nullable String text, @Nullable String note) {
+  void writeChange(int type, int flag, long number, @Nullable String text, @Nullable String note) {
     long head = HistoryFormat.head(type, flag);
-    long elapsed = now() - wall;
-    boolean keyFitsWord = text == null && number >>> (Varints.WORD_BITS - 1) == 0;
-    if (note != null || !keyFitsWord || longWay(head | elapsed) != 0) {
+    long elapsed = atLeastZero(wallMicros.getAsLong() - wall);
+    if (note == null
+        && text == null
+        && (number >>> (Varints.WORD_BITS - 1) | longWay(head | elapsed)) == 0) {
+      wall += elapsed;
+      time++;
+      position++;
+      commitShortEvent(head, elapsed, hasKey(type) ? number : NO_KEY);
+    } else {
       changeAtLength(type, flag, number, text, note, wall + elapsed);
-      return;
     }
-    wall += elapsed;
-    time++;
-    position++;
-    long word = Varints.pair(head, elapsed);
-    int length = Varints.pairLength(head, elapsed);
-    for (boolean keyFollows = hasKey(type); ; keyFollows = false) {
-      if (tail.isNearBlockEnd()) {
-        sink.writeWord(word, length);
-      } else {
-        tail.put(word, length);
-      }
-      if (!keyFollows) {
-        break;
-      }
-      word = Varints.word(number << 1);
-      length = Varints.length(word);
-    }
-    tail.commitEvent(this);
   }
 
   private static boolean hasKey(int type) {
@@ -155,7 +127,7 @@ final class HistoryWriter extends WriterState {
     endEvent(now);
   }
 
-  void event(int type) {
+  void writeEvent(int type) {
     long now = now();
     beginEvent(type, 0, null, now);
     tainted |= type == DAMAGE;
@@ -167,7 +139,7 @@ final class HistoryWriter extends WriterState {
     record.clear().head(TAINT, 0);
     append();
     tainted = true;
-    sink.commit(this);
+    sink.commit();
   }
 
   void unstamped(long count) {
@@ -175,7 +147,7 @@ final class HistoryWriter extends WriterState {
     record.clear().head(UNSTAMPED, unwrittenUnstamped);
     if (append()) {
       unwrittenUnstamped = 0;
-      sink.commit(this);
+      sink.commit();
     }
   }
 
@@ -187,7 +159,7 @@ final class HistoryWriter extends WriterState {
     if (append()) {
       wall = now;
       ended = kind != MARK_ALIVE;
-      sink.commit(this);
+      sink.commit();
     }
   }
 
@@ -195,11 +167,11 @@ final class HistoryWriter extends WriterState {
   void gap() {
     long now = now();
     record.clear().head(GAP, 0).varint(now - wall);
-    sink.write(record.bytes(), record.length());
+    write(record.bytes(), record.length());
     wall = now;
     dropping = true;
     tick();
-    sink.whenRoomReturns(resume);
+    sink.whenRoomReturns(this::resume);
   }
 
   /** Stops dropping records, if there is room. */
@@ -209,9 +181,9 @@ final class HistoryWriter extends WriterState {
       record.head(TAINT, 0); // The gap may have swallowed it.
     }
     if (sink.hasRoom(record.length())) {
-      sink.write(record.bytes(), record.length());
+      write(record.bytes(), record.length());
       dropping = false;
-      sink.commit(this);
+      sink.commit();
       if (unwrittenUnstamped > 0) {
         unstamped(0);
       }
@@ -222,7 +194,7 @@ final class HistoryWriter extends WriterState {
     record.clear().varint(head).varint(ahead);
     boolean written = append();
     pass(sentAt, tick);
-    sink.commit(this);
+    sink.commit();
     return written;
   }
 
@@ -240,7 +212,7 @@ final class HistoryWriter extends WriterState {
   private void tick() {
     time++;
     position++;
-    sink.commit(this);
+    sink.commit();
   }
 
   private long now() {
@@ -253,7 +225,7 @@ final class HistoryWriter extends WriterState {
       gap();
     }
     if (!dropping) {
-      sink.write(record.bytes(), record.length());
+      write(record.bytes(), record.length());
     }
     return !dropping;
   }

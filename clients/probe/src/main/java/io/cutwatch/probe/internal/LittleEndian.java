@@ -15,7 +15,7 @@ public final class LittleEndian {
 
   private LittleEndian() {}
 
-  static long word(ByteBuffer bytes, int at) {
+  public static long word(ByteBuffer bytes, int at) {
     return (long) BUFFER_WORDS.get(bytes, at);
   }
 

@@ -12,11 +12,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemorySink implements HistorySink {
   private ByteBuffer bytes = ByteBuffer.allocate(Tail.HEADER_BYTES + 64);
-  private final Tail tail = new Tail(bytes);
 
-  MemorySink() {
+  @SuppressWarnings("NullAway.Init")
+  private Tail tail;
+
+  @Override
+  public ByteBuffer map() {
+    return bytes;
+  }
+
+  @Override
+  public void attach(Tail writer) {
+    tail = writer;
     tail.goOnFrom(0);
-    tail.moveTo(Tail.HEADER_BYTES, Long.MAX_VALUE);
+    tail.moveTo(Tail.HEADER_BYTES, bytes.capacity() - Tail.HEADER_BYTES);
   }
 
   int length() {
@@ -34,30 +43,16 @@ final class MemorySink implements HistorySink {
   }
 
   @Override
-  public void write(byte[] record, int count) {
-    int needed = Math.addExact(tail.address(), count);
-    if (needed > bytes.capacity()) {
-      bytes = ByteBuffer.allocate(Math.max(needed, 2 * bytes.capacity())).put(0, bytes.array());
-      tail.remap(bytes);
-    }
-    bytes.put(tail.address(), record, 0, count);
-    tail.advance(count);
+  public void startBlock(long length) {
+    int capacity = Math.multiplyExact(2, bytes.capacity());
+    bytes = ByteBuffer.allocate(capacity).put(0, bytes.array());
+    tail.remap(bytes);
+    tail.moveTo(tail.address(), capacity - Tail.HEADER_BYTES);
   }
 
   @Override
-  public void writeWord(long word, int count) {
-    tail.put(word, count);
-  }
-
-  @Override
-  public void commit(WriterState state) {
-    boolean isOpen = !state.dropping && !state.ended;
-    tail.allowShortRecordsUpTo(isOpen ? bytes.capacity() - Tail.HEADER_BYTES : 0);
-  }
-
-  @Override
-  public Tail tail() {
-    return tail;
+  public void commit() {
+    tail.allowShortRecordsUpTo(tail.isRecording() ? Long.MAX_VALUE : 0);
   }
 
   @Override
@@ -70,16 +65,16 @@ final class MemorySink implements HistorySink {
   public void whenRoomReturns(BooleanSupplier resume) {}
 
   @Override
-  public boolean hasChores() {
-    return false;
-  }
-
-  @Override
   public void doChores() {}
 
   @Override
   public @Nullable SharedSink shared(AtomicReferenceArray<Proposal> proposals) {
     return null;
+  }
+
+  @Override
+  public boolean beginEnding() {
+    return false;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cutwatch.probe.internal;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public final class Proposal {
   /** It has the turn, and its owner has not carried it out. */
   boolean pending;
 
+  /** The word that changes is this one, or one in the table. */
+  @Nullable AtomicLong counter;
+
   long @Nullable [] table;
   int tableIndex;
   long expectedWord;
@@ -61,6 +65,12 @@ public final class Proposal {
     tableIndex = at;
     expectedWord = words[at];
     newWord = word;
+  }
+
+  void increment(AtomicLong word) {
+    counter = word;
+    expectedWord = word.get();
+    newWord = expectedWord + 1;
   }
 
   /** Makes the record of a direct receive, as {@link HistoryWriter} would. */

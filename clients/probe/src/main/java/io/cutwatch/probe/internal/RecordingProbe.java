@@ -6,7 +6,6 @@ import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_DIRECT;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
-import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
 
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
@@ -23,14 +22,12 @@ import org.jspecify.annotations.Nullable;
  * A probe's flags and life cycle; a subclass adds one kind of stamp. All threads' calls have one
  * order, and each record is committed before a stamp can show its effect.
  */
-public abstract class RecordingProbe implements Probe {
+@SuppressWarnings("serial")
+public abstract class RecordingProbe extends LockedWriter implements Probe {
   /** Room for the records that start a history again: a SKIP, a TAINT and a RESTART. */
   private static final int RESTART_BYTES = 40;
 
   final long id;
-  final HistorySink sink;
-  final HistoryWriter writer;
-  final ProbeLock lock;
   TrueKeys trueKeys = new TrueKeys(false);
 
   /** A message arrived after the close, so no stamp can tell what this process has heard. */
@@ -38,14 +35,12 @@ public abstract class RecordingProbe implements Probe {
 
   boolean closed;
 
-  private final List<DeclaredFlag> flags = new ArrayList<>();
+  private final List<DeclaredFlag> declared = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
 
   RecordingProbe(long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
+    super(sink, state, wallMicros);
     this.id = id;
-    this.sink = sink;
-    this.writer = new HistoryWriter(sink, state, wallMicros, this::resume);
-    this.lock = new ProbeLock(sink, writer, this::newSequencer);
   }
 
   /** Makes a probe that goes on from {@code state}. Next, open, restart or end its history. */
@@ -56,9 +51,12 @@ public abstract class RecordingProbe implements Probe {
       HistorySink sink,
       WriterState state,
       LongSupplier wallMicros) {
-    return kind == StampKind.DIRECT
-        ? new DirectProbe(run, id, sink, state, wallMicros)
-        : VectorProbe.of(run, id, sink, state, wallMicros);
+    RecordingProbe probe =
+        kind == StampKind.DIRECT
+            ? new DirectProbe(run, id, sink, state, wallMicros)
+            : VectorProbe.of(run, id, sink, state, wallMicros);
+    sink.attach(probe);
+    return probe;
   }
 
   /** Takes over an entry that {@link HistorySink#saveEntry} kept. Direct stamps keep none. */
@@ -71,6 +69,7 @@ public abstract class RecordingProbe implements Probe {
   protected abstract void publishClock();
 
   /** Prepares for calls that race, or returns null if they cannot. The caller holds the lock. */
+  @Override
   @Nullable Sequencer newSequencer() {
     return null;
   }
@@ -78,12 +77,12 @@ public abstract class RecordingProbe implements Probe {
   /** Starts a new history. */
   public final void open(String process, String host, int openBits) {
     int kindBit = this instanceof DirectProbe ? OPEN_DIRECT : 0;
-    locked(() -> writer.open(openBits | kindBit, id, process, Texts.storable(host)));
+    locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host)));
   }
 
   /** Goes on as a restarted process. Returns false if the disk has no room for that. */
   public final boolean restart() {
-    lock.lock();
+    lock();
     try {
       sink.overdraw(true);
       if (!sink.hasRoom(RESTART_BYTES)) {
@@ -91,21 +90,21 @@ public abstract class RecordingProbe implements Probe {
       }
       closed = false;
       clockLost = false;
-      trueKeys = new TrueKeys(lock.sequencer() != null);
-      flags.forEach(DeclaredFlag::reset);
-      if (writer.dropping) {
-        writer.skip();
+      trueKeys = new TrueKeys(sequencer() != null);
+      declared.forEach(DeclaredFlag::reset);
+      if (dropping) {
+        skip();
       }
-      if (!writer.ended) {
+      if (!ended) {
         beforeEvent();
       }
-      writer.event(RESTART);
+      writeEvent(RESTART);
       publishClock();
-      flags.forEach(this::declare);
+      declared.forEach(this::declare);
       return true;
     } finally {
       sink.overdraw(false);
-      lock.unlock();
+      unlock();
     }
   }
 
@@ -121,10 +120,13 @@ public abstract class RecordingProbe implements Probe {
           if (!closed) {
             closed = true;
             sink.overdraw(true);
+            if (sink.beginEnding()) {
+              enterGap();
+            }
             leaveGap();
             beforeEvent(); // A successor's RESTART is an event, and nothing may come before it.
-            writer.mark(markKind, deadByMicros);
-            if (lock.sequencer() != null) {
+            mark(markKind, deadByMicros);
+            if (sequencer() != null) {
               publishClock(); // Stamps must stop reading the sink before a successor writes to it.
             }
             sink.close();
@@ -164,7 +166,7 @@ public abstract class RecordingProbe implements Probe {
 
   /** Lets calls race from now on, as if one had had to sleep. */
   public final void startRacing() {
-    locked(lock::markCrowded);
+    locked(this::markCrowded);
   }
 
   /** Whether an incoming stamp can still be recorded. The caller holds the lock. */
@@ -181,17 +183,17 @@ public abstract class RecordingProbe implements Probe {
   }
 
   final void acceptUnstamped() {
-    Sequencer racing = lock.sequencer();
+    Sequencer racing = sequencer();
     if (racing != null && raceUnstamped(racing)) {
       return;
     }
-    lock.lock();
+    lock();
     try {
       if (!closed) {
-        writer.unstamped(1);
+        unstamped(1);
       }
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
@@ -211,27 +213,27 @@ public abstract class RecordingProbe implements Probe {
   }
 
   final void acceptUnreadable() {
-    lock.lock();
+    lock();
     try {
       if (canHear()) {
         event(DAMAGE);
       }
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
   /** Records an event that has no argument. The caller holds the lock. */
   final void event(int type) {
     beforeEvent();
-    writer.event(type);
+    writeEvent(type);
     publishClock();
   }
 
   /** Records a flag's change, as {@link HistoryWriter#change}. The caller holds the lock. */
   final void change(int type, int flag, long key, @Nullable String text, @Nullable String note) {
     beforeEvent();
-    writer.change(type, flag, key, text, note);
+    writeChange(type, flag, key, text, note);
     publishClock();
   }
 
@@ -239,7 +241,7 @@ public abstract class RecordingProbe implements Probe {
     locked(
         () -> {
           if (!closed) {
-            writer.mark(MARK_ALIVE, HistoryFormat.NO_WALL);
+            mark(MARK_ALIVE, HistoryFormat.NO_WALL);
           }
         });
   }
@@ -247,50 +249,56 @@ public abstract class RecordingProbe implements Probe {
   final void beginGap() {
     locked(
         () -> {
-          if (!closed && !writer.dropping) {
-            beforeEvent();
-            writer.gap();
-            publishClock();
+          if (!closed) {
+            enterGap();
           }
         });
   }
 
-  /** Tries to record again after a gap, and returns whether that is no longer needed. */
+  @Override
   final boolean resume() {
-    lock.lock();
+    lock();
     try {
       if (!closed) {
         leaveGap();
       }
-      return closed || !writer.dropping;
+      return closed || !dropping;
     } finally {
-      lock.unlock();
+      unlock();
+    }
+  }
+
+  private void enterGap() {
+    if (!dropping) {
+      beforeEvent();
+      gap();
+      publishClock();
     }
   }
 
   private void leaveGap() {
-    if (!writer.dropping) {
+    if (!dropping) {
       return;
     }
-    writer.skip();
-    if (writer.dropping) {
+    skip();
+    if (dropping) {
       return;
     }
-    flags.forEach(this::declare);
+    declared.forEach(this::declare);
     if (!closed) {
       raiseTrueFlags();
     }
   }
 
   private void raiseTrueFlags() {
-    for (DeclaredFlag flag : flags) {
+    for (DeclaredFlag flag : declared) {
       if (flag.isTrue()) {
         change(HistoryFormat.RAISE, flag.number, 0, null, null);
       }
     }
     trueKeys.forEach(
         (flag, number, text) ->
-            change(HistoryFormat.RAISE_KEY, flags.get(flag).number, number, text, null));
+            change(HistoryFormat.RAISE_KEY, declared.get(flag).number, number, text, null));
     if (trueKeys.isComplete()) {
       event(RESUME);
     }
@@ -298,12 +306,12 @@ public abstract class RecordingProbe implements Probe {
 
   private DeclaredFlag declared(String name) {
     String storable = Texts.storable(name);
-    lock.lock();
+    lock();
     try {
       DeclaredFlag flag = flagsByName.get(storable);
       if (flag == null) {
-        flag = new DeclaredFlag(this, storable, flags.size());
-        flags.add(flag);
+        flag = new DeclaredFlag(this, storable, declared.size());
+        declared.add(flag);
         flagsByName.put(storable, flag);
         if (!closed) {
           declare(flag);
@@ -311,22 +319,22 @@ public abstract class RecordingProbe implements Probe {
       }
       return flag;
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
   private void declare(DeclaredFlag flag) {
     if (flag.number == UNNUMBERED) {
-      flag.number = writer.flag(flag.name);
+      flag.number = writeFlag(flag.name);
     }
   }
 
   private void locked(Runnable rareWork) {
-    lock.lock();
+    lock();
     try {
       rareWork.run();
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 }

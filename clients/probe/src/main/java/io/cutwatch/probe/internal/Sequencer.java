@@ -103,6 +103,7 @@ final class Sequencer {
     proposal.turn = freeTurn();
     proposal.record.clear();
     proposal.table = null;
+    proposal.counter = null;
     sink.readInto(proposal);
     return true;
   }
@@ -127,16 +128,16 @@ final class Sequencer {
     return true;
   }
 
-  void lock(WriterState state) {
+  void lock() {
     long free;
     do {
       free = freeTurn();
     } while (!padded.compareAndSet(TURN, free, free + LOCKED));
-    sink.reclaim(state);
+    sink.reclaim();
   }
 
-  void unlock(WriterState state) {
-    sink.share(state);
+  void unlock() {
+    sink.share();
     padded.set(TURN, following(turn()));
   }
 
@@ -177,6 +178,8 @@ final class Sequencer {
     long[] table = proposal.table;
     if (table != null) {
       WORDS.compareAndSet(table, proposal.tableIndex, proposal.expectedWord, proposal.newWord);
+    } else if (proposal.counter != null) {
+      proposal.counter.compareAndSet(proposal.expectedWord, proposal.newWord);
     }
     padded.compareAndSet(TURN, taken, following(taken));
   }

@@ -5,11 +5,13 @@ package io.cutwatch.probe.internal;
  * itself.
  */
 public interface SharedSink {
-  /** Ends a thread's sole use of the sink, whose last commit was of this state. */
-  void share(WriterState state);
+  /** Ends a thread's sole use of the sink. */
+  void share();
 
-  /** Begins a thread's sole use, and brings the state up to date. No proposal is under way. */
-  void reclaim(WriterState state);
+  /**
+   * Begins a thread's sole use, and brings the {@link Tail} up to date. No proposal is under way.
+   */
+  void reclaim();
 
   /** Time * 2 + taint, as last committed. */
   long clock();

@@ -4,15 +4,18 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The writing end of a mapped spool: where the next byte goes, and the header's commit word and two
- * copies of the state. A commit completes the spare copy, and then makes it current and publishes
- * the length with one store. So a kill at any instruction leaves a length and a state that agree.
- * Between commits the copies differ only in their time, so a receive needs three stores.
+ * The writing end of a history: the numbers that a reader will derive, where the next byte goes,
+ * and the header's commit word and two copies of the state. A commit completes the spare copy, and
+ * then makes it current and publishes the length with one store. So a kill at any instruction
+ * leaves a length and a state that agree. Between commits the copies differ only in their time, so
+ * a receive needs three stores. Not thread-safe.
  *
- * <p>Short records come straight here, past the {@link HistorySink}. The methods that a receive
- * uses have no branch, and are small enough for the quick compiler to inline. Not thread-safe.
+ * <p>A mostly idle process calls with cold caches, and pays for each object that it touches. So a
+ * probe is one object, built up in layers from this class, whose inherited word is the lock of a
+ * {@link LockedWriter}. See journal/probe-cost.md.
  *
  * <pre>
  *  64  length * 2 + which state is current
@@ -20,7 +23,8 @@ import java.nio.ByteOrder;
  * counts: peers * 2^32 + flags * 8 + DROPPING, TAINTED and ENDED
  * </pre>
  */
-public final class Tail {
+@SuppressWarnings("serial")
+public class Tail extends AtomicInteger {
   public static final int COMMIT_AT = 64;
   public static final int POSITION = 8;
   public static final int WALL = 16;
@@ -43,6 +47,35 @@ public final class Tail {
   private static final VarHandle WORDS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** What {@link #commitShort} takes for a record with no key. */
+  static final long NO_KEY = -1;
+
+  /** Lamport time. While {@link #dropping}, this and the position run ahead of the records. */
+  long time;
+
+  long position;
+  long wall;
+
+  /** PEER records written. */
+  int peers;
+
+  /** FLAG records written. */
+  int flags;
+
+  /** A GAP has been written and its SKIP has not. */
+  boolean dropping;
+
+  /** An unreadable stamp lies in this process's past. */
+  boolean tainted;
+
+  /** The last record closes or seals the history. */
+  boolean ended;
+
+  final HistorySink sink;
+
+  /** Whether the thread that wrote last should call {@link HistorySink#doChores}. */
+  boolean hasChores;
+
   private ByteBuffer map;
   private long length;
 
@@ -54,11 +87,37 @@ public final class Tail {
   /** Up to this length there is room for a short record. */
   private long shortEnd = -1;
 
-  /** Up to this length a word lies in one piece. */
-  private long pieceEnd = -1;
+  /** The length at which the present block is full. */
+  private long blockEnd;
 
-  public Tail(ByteBuffer map) {
-    this.map = map;
+  Tail(HistorySink sink, WriterState state) {
+    this.sink = sink;
+    map = sink.map();
+    time = state.time();
+    position = state.position();
+    wall = state.wall();
+    peers = state.peers();
+    flags = state.flags();
+    dropping = state.dropping();
+    tainted = state.tainted();
+    ended = state.ended();
+  }
+
+  /** Whether the history is neither in a gap nor ended. */
+  public boolean isRecording() {
+    return !dropping && !ended;
+  }
+
+  /** Takes the numbers that racing calls have committed. */
+  public void catchUp(long laterTime, long laterPosition, long laterWall) {
+    time = laterTime;
+    position = laterPosition;
+    wall = laterWall;
+  }
+
+  /** Has the thread that is writing call {@link HistorySink#doChores}, once it has unlocked. */
+  public void askForChores() {
+    hasChores = true;
   }
 
   /** Goes on in a larger copy. */
@@ -90,11 +149,24 @@ public final class Tail {
   /** The history goes on at this address, in one piece until it has the length {@code end}. */
   public void moveTo(int address, long end) {
     shift = address - (int) length;
-    pieceEnd = end - Long.BYTES;
+    blockEnd = end;
   }
 
-  public void advance(int count) {
-    length += count;
+  public long blockEnd() {
+    return blockEnd;
+  }
+
+  /** Appends bytes, for which there must be room. */
+  final void write(byte[] bytes, int count) {
+    for (int done = 0; done < count; ) {
+      if (length == blockEnd) {
+        sink.startBlock(length);
+      }
+      int piece = (int) Math.min(count - done, blockEnd - length);
+      map.put(address(), bytes, done, piece);
+      length += piece;
+      done += piece;
+    }
   }
 
   /** Follows a {@link #commit}. The bytes up to this length must be free. */
@@ -107,49 +179,79 @@ public final class Tail {
   }
 
   /** Publishes what has been written, with any state. */
-  public void commit(WriterState state) {
-    int bits =
-        (state.dropping ? DROPPING : 0) | (state.tainted ? TAINTED : 0) | (state.ended ? ENDED : 0);
-    long counts = ((long) state.peers << 32) | ((long) state.flags << FLAGS_SHIFT) | bits;
-    LittleEndian.putWord(map, spareAt + COUNTS, counts);
-    commitEvent(state);
-    LittleEndian.putWord(map, spareAt + COUNTS, counts);
-  }
-
-  /** 0 if there is room for a short record, and otherwise 1. */
-  long lacksRoom() {
-    return (shortEnd - length) >>> 63;
-  }
-
-  /** Whether a word must go through {@link HistorySink#writeWord}, not {@link #put}. */
-  public boolean isNearBlockEnd() {
-    return length > pieceEnd;
-  }
-
-  /** Appends the low bytes of a little-endian word. */
-  public void put(long word, int count) {
-    WORDS.set(map, address(), word);
-    advance(count);
-  }
-
-  /** The same as {@link #commit}, if the counts have not changed. */
-  void commitEvent(WriterState state) {
+  public final void commit() {
+    int bits = (dropping ? DROPPING : 0) | (tainted ? TAINTED : 0) | (ended ? ENDED : 0);
+    long counts = ((long) peers << 32) | ((long) flags << FLAGS_SHIFT) | bits;
     for (int copy = 0; copy < 2; copy++) {
-      WORDS.set(map, spareAt + POSITION, state.position);
-      WORDS.set(map, spareAt + WALL, state.wall);
+      WORDS.set(map, spareAt + POSITION, position);
+      WORDS.set(map, spareAt + WALL, wall);
+      WORDS.set(map, spareAt + COUNTS, counts);
       if (copy == 0) {
-        putTime(state.time);
+        WORDS.set(map, spareAt, time);
         publish();
       }
     }
   }
 
-  /** With {@link #publish}, the same as {@link #commit} if only the time has changed. */
-  void putTime(long time) {
-    WORDS.set(map, spareAt, time);
+  /** 0 if a record whose first two numbers have these bits can go to {@link #commitShort}. */
+  final long longWay(long bits) {
+    return (bits >>> Varints.SHORT_BITS) | ((shortEnd - length) >>> 63);
   }
 
-  void publish() {
+  /** Appends and commits two short numbers and perhaps a key, if the counts have not changed. */
+  final void commitShort(long head, long number, long key) {
+    long word = Varints.pair(head, number);
+    int count = Varints.pairLength(head, number);
+    if (key == NO_KEY && blockEnd - length >= Long.BYTES) {
+      WORDS.set(map, address(), word);
+      length += count;
+    } else {
+      appendAnywhere(word, count, key);
+    }
+    WORDS.set(map, spareAt, time);
+    publish();
+  }
+
+  /** The same for a record that has also moved the position and the wall time. */
+  final void commitShortEvent(long head, long number, long key) {
+    for (int copy = 0; copy < 2; copy++) {
+      WORDS.set(map, spareAt + POSITION, position);
+      WORDS.set(map, spareAt + WALL, wall);
+      if (copy == 0) {
+        commitShort(head, number, key);
+      }
+    }
+  }
+
+  /** Appends the low bytes of a word, and then any key. */
+  private void appendAnywhere(long firstWord, int firstCount, long key) {
+    long word = firstWord;
+    int count = firstCount;
+    for (long rest = key; ; rest = NO_KEY) {
+      int room = (int) Math.min(Long.BYTES, blockEnd - length);
+      if (room == Long.BYTES) {
+        WORDS.set(map, address(), word);
+      } else if (room > 0) { // The bytes past the block's end are another block's.
+        int lastWordAt = address() + room - Long.BYTES;
+        long earlier = LittleEndian.word(map, lastWordAt) & (-1L >>> (room * Byte.SIZE));
+        WORDS.set(map, lastWordAt, earlier | (word << ((Long.BYTES - room) * Byte.SIZE)));
+      }
+      if (count > room) {
+        length = blockEnd;
+        sink.startBlock(length);
+        WORDS.set(map, address(), word >>> (room * Byte.SIZE));
+        count -= room;
+      }
+      length += count;
+      if (rest == NO_KEY) {
+        return;
+      }
+      word = Varints.word(rest << 1);
+      count = Varints.length(word);
+    }
+  }
+
+  private void publish() {
     VarHandle.releaseFence();
     WORDS.set(map, COMMIT_AT, commitWord());
     VarHandle.storeStoreFence(); // The other copy is spare only now.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * words:  the free cells' link, the texts' bytes, unused; the cells; each chain's first link
  * cell:   the next link; the flag's index * 2, plus 1 if the key is text; the key's number
- * link:   times changed * 2^20 + the index of a cell's first word, or NONE
+ * link:   times changed, once calls race, * 2^20 + the index of a cell's first word, or NONE
  * </pre>
  */
 final class TrueKeys {
@@ -26,6 +26,11 @@ final class TrueKeys {
   }
 
   static final int NONE = 0;
+
+  // What a set does to a key.
+  static final int SAME = 0;
+  static final int CHANGED = 1;
+  static final int FULL = 2;
 
   private static final int FIRST_CELLS = 4;
   private static final int MAX_CELLS = 1 << 15;
@@ -55,7 +60,7 @@ final class TrueKeys {
   private final int chains;
 
   /** Whether threads take and free cells at once, for which they need atomic instructions. */
-  private final boolean racing;
+  private boolean racing;
 
   private boolean complete = true;
 
@@ -106,24 +111,65 @@ final class TrueKeys {
     return changed(words[link], cell);
   }
 
+  /** Makes a key a member or not, while no other thread is changing links. */
+  int set(int flag, long number, @Nullable String text, boolean member) {
+    if (racing) {
+      return setWhileOthersTakeCells(flag, number, text, member);
+    }
+    long[] all = words;
+    long tag = 2L * flag + (text == null ? 0 : 1);
+    long hash = ((number + (tag << 40)) * Hash.GOLDEN_RATIO) >>> 32;
+    int link = firstChain + (int) ((hash * chains) >>> 32);
+    int cell;
+    while ((cell = (int) all[link]) != NONE
+        && (all[cell + 2] != number
+            || all[cell + 1] != tag
+            || (text != null && !text.equals(texts[cell / CELL_WORDS])))) {
+      link = cell;
+    }
+    if (cell != NONE) {
+      if (member) {
+        return SAME;
+      }
+      all[link] = all[cell];
+      all[cell] = all[FREE_LINK];
+      all[FREE_LINK] = cell;
+    } else if (member) {
+      cell = (int) all[FREE_LINK];
+      if (cell == NONE || (text != null && !hasRoomFor(text))) {
+        return FULL;
+      }
+      all[FREE_LINK] = all[cell];
+      all[cell] = NONE;
+      all[cell + 1] = tag;
+      all[cell + 2] = number;
+      all[link] = cell;
+    } else {
+      return complete ? SAME : CHANGED;
+    }
+    if (text != null) {
+      setText(cell, member ? text : null);
+    }
+    return CHANGED;
+  }
+
+  /** Adds a key for which the table was {@link #FULL}, and returns the one to use from now on. */
+  TrueKeys addToFull(int flag, long number, @Nullable String text) {
+    if (!canGrowFor(text)) {
+      complete = false;
+      return this;
+    }
+    TrueKeys larger = copy(2 * cells());
+    larger.set(flag, number, text, true);
+    larger.racing = racing;
+    return larger;
+  }
+
   /**
-   * Adds an absent key at the link that {@link #find} gave, and returns the table to use from now
-   * on. No other thread may be changing links.
+   * For racing calls: a cell that holds the key and is in no chain yet, or NONE if there is none.
    */
-  TrueKeys add(int link, int flag, long number, @Nullable String text) {
-    int cell = take(flag, number, text);
-    return cell == NONE ? addToFull(flag, number, text) : relink(link, cell);
-  }
-
-  /** No other thread may be changing links. */
-  void remove(int link, int cell) {
-    relink(link, cellAt(cell));
-    free(cell);
-  }
-
-  /** Returns a cell that holds the key and is in no chain yet, or NONE if there is no room. */
   int take(int flag, long number, @Nullable String text) {
-    if (text != null && words[TEXT_BYTES] + cost(text) > MAX_TEXT_BYTES) {
+    if (!hasRoomFor(text)) {
       return NONE;
     }
     int cell;
@@ -135,7 +181,7 @@ final class TrueKeys {
       if (cell == NONE) {
         return NONE;
       }
-    } while (!replaceTop(top, cellAt(cell)));
+    } while (!Racing.replaceTop(words, top, cellAt(cell)));
     words[cell] = relinked(cell, NONE);
     words[cell + 1] = tag(flag, text);
     words[cell + 2] = number;
@@ -154,7 +200,7 @@ final class TrueKeys {
     do {
       top = words[FREE_LINK];
       words[cell] = relinked(cell, (int) top & CELL_MASK);
-    } while (!replaceTop(top, cell));
+    } while (!Racing.replaceTop(words, top, cell));
   }
 
   void forEach(Visitor visitor) {
@@ -167,45 +213,48 @@ final class TrueKeys {
 
   /** The same keys, for threads that race. */
   TrueKeys forRacing() {
-    return copy(cells(), true);
+    TrueKeys copy = copy(cells());
+    copy.racing = true;
+    return copy;
   }
 
   /** Whether a larger table would take a key for which this one has no room. */
   boolean canGrowFor(@Nullable String text) {
-    return cells() < MAX_CELLS && words[TEXT_BYTES] + cost(text) <= MAX_TEXT_BYTES;
+    return cells() < MAX_CELLS && hasRoomFor(text);
   }
 
-  private TrueKeys relink(int link, int cell) {
-    words[link] = relinked(link, cell);
-    return this;
+  private int setWhileOthersTakeCells(
+      int flag, long number, @Nullable String text, boolean member) {
+    int link = find(flag, number, text);
+    int cell = cellAt(link);
+    if (cell == NONE && member) {
+      int added = take(flag, number, text);
+      if (added == NONE) {
+        return FULL;
+      }
+      words[link] = relinked(link, added);
+    } else if (cell != NONE && !member) {
+      words[link] = relinked(link, cellAt(cell));
+      free(cell);
+    } else if (member || complete) {
+      return SAME;
+    }
+    return CHANGED;
+  }
+
+  private boolean hasRoomFor(@Nullable String text) {
+    return text == null || words[TEXT_BYTES] + cost(text) <= MAX_TEXT_BYTES;
   }
 
   private int cells() {
     return texts.length - 1;
   }
 
-  private TrueKeys addToFull(int flag, long number, @Nullable String text) {
-    if (!canGrowFor(text)) {
-      complete = false;
-      return this;
-    }
-    TrueKeys larger = copy(2 * cells(), racing);
-    return larger.add(larger.find(flag, number, text), flag, number, text);
-  }
-
-  private TrueKeys copy(int cells, boolean forRacing) {
-    TrueKeys copy = new TrueKeys(cells, forRacing);
+  private TrueKeys copy(int cells) {
+    TrueKeys copy = new TrueKeys(cells, false);
     copy.complete = complete;
-    forEach((flag, number, text) -> copy.add(copy.find(flag, number, text), flag, number, text));
+    forEach((flag, number, text) -> copy.set(flag, number, text, true));
     return copy;
-  }
-
-  private boolean replaceTop(long top, int cell) {
-    if (racing) {
-      return Racing.replaceTop(words, top, cell);
-    }
-    words[FREE_LINK] = changed(top, cell);
-    return true;
   }
 
   private void setText(int cell, @Nullable String text) {

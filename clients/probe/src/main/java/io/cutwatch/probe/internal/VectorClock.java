@@ -96,7 +96,7 @@ final class VectorClock {
     while (unrecordedCount > 0) {
       int index = unrecorded[unrecordedCount - 1];
       if (entries.number(index) == UNNUMBERED) {
-        entries.setNumber(index, writer.peer(entries.id(index)));
+        entries.setNumber(index, writer.writePeer(entries.id(index)));
       }
       if (!writer.heard(entries.number(index), entries.time(index), 0)) {
         writer.heard(UNNUMBERED, latestTime, 0); // The next event must still follow them all.

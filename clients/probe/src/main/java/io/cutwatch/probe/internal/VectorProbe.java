@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Vector stamps: a message carries the whole clock, or on a channel its difference. A receive
  * writes nothing; what it brought is recorded just before the next event.
  */
+@SuppressWarnings("serial")
 final class VectorProbe extends RecordingProbe {
   /** Another thread may add entries between {@link #maxStampBytes} and the stamp. */
   private static final int SPARE_ENTRIES = 64;
@@ -76,46 +77,46 @@ final class VectorProbe extends RecordingProbe {
 
   @Override
   protected void beforeEvent() {
-    clock.record(writer);
+    clock.record(this);
   }
 
   @Override
   protected void publishClock() {
     if (!clockLost) {
-      clock.setOwnTime(writer.time);
+      clock.setOwnTime(time);
     }
   }
 
   private byte[] stampOn(@Nullable Link link) {
-    lock.lock();
+    lock();
     try {
       if (clockLost) {
         return Stamps.unreadable();
       }
-      Encoder stamp = codec.encode(link, writer.tainted);
+      Encoder stamp = codec.encode(link, tainted);
       byte[] copy = Arrays.copyOf(stamp.bytes(), stamp.length());
       codec.sent(link);
       return copy;
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
   private void stampOn(@Nullable Link link, ByteBuffer into) {
-    lock.lock();
+    lock();
     try {
       if (clockLost) {
         Stamps.putUnreadable(into);
         return;
       }
-      Encoder stamp = codec.encode(link, writer.tainted);
+      Encoder stamp = codec.encode(link, tainted);
       if (Stamps.fits(into, stamp.length())) {
         into.put(stamp.bytes(), 0, stamp.length());
         codec.sent(link);
         return;
       }
     } finally {
-      lock.unlock();
+      unlock();
     }
     Stamps.putNoRoom(into);
   }
@@ -125,11 +126,11 @@ final class VectorProbe extends RecordingProbe {
       acceptUnstamped();
       return;
     }
-    lock.lock();
+    lock();
     try {
       hear(link, stamp, stamp.length);
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
@@ -144,7 +145,7 @@ final class VectorProbe extends RecordingProbe {
       acceptUnreadable();
       return;
     }
-    lock.lock();
+    lock();
     try {
       if (incoming.length < length) {
         incoming = new byte[2 * length];
@@ -152,7 +153,7 @@ final class VectorProbe extends RecordingProbe {
       from.get(incoming, 0, length);
       hear(link, incoming, length);
     } finally {
-      lock.unlock();
+      unlock();
     }
   }
 
@@ -160,7 +161,7 @@ final class VectorProbe extends RecordingProbe {
     Origin origin = codec.verify(stamp, length, link);
     if (origin == Origin.OTHER_RUN) {
       if (!closed) {
-        writer.unstamped(1);
+        unstamped(1);
       }
       return;
     }
@@ -168,8 +169,8 @@ final class VectorProbe extends RecordingProbe {
       return;
     }
     boolean verified = origin == Origin.THIS_RUN;
-    if (verified && VectorCodec.isTainted(stamp) && !writer.tainted) {
-      writer.taint();
+    if (verified && VectorCodec.isTainted(stamp) && !tainted) {
+      taint();
     }
     if (!verified || !codec.merge(link)) {
       event(DAMAGE);

@@ -11,6 +11,11 @@ public final class WallClock implements LongSupplier {
   private static final long COMPARE_EVERY_MICROS = 10_000;
   private static final long TOLERANCE_MICROS = 1_500;
 
+  /** 2^32 / 1000 is WHOLE + FRACTION / 2^32. */
+  private static final long WHOLE = 4_294_967;
+
+  private static final long FRACTION = 1_271_310_320;
+
   private volatile long offsetMicros = offsetMicros();
   private long comparedMicros = monotonicMicros();
 
@@ -32,8 +37,16 @@ public final class WallClock implements LongSupplier {
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000 - monotonicMicros();
   }
 
-  /** The quick compiler would divide by calling the JVM. A double is precise enough for decades. */
+  /** The quick compiler would divide by calling the JVM. This is less than a microsecond off. */
   private static long monotonicMicros() {
-    return (long) (System.nanoTime() * 0.001);
+    return micros(System.nanoTime());
+  }
+
+  static long micros(long nanos) {
+    return (nanos >> 32) * WHOLE + fraction(nanos);
+  }
+
+  private static long fraction(long nanos) {
+    return ((nanos >> 32) * FRACTION + (nanos & 0xffff_ffffL) * WHOLE) >> 32;
   }
 }

@@ -6,6 +6,7 @@ import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.IdleProbe;
 import io.cutwatch.probe.internal.RecordingProbe;
+import io.cutwatch.probe.internal.Rehearsal;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
@@ -155,6 +156,7 @@ final class ProbeOpener {
     }
     Housekeeper.adopt(sink);
     Housekeeper.wake();
+    Rehearsal.once(kind); // Last, since loading a class can undo what has been compiled.
     return probe;
   }
 

@@ -2,7 +2,6 @@ package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.internal.Proposal;
 import io.cutwatch.probe.internal.SharedSink;
-import io.cutwatch.probe.internal.WriterState;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -42,20 +41,18 @@ final class SharedSpool implements SharedSink {
   }
 
   @Override
-  public void share(WriterState state) {
-    end = file.writableEnd(state);
+  public void share() {
+    end = file.writableEnd();
     shift = file.tail().address() - file.tail().length();
   }
 
   @Override
-  public void reclaim(WriterState state) {
+  public void reclaim() {
     if (file.isClosed()) {
       return;
     }
     long commit = file.commitWord();
-    state.time = file.time(commit);
-    state.position = file.position(commit);
-    state.wall = file.wall(commit);
+    file.tail().catchUp(file.time(commit), file.position(commit), file.wall(commit));
     file.tail().goOnFrom(commit);
   }
 

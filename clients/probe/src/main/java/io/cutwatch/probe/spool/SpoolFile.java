@@ -34,6 +34,7 @@ import java.nio.file.StandardOpenOption;
  * <pre>
  *    0  magic "cutspool"        8  version (4), kind (4)      16  id       24  opened, in ms
  *   32  1 once a probe that knows the archive has had it
+ *   40  1 once a forked child has gone unrecorded             48  1 once an ending has begun
  *   64  commit: length * 2 + which state is current           72  spilled
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
@@ -58,13 +59,15 @@ class SpoolFile {
   private static final int ID_AT = 16;
   private static final int OPENED_AT = 24;
   private static final int ARCHIVABLE_AT = 32;
+  private static final int LOST_CHILD_AT = 40;
+  private static final int ENDING_AT = 48;
   static final int SPILLED_AT = 72;
-  private static final int RELEASED_AT = 192;
+  static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
-  private static final int SLOT_TABLE_AT = 256;
+  static final int SLOT_TABLE_AT = 256;
   private static final int BOOT_AT = 512;
   private static final int PROCESS_AT = 1024;
-  private static final int SLOTS_AT = HEADER_BYTES;
+  static final int SLOTS_AT = HEADER_BYTES;
   private static final int ENTRIES_AT = SLOTS_AT + SLOTS * BLOCK_BYTES;
   private static final int ENTRY_BYTES = 16;
   private static final long ENTRY_PRESENT = 1L << 48;
@@ -72,7 +75,7 @@ class SpoolFile {
   private static final VarHandle WORDS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final ByteBuffer map;
+  final ByteBuffer map;
 
   SpoolFile(MappedByteBuffer map) {
     this.map = map;
@@ -134,10 +137,6 @@ class SpoolFile {
     }
   }
 
-  ByteBuffer map() {
-    return map;
-  }
-
   boolean isMapped(int address) {
     return address < map.capacity();
   }
@@ -157,6 +156,12 @@ class SpoolFile {
 
   void markArchivable() {
     release(ARCHIVABLE_AT, 1);
+  }
+
+  /** Either this sees a child's report, or that child sees this mark and fails. */
+  public boolean beginEnding() {
+    WORDS.setVolatile(map, ENDING_AT, 1L);
+    return (long) WORDS.getVolatile(map, LOST_CHILD_AT) != 0;
   }
 
   String process() {
@@ -208,9 +213,8 @@ class SpoolFile {
     release(LAST_SEEN_AT, wallMicros);
   }
 
-  /** Makes the writing end. There must be one at a time. */
-  Tail newTail() {
-    return new Tail(map);
+  public ByteBuffer map() {
+    return map;
   }
 
   /** Commits as {@link Tail} does, but on several threads, any of which may be late. */
@@ -241,17 +245,16 @@ class SpoolFile {
   /** The last committed state. It may be torn while a writer is at work. */
   WriterState state() {
     long commitWord = commitWord();
-    WriterState state = new WriterState();
-    state.time = time(commitWord);
-    state.position = position(commitWord);
-    state.wall = wall(commitWord);
     long counts = map.getLong(stateAt(commitWord) + COUNTS);
-    state.peers = (int) (counts >>> 32);
-    state.flags = (int) counts >>> FLAGS_SHIFT;
-    state.dropping = (counts & DROPPING) != 0;
-    state.tainted = (counts & TAINTED) != 0;
-    state.ended = (counts & ENDED) != 0;
-    return state;
+    return new WriterState(
+        time(commitWord),
+        position(commitWord),
+        wall(commitWord),
+        (int) (counts >>> 32),
+        (int) counts >>> FLAGS_SHIFT,
+        (counts & DROPPING) != 0,
+        (counts & TAINTED) != 0,
+        (counts & ENDED) != 0);
   }
 
   /** Returns once the header is on disk. */
@@ -276,10 +279,6 @@ class SpoolFile {
     return map.get(SLOT_TABLE_AT + (int) (block % SLOTS)) & (SLOTS - 1);
   }
 
-  void setSlot(long block, int slot) {
-    map.put(SLOT_TABLE_AT + (int) (block % SLOTS), (byte) slot);
-  }
-
   /** Where in the file a history offset lies, while its block is in a slot. */
   int addressOf(long offset) {
     return SLOTS_AT + slotOf(offset / BLOCK_BYTES) * BLOCK_BYTES + (int) (offset % BLOCK_BYTES);
@@ -296,10 +295,6 @@ class SpoolFile {
 
   void put(int address, byte[] bytes, int from, int count) {
     map.put(address, bytes, from, count);
-  }
-
-  void putByte(int address, byte value) {
-    map.put(address, value);
   }
 
   void get(int address, byte[] into, int at, int count) {

@@ -129,7 +129,7 @@ public final class SpoolReader implements AutoCloseable {
     }
     long commit = file.commitWord();
     boolean empty = length() == 0;
-    boolean ended = file.state().ended;
+    boolean ended = file.state().ended();
     if (lock.isProbeAlive()) {
       return empty || ended ? State.CHANGING : State.ALIVE;
     }
@@ -151,7 +151,7 @@ public final class SpoolReader implements AutoCloseable {
 
   /** Whether the history was closed or sealed and all of it released, so that no reboot hurts. */
   public boolean isEndedAndReleased() {
-    return file.state().ended && released() == length();
+    return file.state().ended() && released() == length();
   }
 
   /**
@@ -163,12 +163,12 @@ public final class SpoolReader implements AutoCloseable {
       if (!fromThisBoot || !turn.tryTakeTurn() || length() == 0) {
         return false;
       }
-      if (!file.state().ended) {
+      if (!file.state().ended()) {
         new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
             .recover(file::lastSeenMicros)
             .seal(new WallClock().getAsLong());
       }
-      return file.state().ended;
+      return file.state().ended();
     }
   }
 

@@ -2,13 +2,14 @@ package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.internal.Backoff;
 import io.cutwatch.probe.internal.HistorySink;
+import io.cutwatch.probe.internal.LittleEndian;
 import io.cutwatch.probe.internal.Proposal;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.SharedSink;
 import io.cutwatch.probe.internal.Tail;
 import io.cutwatch.probe.internal.Warnings;
-import io.cutwatch.probe.internal.WriterState;
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -38,14 +39,13 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private final WriterLock turn;
   private final long limitBytes;
 
-  private final Tail tail = newTail();
+  @SuppressWarnings("NullAway.Init")
+  private Tail tail;
+
   private boolean overdrawing;
 
   /** Up to here there is known to be room. */
   private long roomEnd;
-
-  /** The length at which the present block is full. */
-  private long blockEnd;
 
   /** How many slots were taken at a block's start, if that calls for chores that are not begun. */
   private volatile int crowding;
@@ -63,12 +63,14 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     this.overflow = new Overflow(entry, file);
     this.turn = turn;
     this.limitBytes = limitBytes;
+  }
+
+  @Override
+  public void attach(Tail writer) {
+    tail = writer;
     tail.goOnFrom(commitWord());
-    blockEnd = length();
-    if (blockEnd % BLOCK_BYTES != 0) {
-      blockEnd += BLOCK_BYTES - blockEnd % BLOCK_BYTES;
-      tail.moveTo(addressOf(length()), blockEnd);
-    }
+    long blockEnd = (length() + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES;
+    tail.moveTo(addressOf(length()), blockEnd);
   }
 
   /** Makes a probe that has the state and the clock which the last writer left. */
@@ -92,42 +94,45 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     tail.refuseShortRecords();
   }
 
+  /** One method, since each that runs this seldom is first interpreted and then compiled alone. */
   @Override
-  public void write(byte[] bytes, int count) {
-    for (int done = 0; done < count; ) {
-      if (tail.length() == blockEnd) {
-        startBlock();
+  public void startBlock(long length) {
+    long block = length / BLOCK_BYTES;
+    int taken;
+    long kept;
+    for (int failures = 0; ; failures++) {
+      taken = shared == null ? 0 : shared.pinnedSlots();
+      long left = Math.max(LittleEndian.word(map, RELEASED_AT), LittleEndian.word(map, SPILLED_AT));
+      VarHandle.acquireFence(); // Those bytes were read before their slots are used again.
+      kept = block - left / BLOCK_BYTES;
+      for (long earlier = block - kept; earlier < block; earlier++) {
+        taken |= 1 << LittleEndian.word(map, SLOT_TABLE_AT + (int) (earlier % SLOTS));
       }
-      int piece = (int) Math.min(count - done, blockEnd - tail.length());
-      put(tail.address(), bytes, done, piece);
-      tail.advance(piece);
-      done += piece;
-    }
-  }
-
-  @Override
-  public void writeWord(long word, int count) {
-    if (!tail.isNearBlockEnd()) {
-      tail.put(word, count);
-      return;
-    }
-    for (int done = 0; done < count; done++) {
-      if (tail.length() == blockEnd) {
-        startBlock();
+      if (taken != ALL_SLOTS) {
+        break;
       }
-      putByte(tail.address(), (byte) (word >>> (done * Byte.SIZE)));
-      tail.advance(1);
+      Backoff.pause(failures); // There is room, but descheduled threads have pinned all of it.
+    }
+    int slot = 0;
+    while ((taken >>> slot & 1) != 0) {
+      slot++;
+    }
+    int entryAt = SLOT_TABLE_AT + (int) (block % SLOTS);
+    LittleEndian.putWord(map, entryAt, (LittleEndian.word(map, entryAt) & ~0xffL) | slot);
+    tail.moveTo(SLOTS_AT + slot * BLOCK_BYTES, length + BLOCK_BYTES);
+    if (kept >= SLOTS / 2) {
+      crowding = (int) kept;
+      tail.askForChores();
     }
   }
 
   @Override
-  public void commit(WriterState state) {
-    tail.commit(state);
-    tail.allowShortRecordsUpTo(knownRoomEnd(state));
+  public void commit() {
+    tail.commit();
+    tail.allowShortRecordsUpTo(knownRoomEnd());
   }
 
-  @Override
-  public Tail tail() {
+  Tail tail() {
     return tail;
   }
 
@@ -135,11 +140,6 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   public void whenRoomReturns(BooleanSupplier resumer) {
     resume.set(resumer);
     Housekeeper.wake();
-  }
-
-  @Override
-  public boolean hasChores() {
-    return crowding != 0;
   }
 
   @Override
@@ -176,8 +176,8 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   }
 
   /** The length up to which records need neither a new block nor a search for room. */
-  long writableEnd(WriterState state) {
-    return Math.min(blockEnd, knownRoomEnd(state));
+  long writableEnd() {
+    return Math.min(tail.blockEnd(), knownRoomEnd());
   }
 
   /** The housekeeper's work here. Returns whether it should come back without being woken. */
@@ -209,8 +209,8 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     return resume.get() != null;
   }
 
-  private long knownRoomEnd(WriterState state) {
-    return state.dropping || state.ended || closed ? 0 : roomEnd;
+  private long knownRoomEnd() {
+    return tail.isRecording() && !closed ? roomEnd : 0;
   }
 
   private boolean hasHalfTheSlots() {
@@ -235,30 +235,6 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   private long slotsEnd() {
     return (firstKeptBlock() + SLOTS) * BLOCK_BYTES;
-  }
-
-  private void startBlock() {
-    long length = tail.length();
-    long block = length / BLOCK_BYTES;
-    int taken = takenSlots(block);
-    for (int failures = 0; taken == ALL_SLOTS; failures++) {
-      Backoff.pause(failures); // There is room, but descheduled threads have pinned all of it.
-      taken = takenSlots(block);
-    }
-    setSlot(block, Integer.numberOfTrailingZeros(~taken));
-    blockEnd = length + BLOCK_BYTES;
-    tail.moveTo(addressOf(length), blockEnd);
-    if (Integer.bitCount(taken) >= SLOTS / 2) {
-      crowding = Integer.bitCount(taken);
-    }
-  }
-
-  private int takenSlots(long newBlock) {
-    int taken = shared == null ? 0 : shared.pinnedSlots();
-    for (long kept = firstKeptBlock(); kept < newBlock; kept++) {
-      taken |= 1 << slotOf(kept);
-    }
-    return taken;
   }
 
   /** The housekeeper's spill. A close waits for it, so that it leaves no file behind. */

@@ -86,10 +86,10 @@ final class SmallSpool {
       return -2;
     }
     boolean agree =
-        state.time == history.time()
-            && state.position == history.position()
-            && state.wall == history.wall();
-    return agree ? (int) state.time : -1;
+        state.time() == history.time()
+            && state.position() == history.position()
+            && state.wall() == history.wall();
+    return agree ? (int) state.time() : -1;
   }
 
   /** Returns an unused decoder if the bytes are not whole records. */

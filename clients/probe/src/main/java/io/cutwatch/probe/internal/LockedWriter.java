@@ -1,50 +1,44 @@
 package io.cutwatch.probe.internal;
 
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives one thread a probe to itself. Not reentrant.
+ * A writer that one thread at a time can have to itself. The lock is not reentrant.
  *
  * <p>At first every call takes it, with one atomic instruction on this object's own word. Once a
  * thread has had to sleep for it, the word stays taken and there is a {@link Sequencer}, for good.
  * Ordinary calls then race through that, and only rare work locks.
  */
 @SuppressWarnings("serial")
-final class ProbeLock extends AtomicInteger {
-  private final HistorySink sink;
-  private final WriterState state;
-  private final Supplier<@Nullable Sequencer> startRacing;
+abstract class LockedWriter extends HistoryWriter {
   private volatile @Nullable Sequencer sequencer;
 
   /** There is a sequencer, or the next unlock asks for one. */
   private boolean crowded;
 
-  /**
-   * @param startRacing gives a locked sequencer, or null if calls must go on taking the lock
-   */
-  ProbeLock(HistorySink sink, WriterState state, Supplier<@Nullable Sequencer> startRacing) {
-    this.sink = sink;
-    this.state = state;
-    this.startRacing = startRacing;
+  LockedWriter(HistorySink sink, WriterState state, LongSupplier wallMicros) {
+    super(sink, state, wallMicros);
   }
 
-  @Nullable Sequencer sequencer() {
+  /** Gives a locked sequencer, or null if calls must go on taking the lock, which is held. */
+  abstract @Nullable Sequencer newSequencer();
+
+  final @Nullable Sequencer sequencer() {
     return sequencer;
   }
 
   /** It always fails once there is a sequencer. */
-  boolean tryLock() {
+  final boolean tryLock() {
     return get() == 0 && getAndSet(1) == 0;
   }
 
-  void lock() {
+  final void lock() {
     for (int failures = 0; ; failures++) {
       Sequencer racing = sequencer;
       if (racing != null) {
-        racing.lock(state);
+        racing.lock();
         return;
       }
       if (tryLock()) {
@@ -56,41 +50,41 @@ final class ProbeLock extends AtomicInteger {
   }
 
   /** The holder acts as if it had slept for the lock. */
-  void markCrowded() {
+  final void markCrowded() {
     crowded = true;
   }
 
   /** Then does the sink's chores, so that no other thread waits for them. */
-  void unlock() {
-    if (crowded || sink.hasChores()) {
-      unlockSlowly();
+  final void unlock() {
+    if (!crowded && !hasChores) {
+      release();
     } else {
-      unlockPlainly();
+      unlockSlowly();
     }
   }
 
-  /** Enough after {@link #tryLock}, if only the {@link Tail} was written. */
-  void unlockPlainly() {
+  private void release() {
     VarHandle.releaseFence(); // The quick compiler would make a full fence of setRelease.
     setPlain(0);
   }
 
   private void unlockSlowly() {
-    boolean hasChores = sink.hasChores();
+    boolean doesChores = hasChores;
+    hasChores = false;
     try {
       if (crowded && sequencer == null) {
-        sequencer = startRacing.get();
+        sequencer = newSequencer();
       }
     } finally {
       Sequencer racing = sequencer;
       crowded = racing != null;
       if (racing == null) {
-        unlockPlainly();
+        release();
       } else {
-        racing.unlock(state);
+        racing.unlock();
       }
     }
-    if (hasChores) {
+    if (doesChores) {
       sink.doChores();
     }
   }
