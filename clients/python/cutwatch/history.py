@@ -69,6 +69,12 @@ class Sink(Protocol):
     def save_entry(self, index: int, history: int, time: int) -> None:
         """Keeps an entry of the vector clock for a successor."""
 
+    def report_lost_child(self) -> bool:
+        """For a forked child, on its parent's sink. Returns whether whoever ends the history will see it."""
+
+    def begin_ending(self) -> bool:
+        """Returns whether a forked child went unrecorded."""
+
     def close(self) -> None: ...
 
 

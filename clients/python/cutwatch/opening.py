@@ -75,7 +75,7 @@ def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit:
             lock.close()
             return None
         file = spool_file.SpoolFile(path, lock, limit)
-        file.mark_archivable()
+        file.mark_opened()
         writer = Writer(file, file.roll_back(), _wall_micros)
         recorder = _recorder(run, history, direct, file, writer)
         if file.length == 0:

@@ -38,6 +38,7 @@ class Probe:
         self._forks = 0
         # In a forked child that has recorded nothing yet: its parent's stamp at the fork.
         self._fork_stamp: bytes | None = None
+        self._parent: Recorder | None = None
         self._parents_flags: set[tuple[str, str | None]] = set()
         _PROBES.add(self)
 
@@ -158,8 +159,13 @@ class Probe:
         try:
             self._recorder = self._stamper = self._open_in_child()
         except OSError as error:
-            logging.getLogger("cutwatch").error("a forked child is not recorded: %s", error)
+            if not (self._parent and self._parent.report_lost_child()):
+                # No history can show the loss, so fail as open_probe does. The next call tries again.
+                self._fork_stamp = _UNREADABLE
+                raise
+            logging.getLogger("cutwatch").error("a forked child is not recorded, which is a gap: %s", error)
         if self._recorder:
+            self._parent = None
             for name in self._names:
                 self._recorder.declare(name)
             self._recorder.accept(parents_stamp, None)
@@ -170,6 +176,7 @@ class Probe:
         if self._stamper:
             self._fork_stamp = self._stamper.stamp(None) if between_calls else _UNREADABLE
             self._parents_flags.update(self._stamper.true_flags())
+            self._parent = self._stamper
         self._recorder = self._stamper = None
 
 

@@ -43,6 +43,10 @@ class Recorder:
             self._writer.gap()
             self._clock.after_event()
 
+    def report_lost_child(self) -> bool:
+        """For a forked child that has no spool. Returns whether this, its parent's history, will end with a gap."""
+        return self._writer.sink.report_lost_child()
+
     def declare(self, name: str) -> None:
         if self._numbers.get(name) is None:
             self._numbers[name] = self._writer.flag(name)
@@ -90,6 +94,8 @@ class Recorder:
     def close(self, dead_by: int | None = None) -> None:
         """Seals the history instead, if told when its process was found dead."""
         self._writer.sink.overdrawing = True
+        if self._writer.sink.begin_ending():
+            self.note_gap()
         if self._writer.state.dropping:
             self._leave_gap()
         self._clock.before_event()  # A successor's RESTART is an event, and must come first.

@@ -21,7 +21,7 @@ _OVERFLOW_FILE = 1 << 20
 
 _IDENTITY = struct.Struct("<8sIIQQ")
 _COMMIT, _SPILLED, _STATES, _RELEASED, _SLOT_TABLE = 64, 72, 128, 192, 256
-_ARCHIVABLE, _LAST_SEEN = 32, 200
+_ARCHIVABLE, _LOST_CHILD, _ENDING, _LAST_SEEN = 32, 40, 48, 200
 _BOOT, _PROCESS, _SLOTS_AT = 512, 1024, 4096
 _ENTRIES = _SLOTS_AT + _SLOTS * _BLOCK
 _STATE = struct.Struct("<qqqQ")
@@ -129,9 +129,22 @@ class SpoolFile:
         self._retry_at = 0.0
         self.length, self._current = divmod(self._load(_COMMIT), 2)
 
-    def mark_archivable(self) -> None:
-        """Tells the shipper that a successor would know to look in the archive."""
+    def mark_opened(self) -> None:
+        """Tells the shipper that a successor would know to look in the archive, and children that this one runs."""
         self._words[_ARCHIVABLE // 8] = 1
+        self._store(_ENDING, 0)
+
+    def report_lost_child(self) -> bool:
+        """For a forked child, on its parent's file. Returns whether whoever ends the history will see it."""
+        self._store(_LOST_CHILD, 1)
+        self._fence()
+        return not self._load(_ENDING) and not self.roll_back().ended
+
+    def begin_ending(self) -> bool:
+        """Returns whether a forked child went unrecorded. One that reports it later finds this mark."""
+        self._store(_ENDING, 1)
+        self._fence()
+        return bool(self._load(_LOST_CHILD))
 
     def roll_back(self) -> State:
         self.length, self._current = divmod(self._load(_COMMIT), 2)
@@ -227,8 +240,12 @@ class SpoolFile:
         return self._words[at // 8]
 
     def _store(self, at: int, value: int) -> None:
-        # Python has no memory fence, but an unlock followed by a lock is one.
+        self._fence()
+        self._words[at // 8] = value
+
+    def _fence(self) -> None:
+        """Python has no memory fence, but an unlock followed by a lock is one."""
         with self._fence_lock:
             pass
         with self._fence_lock:
-            self._words[at // 8] = value
+            pass

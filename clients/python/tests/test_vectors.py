@@ -34,6 +34,12 @@ class MemorySink:
     def save_entry(self, index: int, history: int, time: int) -> None:
         pass
 
+    def report_lost_child(self) -> bool:
+        raise AssertionError("nothing forks")
+
+    def begin_ending(self) -> bool:
+        return False
+
     def close(self) -> None:
         pass
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Holds the Python probe's spools to the shipper's reader, and runs its own tests. */
@@ -37,6 +38,9 @@ class PythonProbeTest {
           exec(line)
           print(probe.stamp_text(), flush=True)
       """;
+
+  private static final String NO_MORE_FILES =
+      "resource.setrlimit(resource.RLIMIT_NOFILE, (0, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))";
 
   @TempDir Path root;
   private Process python;
@@ -222,6 +226,43 @@ class PythonProbeTest {
       tell(inChild("busy.set(False)"));
 
       assertThat(historiesBeside(parent).get(0).last(3)).containsExactly("gap", "skip", "resume");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct, true", "direct, false", "vector, true", "vector, false"})
+  void aChildThatCanOpenNoSpoolLeavesAGapInItsParentsHistory(String stamps, boolean parentCloses)
+      throws Exception {
+    start(stamps, "");
+    tell("import resource; busy.set(True)");
+    try (Shipment parent = new Shipment(root, "a")) {
+      tell(inChild(NO_MORE_FILES + ", busy.set(True)"));
+      if (parentCloses) {
+        tell("probe.close()");
+      } else {
+        kill();
+        assertThat(parent.reader.seal()).isTrue();
+      }
+
+      assertThat(historiesBeside(parent)).isEmpty();
+      assertThat(parent.shipAll().last(4))
+          .containsExactly("raise busy", "gap", "skip", parentCloses ? "closed" : "sealed");
+    }
+  }
+
+  @Test
+  void aChildThatCanOpenNoSpoolFailsOnceItsParentHasEndedAndLaterShowsTheLoss() throws Exception {
+    start("", "");
+    tell("import os, resource, unittest; ready, told = os.pipe()");
+    tell("limit = resource.getrlimit(resource.RLIMIT_NOFILE)");
+    try (Shipment parent = new Shipment(root, "a")) {
+      tell(
+          "(probe.close(), os.write(told, b'x'), os.wait()) if os.fork() else (os.read(ready, 1), "
+              + NO_MORE_FILES
+              + ", unittest.TestCase().assertRaises(OSError, busy.set, True)"
+              + ", resource.setrlimit(resource.RLIMIT_NOFILE, limit), busy.set(True), os._exit(0))");
+
+      assertThat(historiesBeside(parent).get(0).last(2)).containsExactly("damage", "raise busy");
     }
   }
 
