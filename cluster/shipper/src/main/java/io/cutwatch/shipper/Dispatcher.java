@@ -53,7 +53,7 @@ public final class Dispatcher {
   private static final long LAZY_MILLIS = 80;
 
   private static final long IDLE_TICK_MILLIS = 50;
-  private static final long UPKEEP_MILLIS = 100;
+  private static final long TICKS_PER_UPKEEP = 10;
 
   private static final long REPORT_MILLIS = 1_000;
   private static final long MIN_PROCESS_CHECK_MILLIS = 100;
@@ -83,6 +83,7 @@ public final class Dispatcher {
   private boolean leaving;
   private boolean retired;
   private long tickMillis = SHORTEST_TICK_MILLIS;
+  private long lagMicros;
   private long lastLazyTurn;
   private long upkeepAtMillis;
 
@@ -106,7 +107,7 @@ public final class Dispatcher {
 
   /**
    * Sends each store one frame, or more if it is behind, and does whatever else is due. Ticks fall
-   * on round times of the wall clock, so that stores and checkers get those of all hosts together.
+   * on round times of a store's clock, so that stores and checkers get those of all hosts together.
    *
    * @return the milliseconds until it should be called again
    */
@@ -118,7 +119,7 @@ public final class Dispatcher {
       viewHandled = true;
     }
     runs.values().forEach(run -> attempt(() -> run.discover(false)));
-    long wallMillis = Math.round(clock.wallMicros() / 1e3 / tickMillis) * tickMillis;
+    long wallMillis = Math.round(arrivalMillis() / tickMillis) * tickMillis;
     ship(wallMillis);
     boolean checked = now >= processCheckAtMillis;
     if (checked) {
@@ -140,8 +141,13 @@ public final class Dispatcher {
     for (RunShipping run : runs.values()) {
       idle &= run.isDone();
     }
-    long untilNextMillis = wallMillis + tickMillis - Math.round(clock.wallMicros() / 1e3);
+    long untilNextMillis = wallMillis + tickMillis - Math.round(arrivalMillis());
     return idle ? IDLE_TICK_MILLIS : Math.max(1, Math.min(2 * tickMillis, untilNextMillis));
+  }
+
+  /** The time by a store's wall clock at which a page sent now would reach it. */
+  private double arrivalMillis() {
+    return (clock.wallMicros() + lagMicros) / 1e3;
   }
 
   private void ship(long wallMillis) {
@@ -159,7 +165,7 @@ public final class Dispatcher {
   }
 
   private void upkeep(long now) {
-    upkeepAtMillis = now + UPKEEP_MILLIS;
+    upkeepAtMillis = now + TICKS_PER_UPKEEP * tickMillis;
     router.connect();
     if (streams.removeDone() || router.isOutdated()) {
       routeSoon();
@@ -168,6 +174,7 @@ public final class Dispatcher {
     for (StoreLink link : router.links()) {
       tickMillis = Math.max(tickMillis, link.hints().tickMillis());
     }
+    lagMicros = router.lagMicros(placement);
     if (now >= reportAtMillis) {
       reportAtMillis = now + REPORT_MILLIS;
       reportSpoolUse();

@@ -43,6 +43,17 @@ final class Router {
     return links().stream().anyMatch(StoreLink::isUp);
   }
 
+  /** The lag to the first of its stores that answers, in an order that all hosts share. */
+  long lagMicros(Placement placement) {
+    for (Address store : placement.stores()) {
+      StoreLink link = links.upTo(store);
+      if (link != null) {
+        return link.lagMicros();
+      }
+    }
+    return 0;
+  }
+
   /** Dials what is needed, and seeds too while none of that answers. */
   void connect() {
     Set<Address> wanted = new LinkedHashSet<>(needed);

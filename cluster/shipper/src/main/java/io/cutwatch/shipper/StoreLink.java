@@ -22,6 +22,7 @@ final class StoreLink extends DialledLink {
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
+  private long lagMicros;
   private Message.Hints hints = new Message.Hints(List.of(), Message.Hints.SHORTEST_TICK_MILLIS);
   private @Nullable String cluster;
   private String member = "";
@@ -50,6 +51,8 @@ final class StoreLink extends DialledLink {
     } else if (message instanceof Message.Hints latest) {
       hints = latest;
       dispatcher.routeSoon();
+    } else if (message instanceof Message.Lag lag) {
+      lagMicros = lag.micros();
     } else if (message instanceof Message.Reply reply) {
       dispatcher.requests.replied(reply, this);
     } else {
@@ -95,6 +98,10 @@ final class StoreLink extends DialledLink {
 
   boolean isStalled() {
     return dispatcher.clock.millis() - awaitingSinceMillis > STALLED_TICKS * hints.tickMillis();
+  }
+
+  long lagMicros() {
+    return lagMicros;
   }
 
   Message.Hints hints() {

@@ -43,11 +43,6 @@ final class Memtable {
   /** Extents double up to this size, and then grow by a quarter, to leave little room unused. */
   private static final int SMALL_BYTES = 512;
 
-  /** So many pages are merged at once: about as many streams of reads as a processor follows. */
-  private static final int MERGE_WIDTH = 16;
-
-  private static final long ENDED = Long.MAX_VALUE;
-
   private final BlockPool pool;
   private final List<byte[]> blocks = new ArrayList<>();
   private final HistorySlots slots = new HistorySlots();
@@ -71,8 +66,10 @@ final class Memtable {
   void add(List<Page> pages, @Nullable Coverage coverage) {
     batch++;
     changed.clear();
-    for (int from = 0; from < pages.size(); from += MERGE_WIDTH) {
-      merge(pages.subList(from, Math.min(pages.size(), from + MERGE_WIDTH)));
+    for (Page page : pages) {
+      for (PageCursor piece = new PageCursor(page); piece.next(); ) {
+        add(piece, page.bytes());
+      }
     }
     if (coverage != null) {
       synchronized (coverage) {
@@ -83,40 +80,13 @@ final class Memtable {
     }
   }
 
-  /** Goes by history and not by page, so that it both reads and writes in long runs. */
-  private void merge(List<Page> pages) {
-    PageCursor[] cursors = new PageCursor[pages.size()];
-    long[] heads = new long[cursors.length];
-    long least = ENDED;
-    for (int i = 0; i < cursors.length; i++) {
-      cursors[i] = new PageCursor(pages.get(i));
-      heads[i] = cursors[i].next() ? cursors[i].history() : ENDED;
-      least = Math.min(least, heads[i]);
-    }
-    while (least != ENDED) {
-      long history = least;
-      int slot = slotOf(history);
-      least = ENDED;
-      for (int i = 0; i < cursors.length; i++) {
-        while (heads[i] == history) {
-          add(slot, cursors[i]);
-          heads[i] = cursors[i].next() ? cursors[i].history() : ENDED;
-        }
-        least = Math.min(least, heads[i]);
-      }
-    }
-  }
-
-  private int slotOf(long history) {
-    int slot = slots.slotOf(history);
+  private void add(PageCursor piece, byte[] bytes) {
+    int slot = slots.slotOf(piece.history());
     if (slot == newestBySlot.length) {
       newestBySlot = Arrays.copyOf(newestBySlot, 2 * slot);
       rowsBySlot = Arrays.copyOf(rowsBySlot, 2 * slot);
     }
-    return slot;
-  }
 
-  private void add(int slot, PageCursor piece) {
     int extent = newestBySlot[slot];
     long offset = piece.offset();
     long end = offset + piece.length();
@@ -135,7 +105,7 @@ final class Memtable {
       int count =
           (int) Math.min(Math.min(end, extents[extent + LIMIT]) - at, pool.blockBytes - within);
       System.arraycopy(
-          piece.bytes(),
+          bytes,
           piece.start() + (int) (at - offset),
           blocks.get(pool.blockOf(address)),
           within,

@@ -23,6 +23,7 @@ final class ShipperSession implements Link.Handler {
   private final Store store;
   private final Link link;
   private final String host;
+  private final LagMeter lagMeter = new LagMeter();
 
   /** The streams of which this link has brought pages that the shipper does not know to be safe. */
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
@@ -68,6 +69,10 @@ final class ShipperSession implements Link.Handler {
       }
     }
     store.shippers.pagesCame();
+    Message.Lag lag = lagMeter.note(transit);
+    if (lag != null) {
+      link.send(lag);
+    }
   }
 
   /**

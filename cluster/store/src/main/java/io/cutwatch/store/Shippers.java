@@ -17,7 +17,8 @@ final class Shippers {
   /** Each host's tick has a fixed cost, there and here, so each bound passed doubles the tick. */
   private static final int[] HOSTS_PER_TICK = {4, 192};
 
-  private static final int SYNC_PATIENCE_MILLIS = 2;
+  /** A sync waits at most one part in so many of a tick for the other hosts. */
+  private static final int PATIENCE_PER_TICK = 5;
 
   private final Store store;
   private final List<ShipperSession> sessions = new ArrayList<>();
@@ -25,8 +26,9 @@ final class Shippers {
   private Message.Hints hints = new Message.Hints(List.of(), SHORTEST_TICK_MILLIS);
   private boolean shown;
   private boolean reading = true;
-  private long syncsStarted;
-  private int heard;
+  private long roundAtMillis;
+  private int frames;
+  private int framesOfLastRound;
 
   Shippers(Store store) {
     this.store = store;
@@ -80,11 +82,19 @@ final class Shippers {
     }
   }
 
-  /** Starts the sync once every shipper has sent its pages, or the others have had a moment to. */
+  /**
+   * Starts the sync once as many frames have come as at the last tick, or the rest have had a
+   * moment to. Going by the number of shippers would always wait for those that have nothing to
+   * send.
+   */
   void pagesCame() {
-    heard = syncsStarted == store.syncsStarted() ? heard + 1 : 1;
-    syncsStarted = store.syncsStarted();
-    store.flushAfter(heard >= sessions.size() ? 0 : SYNC_PATIENCE_MILLIS);
+    long now = store.clock.millis();
+    if (now >= roundAtMillis) {
+      roundAtMillis = now + hints.tickMillis() / 2;
+      framesOfLastRound = frames == 0 ? sessions.size() : frames;
+      frames = 0;
+    }
+    store.flushAfter(++frames >= framesOfLastRound ? 0 : hints.tickMillis() / PATIENCE_PER_TICK);
   }
 
   void synced() {

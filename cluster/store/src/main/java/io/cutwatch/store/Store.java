@@ -59,6 +59,7 @@ public final class Store {
   private @Nullable ClusterView view;
   private boolean gathering;
   private boolean transposing;
+  private long gatherings;
   private long rounds;
 
   /** Recovers what the disk holds. */
@@ -245,9 +246,16 @@ public final class Store {
       gathering = false;
     } else if (!gathering && log.canFlush()) {
       gathering = true;
-      thread.after(millis, () -> flushAfter(0));
+      long number = ++gatherings;
+      thread.after(millis, () -> endGathering(number));
     }
     flush();
+  }
+
+  private void endGathering(long number) {
+    if (gathering && number == gatherings) {
+      flushAfter(0);
+    }
   }
 
   /** Starts a sync if one is needed, and stops or resumes reading from shippers. */
@@ -262,10 +270,6 @@ public final class Store {
   /** Call once its thread and its workers have ended. */
   void close() {
     log.close();
-  }
-
-  long syncsStarted() {
-    return log.syncsStarted();
   }
 
   boolean hasRoom() {

@@ -23,7 +23,7 @@ public record StoreLimits(
 
   /** Emptying the log costs two syncs for each partition, so more of them earn a longer log. */
   long logBytesFor(long partitions) {
-    return Math.max(minLogBytes, Math.min(maxLogBytes, partitions * minLogBytes / 8));
+    return Math.max(minLogBytes, Math.min(maxLogBytes, partitions * minLogBytes / 4));
   }
 
   /** Room for one log that is being emptied, and one that is filling. */

@@ -39,7 +39,7 @@ final class WriteAheadLog {
 
   private long carriedBytes;
   private long unsyncedBytes;
-  private long syncsStarted;
+
   private boolean writing;
   private boolean sealWanted;
   private boolean closeWanted;
@@ -100,7 +100,7 @@ final class WriteAheadLog {
     long batchBytes = unsyncedBytes;
     LogFile file = open;
     writing = true;
-    syncsStarted++;
+
     worker.submit(
         () -> write(file, stretches), longer -> written(batch, batchBytes, longer), this::failed);
   }
@@ -211,10 +211,6 @@ final class WriteAheadLog {
   void close() {
     writing = false;
     closeFile();
-  }
-
-  long syncsStarted() {
-    return syncsStarted;
   }
 
   long unsyncedBytes() {

@@ -65,6 +65,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
   final Map<String, Link.Handler> peers = new HashMap<>();
   final Map<String, TestLink> peerLinks = new HashMap<>();
   long nowMillis;
+  int waits;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
@@ -178,6 +179,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
 
   @Override
   public void after(long millis, Runnable task) {
+    waits++;
     tasks.add(task);
   }
 

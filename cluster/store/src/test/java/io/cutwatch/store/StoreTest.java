@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,6 +169,54 @@ class StoreTest {
     assertThat(follower.sent(Message.Positions.class))
         .singleElement()
         .matches(told -> told.positions().size() == 20);
+  }
+
+  @Test
+  void aShipperThatHasNothingToSendHoldsUpNoSync() {
+    node.shipper(new TestLink());
+    node.work();
+    node.waits = 0;
+    for (int number = 0; number < 5; number++) {
+      node.nowMillis += 10;
+      ship(number, page(HISTORY, number, 1, 0));
+      node.work();
+    }
+
+    assertThat(node.disk.syncs).isEqualTo(5);
+    assertThat(node.waits).as("only at the first tick").isEqualTo(1);
+  }
+
+  @Test
+  void aShipperHearsOnceHowFarItsClockIsOff() {
+    for (int frame = 0; frame < 3 * LagMeter.FRAMES_PER_ESTIMATE; frame++) {
+      long queuedMicros = frame % 5 * 3_000;
+      shipper.received(new Message.Pages(List.of(), node.wallMicros() + 7_000 - queuedMicros));
+    }
+
+    assertThat(shipperLink.sent(Message.Lag.class)).containsExactly(new Message.Lag(-7_000));
+  }
+
+  @Test
+  void manyShippersTickLessOftenAndAreAnsweredInTurns() {
+    List<TestLink> links = IntStream.range(0, 200).mapToObj(host -> new TestLink()).toList();
+    for (int host = 0; host < links.size(); host++) {
+      Link.Handler session = node.store.accept(links.get(host));
+      session.received(new Message.Ship("host-" + host));
+      session.received(
+          new Message.Pages(
+              List.of(
+                  new Stretch(
+                      new StreamId(RUN, 0, host), 0, 0, List.of(page(4L * host, 0, 0, 1))))));
+    }
+    Predicate<TestLink> answered = link -> !link.sent(Message.Positions.class).isEmpty();
+
+    node.ticks(1);
+    assertThat(links.stream().filter(answered).count()).isBetween(25L, 75L);
+    node.ticks(3);
+    assertThat(links).allMatch(answered);
+    assertThat(shipperLink.sent(Message.Hints.class))
+        .last()
+        .matches(hints -> hints.tickMillis() == 40);
   }
 
   @Test

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * <pre>
  * shipper:  Ship, then Pages, Request, SpoolUse
- *   store:  Welcome, then View, Hints, Positions, Reply
+ *   store:  Welcome, then View, Hints, Lag, Positions, Reply
  * follower: Follow, then Follow, FetchPages, FetchBytes
  *   store:  Welcome, then Positions, Holdings, Pages, Bytes
  * </pre>
@@ -42,6 +42,12 @@ public sealed interface Message {
     /** A shipper hears from a store once in so many of its ticks, or sooner if it is busy. */
     public static final int TICKS_PER_ACKNOWLEDGEMENT = 10;
   }
+
+  /**
+   * How far the store's wall clock is ahead of the shipper's, plus the time that pages take to get
+   * there. It lets hosts whose clocks differ tick together, and changes no answer.
+   */
+  record Lag(long micros) implements Message {}
 
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}

@@ -21,7 +21,8 @@ enum MessageType {
   FETCH_PAGES(21),
   HOLDINGS(22),
   FETCH_BYTES(23),
-  BYTES(24);
+  BYTES(24),
+  LAG(25);
 
   private static final MessageType[] ALL = values();
 

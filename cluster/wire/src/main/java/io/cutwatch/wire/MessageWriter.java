@@ -44,6 +44,8 @@ public final class MessageWriter {
       out.list(m.mirroredRuns(), out::text).list(m.surplusGroups(), group -> out.number(group));
     } else if (message instanceof Message.Hints m) {
       type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.tickMillis());
+    } else if (message instanceof Message.Lag m) {
+      type(MessageType.LAG).signed(m.micros());
     } else if (message instanceof Message.Welcome m) {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {

@@ -98,11 +98,6 @@ public final class PageCursor {
     return word(row + offsetAt) & offsetMask;
   }
 
-  /** The array of its page. */
-  public byte[] bytes() {
-    return bytes;
-  }
-
   /** Where its bytes are in the page. */
   public int start() {
     return start;
