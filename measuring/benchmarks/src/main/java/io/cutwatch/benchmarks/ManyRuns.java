@@ -14,10 +14,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Many live runs at once, in each of which two processes hand over locks on ever new keys. */
+/**
+ * Many live runs at once, in each of which two processes hand over locks on ever new keys.
+ *
+ * <p>Arguments: the cluster; runs; seconds; new keys a second in each run; the retention in
+ * seconds, or 0.
+ */
 public final class ManyRuns {
   private static final int TICKS_PER_SECOND = 100;
-  private static final int KEYS_PER_TICK = 15;
+  private static final int TICKS_PER_REPORT = 3_000;
   private static final int TICKS_PER_PLANT = 500;
   private static final List<String> ROSTER = List.of("a", "b");
   private static final List<WatchSpec> WATCHES =
@@ -55,8 +60,8 @@ public final class ManyRuns {
       taken.set(key, false);
     }
 
-    void tick(boolean plant) {
-      for (int i = 0; i < KEYS_PER_TICK; i++) {
+    void tick(int keysPerTick, boolean plant) {
+      for (int i = 0; i < keysPerTick; i++) {
         handOver(plant && i == 0);
       }
     }
@@ -64,31 +69,40 @@ public final class ManyRuns {
 
   public static void main(String[] arguments) throws InterruptedException {
     try (Debugger cluster = new ClusterClient(Address.parseList(arguments[0]))) {
+      int keysPerTick = Integer.parseInt(arguments[3]) / TICKS_PER_SECOND;
+      Duration retention = Duration.ofSeconds(Long.parseLong(arguments[4]));
+      var start =
+          new RunStart(ROSTER, List.of(), WATCHES).retaining(retention.isZero() ? null : retention);
       List<Service> services = new ArrayList<>();
       for (int i = 0; i < Integer.parseInt(arguments[1]); i++) {
-        cluster.startRun("run-" + i, new RunStart(ROSTER, List.of(), WATCHES));
+        cluster.startRun("run-" + i, start);
         services.add(new Service("run-" + i));
       }
       long startNanos = System.nanoTime();
       for (int tick = 0; tick < TICKS_PER_SECOND * Integer.parseInt(arguments[2]); tick++) {
         for (int i = 0; i < services.size(); i++) {
-          services.get(i).tick((tick + i) % TICKS_PER_PLANT == 0);
+          services.get(i).tick(keysPerTick, (tick + i) % TICKS_PER_PLANT == 0);
+        }
+        if ((tick + 1) % TICKS_PER_REPORT == 0) {
+          System.out.printf("after %,d keys in each run:%n", services.get(0).keys);
+          cluster.status().nodes().forEach(ManyRuns::print);
         }
         TimeUnit.NANOSECONDS.sleep(
             startNanos + tick * 1_000_000_000L / TICKS_PER_SECOND - System.nanoTime());
       }
-      cluster.status().nodes().forEach(ManyRuns::print);
       finish(cluster, services);
     }
   }
 
-  private static void print(Status.Node node) {
+  static void print(Status.Node node) {
     System.out.printf(
-        "%s: %d jobs, %d behind, %d MiB of heap, %d problems %s%n",
+        "%s: %d jobs, %d behind, MiB: %d of heap, %d of histories, %d of scratch;  %d problems %s%n",
         node.address(),
         node.jobs().size(),
         node.jobs().stream().filter(Status.Job::behind).count(),
         node.heapUsedBytes() >> 20,
+        node.diskUsedBytes() >> 20,
+        node.checkerDiskBytes() >> 20,
         node.problems().size(),
         node.problems().stream().limit(1).toList());
   }

@@ -32,7 +32,9 @@ class SharedHoldsTest {
           watch("four", READER, SECOND, THIRD, term("read", "$d")),
           watch("three-and-p0", READER, SECOND, THIRD, term("read", "p0")));
 
-  /** At most so many read at once, or so many write. One grant in {@code slipOdds} waits for none. */
+  /**
+   * At most so many read at once, or so many write. One grant in {@code slipOdds} waits for none.
+   */
   record Rules(int processes, int keys, int readers, int writers, int steps, int slipOdds) {}
 
   @ParameterizedTest
@@ -132,7 +134,8 @@ class SharedHoldsTest {
       boolean writes = rules.writers > 0 && random.nextInt(rules.writers > 1 ? 2 : 3) == 0;
       var flag = new FlagId(writes ? "write" : "read", "" + random.nextInt(rules.keys));
       var grant = new Grant("p" + random.nextInt(rules.processes), flag);
-      List<Grant> others = unanswered.stream().filter(g -> g.flag.key().equals(flag.key())).toList();
+      List<Grant> others =
+          unanswered.stream().filter(g -> g.flag.key().equals(flag.key())).toList();
       // A process may read what it writes.
       boolean allowed =
           others.stream().allMatch(g -> g.flag.equals(flag) || g.process.equals(grant.process))

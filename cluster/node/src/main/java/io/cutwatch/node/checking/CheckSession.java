@@ -14,9 +14,11 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.waiting.UnavailableException;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,7 @@ final class CheckSession {
   private final Outbox outbox;
   private final LossSurvey losses;
   private final Stopwatch stopwatch;
+  private final Admission admission;
   private @Nullable Run run;
   private boolean searching;
   private boolean rebased;
@@ -41,7 +44,9 @@ final class CheckSession {
       Resumption resumption,
       Checker checker,
       Outbox outbox,
-      Stopwatch stopwatch) {
+      Stopwatch stopwatch,
+      Admission admission) {
+    this.admission = admission;
     this.stopwatch = stopwatch;
     this.job = job;
     this.setting = setting;
@@ -88,9 +93,20 @@ final class CheckSession {
     return questions.work(this) || more || busy;
   }
 
+  /** The run has more histories, or the node more memory for watches. */
+  void readmit() {
+    if (run != null) {
+      follow(run);
+    }
+  }
+
   private void follow(Run state) {
     Map<String, Long> checked = outbox.watchIds();
-    Map<String, Long> current = Split.armingIds(job, state);
+    Map<String, Long> current = new HashMap<>(Split.armingIds(job, state));
+    admission.review(state, checker.histories());
+    state.watches().stream()
+        .filter(watch -> !admission.admits(watch))
+        .forEach(watch -> watch.armings().forEach(arming -> current.remove(arming.key())));
     checked.forEach(
         (name, id) -> {
           if (!id.equals(current.get(name))) {
@@ -106,7 +122,8 @@ final class CheckSession {
     followBases();
     for (Watch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
-          && Placement.needsChecking(watch)) {
+          && Placement.needsChecking(watch)
+          && admission.admits(watch)) {
         add(watch);
       }
     }
@@ -148,7 +165,11 @@ final class CheckSession {
   /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
   Inquiry explain(String watch) {
     if (!outbox.isOpen(watch)) {
-      add(setting.ledger().view().run(job.run()).watch(watch));
+      Watch asked = setting.ledger().view().run(job.run()).watch(watch);
+      if (!admission.admits(asked)) {
+        throw new UnavailableException("that watch waits for memory");
+      }
+      add(asked);
     }
     return checker.explain(watch);
   }
@@ -160,7 +181,10 @@ final class CheckSession {
 
   /** Whether it would do nothing more unless input came. */
   boolean isIdle() {
-    return outbox.isEmpty() && !losses.isOpen() && resumption.isIdle();
+    return admission.problem() == null
+        && outbox.isEmpty()
+        && !losses.isOpen()
+        && resumption.isIdle();
   }
 
   boolean isFinished() {

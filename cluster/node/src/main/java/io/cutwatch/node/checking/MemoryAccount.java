@@ -23,21 +23,30 @@ public final class MemoryAccount {
   private static final int LEAST_WEIGHT = 256;
 
   private final long totalBytes;
+  private long termsLeft;
   private final Set<Grant> admitted = new LinkedHashSet<>();
   private final Set<Grant> waiting = new LinkedHashSet<>();
 
+  /** {@code totalBytes} are for caches. The watches themselves may take half as much again. */
   public MemoryAccount(long totalBytes) {
+    this(totalBytes, 2 * totalBytes);
+  }
+
+  private MemoryAccount(long totalBytes, long heapBytes) {
     this.totalBytes = totalBytes;
+    termsLeft = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
   }
 
   /** For a JVM that is a node, and nothing else. The collector needs the rest. */
   public static MemoryAccount ofNode() {
-    return new MemoryAccount(Runtime.getRuntime().maxMemory() / 2);
+    return new MemoryAccount(
+        Runtime.getRuntime().maxMemory() / 2, Runtime.getRuntime().maxMemory());
   }
 
   /** For a JVM that has other work too. */
   public static MemoryAccount ofGuest() {
-    return new MemoryAccount(Runtime.getRuntime().maxMemory() / 3);
+    return new MemoryAccount(
+        Runtime.getRuntime().maxMemory() / 3, Runtime.getRuntime().maxMemory());
   }
 
   /** {@code changed} is called, on any thread, when the grant's size has. It must not block. */
@@ -67,6 +76,8 @@ public final class MemoryAccount {
   final class Grant {
     private final Runnable changed;
     private int processes;
+    private long terms;
+    private boolean lacksTerms;
     private volatile long bytes;
 
     private Grant(Runnable changed) {
@@ -89,9 +100,31 @@ public final class MemoryAccount {
       }
     }
 
+    /** Changes how many {@link WatchSizes terms} it has, and returns that: as many as there are. */
+    long reserveTerms(long wanted) {
+      synchronized (MemoryAccount.this) {
+        long before = terms;
+        terms = Math.min(wanted, before + termsLeft);
+        termsLeft += before - terms;
+        lacksTerms = terms < wanted;
+        if (terms < before) {
+          admitted.stream().filter(other -> other.lacksTerms).forEach(other -> other.changed.run());
+        }
+        return terms;
+      }
+    }
+
+    /** Whether it lacks terms, and another checker has given some back. */
+    boolean couldHaveMoreTerms() {
+      synchronized (MemoryAccount.this) {
+        return lacksTerms && termsLeft > 0;
+      }
+    }
+
     void giveBack() {
       synchronized (MemoryAccount.this) {
         bytes = 0;
+        reserveTerms(0);
         if (admitted.remove(this) || waiting.remove(this)) {
           divide();
         }
@@ -101,7 +134,7 @@ public final class MemoryAccount {
     /** Whether another checker waits for memory. */
     boolean isCoveted() {
       synchronized (MemoryAccount.this) {
-        return !waiting.isEmpty();
+        return !waiting.isEmpty() || admitted.stream().anyMatch(g -> g.lacksTerms && g != this);
       }
     }
 

@@ -7,6 +7,8 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,17 @@ public interface Resumption {
     void erase(String run) throws IOException;
   }
 
-  /** What a checker is made with. Its findings go to the outbox. */
-  record Supplies(HistorySource source, long memoryBytes, TaskRunner runner, Outbox outbox) {}
+  /**
+   * What a checker is made with. Its findings go to the outbox.
+   *
+   * @param fits whether there is heap for the armings with these ids, as a snapshot may have them
+   */
+  record Supplies(
+      HistorySource source,
+      long memoryBytes,
+      TaskRunner runner,
+      Outbox outbox,
+      Predicate<Collection<Long>> fits) {}
 
   /**
    * Makes the checker, and opens in the outbox any watches that it already has. Returns null if it

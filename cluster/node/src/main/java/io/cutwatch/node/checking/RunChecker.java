@@ -15,6 +15,7 @@ import io.cutwatch.node.snapshots.StateTransfer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,7 @@ final class RunChecker implements Agent {
   private final Runnable wake;
   private final Resumption resumption;
   private final MemoryAccount.Grant memory;
+  private final Admission admission;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
   private final Stopwatch stopwatch;
@@ -88,6 +90,7 @@ final class RunChecker implements Agent {
     feed = new Feed(inbox, wake);
     resumption = setting.saved().of(job, wake);
     memory = setting.memory().newGrant(wake);
+    admission = new Admission(job, memory);
     dueNanos = setting.scheduler().nanoTime();
     levelNanos = dueNanos - BEHIND_NANOS;
   }
@@ -206,12 +209,13 @@ final class RunChecker implements Agent {
     outbox.fitInto(memoryBytes);
     var source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
     var supplies =
-        new Resumption.Supplies(source, memoryBytes, setting.scheduler().newRunner(), outbox);
+        new Resumption.Supplies(
+            source, memoryBytes, setting.scheduler().newRunner(), outbox, this::fits);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
       return UNTIL_WOKEN;
     }
-    session = new CheckSession(job, setting, resumption, checker, outbox, stopwatch);
+    session = new CheckSession(job, setting, resumption, checker, outbox, stopwatch, admission);
     inbox.open(memoryBytes / INBOX_DIVISOR);
     setting
         .histories()
@@ -236,7 +240,7 @@ final class RunChecker implements Agent {
     }
     if (open.isLevel()) {
       levelNanos = nowNanos;
-      problem = null;
+      problem = admission.problem();
       failures.set(0);
 
       if (mayRest(open, feed.quietNanos(nowNanos))) {
@@ -244,6 +248,14 @@ final class RunChecker implements Agent {
       }
     }
     return feed.waitNanos(setting.scheduler().nanoTime());
+  }
+
+  private boolean fits(Collection<Long> armingIds) {
+    Run run = setting.ledger().view().findRun(job.run()).orElse(null);
+    if (run != null) {
+      admission.review(run, processes);
+    }
+    return run == null || admission.admitsAll(run, armingIds);
   }
 
   private long askForMemory() {
@@ -256,9 +268,15 @@ final class RunChecker implements Agent {
   private void fitMemory(CheckSession open) {
 
     long granted = memory.bytes();
+    int before = processes;
+    boolean readmit = memory.couldHaveMoreTerms();
     if (open.checker().histories() > processes || granted == 0) {
       processes = open.checker().histories();
       granted = askForMemory();
+      readmit |= rosterSize == 0 && Integer.highestOneBit(processes) > before;
+    }
+    if (readmit) {
+      open.readmit();
     }
     if (granted != memoryBytes && granted > 0) {
       memoryBytes = granted;

@@ -99,7 +99,10 @@ final class SnapshotResumption implements Resumption {
     Manifest own = ownSnapshot();
     boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
     Donors.Found other = suspect || run == null ? null : findBetter(run, own);
-    Manifest saved = other != null ? other.manifest() : suspect ? null : own;
+    other =
+        other != null && supplies.fits().test(other.manifest().watchIds().values()) ? other : null;
+    boolean usable = own != null && !suspect && supplies.fits().test(own.watchIds().values());
+    Manifest saved = other != null ? other.manifest() : usable ? own : null;
     storedPages = own == null ? 0 : own.pages();
     pagesNumber = saved == null || other != null ? storedPages + 1 : storedPages;
     pages = workspace.pages(pagesNumber);

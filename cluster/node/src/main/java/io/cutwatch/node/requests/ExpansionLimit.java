@@ -5,9 +5,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.watch.ConditionParser;
-import io.cutwatch.watch.Glob;
-import io.cutwatch.watch.Term;
+import io.cutwatch.node.checking.WatchSizes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,14 +18,13 @@ import org.jspecify.annotations.Nullable;
  * the ledger, since heaps differ, and since a log that an earlier release accepted must replay.
  */
 final class ExpansionLimit {
-  static final long HEAP_BYTES_PER_TERM = 4 << 10;
 
   private final Supplier<LedgerView> caughtUp;
   private final long limit;
 
   ExpansionLimit(Supplier<LedgerView> caughtUp, long heapBytes) {
     this.caughtUp = caughtUp;
-    limit = heapBytes / HEAP_BYTES_PER_TERM;
+    limit = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
   }
 
   /** Throws if giving a run this roster and these watches adds terms beyond the limit. */
@@ -70,26 +67,6 @@ final class ExpansionLimit {
   }
 
   private static long terms(Collection<WatchSpec> watches, @Nullable List<String> roster) {
-    if (roster == null) {
-      return 0;
-    }
-    Map<Glob, Long> matches = new HashMap<>();
-    long terms = 0;
-    for (WatchSpec watch : watches) {
-      for (Term term : mayHaveGlob(watch) ? termsOf(watch) : List.<Term>of()) {
-        if (term.process() instanceof Glob glob) {
-          terms += matches.computeIfAbsent(glob, g -> roster.stream().filter(g::matches).count());
-        }
-      }
-    }
-    return terms;
-  }
-
-  private static List<Term> termsOf(WatchSpec watch) {
-    try {
-      return ConditionParser.parse(watch.condition()).terms();
-    } catch (BadInputException e) {
-      return List.of(); // The ledger refuses it, and names the watch.
-    }
+    return roster == null ? 0 : watches.stream().mapToLong(new WatchSizes(roster)::ofGlobs).sum();
   }
 }

@@ -10,9 +10,11 @@ import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.Watch;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
@@ -38,6 +40,7 @@ final class Compaction {
   private final Ledger ledger;
   private final Peers peers;
   private final Plans plans;
+  private final Histories store;
   private final Run run;
   private final StoredBase parent;
   private final StoredBase newest;
@@ -48,6 +51,7 @@ final class Compaction {
     ledger = parts.ledger();
     peers = parts.peers();
     plans = parts.plans();
+    store = parts.store();
     this.run = run;
     this.nowMicros = nowMicros;
     parent = retention.startFor(run.watches());
@@ -117,9 +121,7 @@ final class Compaction {
     Map<Long, Long> lengths =
         peers.histories(run.name(), peers.addresses()).stream()
             .collect(Collectors.toMap(Peer.Held::history, Peer.Held::length));
-    HistorySource stored =
-        (history, offset, into, length) ->
-            System.arraycopy(peers.read(run.name(), history, offset, length), 0, into, 0, length);
+    HistorySource stored = this::read;
     Base from = Bases.open(ledger.view(), run.name(), parent);
     // For a late watch the parent is the oldest base, but checkers never go back behind a cut.
     Base last = newest.equals(parent) ? from : Bases.open(ledger.view(), run.name(), newest);
@@ -139,6 +141,19 @@ final class Compaction {
       draft.commit(parent.number(), lastWatchId, nowMicros, sources);
     }
     return maker.holds();
+  }
+
+  /** Gives up as soon as another node has made the base. */
+  private void read(long history, long offset, byte[] into, int length) {
+    Retention now = ledger.view().run(run.name()).retention();
+    if (now == null || !now.newest().equals(newest)) {
+      throw new BadInputException("another node has made the base meanwhile");
+    }
+    try {
+      store.read(run.name(), history, offset, into, length);
+    } catch (UncheckedIOException notHere) {
+      System.arraycopy(peers.read(run.name(), history, offset, length), 0, into, 0, length);
+    }
   }
 
   /**

@@ -26,6 +26,9 @@ final class RunRetainer {
   /** A checker that could not say what it needs is mostly about to start. */
   private static final long ASK_AGAIN_MICROS = 2_000_000;
 
+  /** Bases should take no more of the ledger than 256 KB a second, if the retention allows. */
+  private static final long MICROS_PER_BASE_BYTE = 4;
+
   private final Retainer.Parts parts;
   private final Executor background;
   private final Lock turn;
@@ -63,7 +66,7 @@ final class RunRetainer {
             .filter(job -> !Split.armingIds(job, run).isEmpty())
             .findFirst()
             .orElse(jobs.get(0));
-    long spacingMicros = retention.retainMillis() * 1_000 / 2;
+    long spacingMicros = spacingMicros(retention);
     long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
     boolean latecomer = retention.hasLatecomer(run.watches());
     boolean due =
@@ -75,6 +78,14 @@ final class RunRetainer {
     if (!latecomer) {
       trim(run, retention, nowMicros - waitMicros);
     }
+  }
+
+  /** From half the retention to all of it. Much of what a base costs is the same at any spacing. */
+  static long spacingMicros(Retention retention) {
+    long retainMicros = 1_000 * retention.retainMillis();
+    return Math.max(
+        retainMicros / 2,
+        Math.min(retainMicros, MICROS_PER_BASE_BYTE * retention.newest().bytes()));
   }
 
   private void trim(Run run, Retention retention, long nowMicros) {

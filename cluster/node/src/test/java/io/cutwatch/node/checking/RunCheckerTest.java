@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,6 +137,36 @@ class RunCheckerTest {
 
     assertThat(other.health().problem()).isNull();
     assertThat(quiet.health().behind()).isFalse();
+  }
+
+  /**
+   * As after a restart with less heap: the ledger has watches that no request would now get past.
+   */
+  @Test
+  void aStoredRunWithMoreWatchesThanFitChecksSomeAndNamesTheRest() {
+    List<String> roster = IntStream.range(0, 600).mapToObj(i -> "p" + i).toList();
+    List<WatchSpec> watches =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> new WatchSpec("w" + i, "ALL up@* AND g@p1", null))
+            .toList();
+    ledger.real.submit(new Command.StartRun("large", roster, List.of(), watches, 0)).join();
+    RunChecker large = open("large", true);
+    time.pass(Duration.ofSeconds(1));
+    assertThat(large.health().problem()).startsWith("9973 of its watches wait for memory");
+
+    RunChecker small = open("r", true);
+    write("r", small);
+    time.pass(Duration.ofSeconds(1));
+    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+
+    List<String> most = watches.stream().limit(9_980).map(WatchSpec::name).toList();
+    ledger.real.submit(new Command.RemoveWatches("large", most)).join();
+    large.runIsNow(ledger.view().run("large"), true);
+    time.pass(Duration.ofSeconds(1));
+    assertThat(large.health().problem()).isNull();
+    var progress = large.progress(Duration.ofMinutes(1));
+    time.settle();
+    assertThat(progress.join()).hasSize(20);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.checking.WatchSizes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +24,7 @@ class ExpansionLimitTest {
   @Test
   void theLimitCoversAllOpenRunsAndCountsARepeatOnce() {
     Ledger ledger = LocalLedger.inMemory();
-    var limit = new ExpansionLimit(ledger::view, 6_000 * ExpansionLimit.HEAP_BYTES_PER_TERM);
+    var limit = new ExpansionLimit(ledger::view, 6_000 * WatchSizes.HEAP_BYTES_PER_TERM);
     limit.check("one", ROSTER, watches(10));
     assertThatThrownBy(() -> limit.check("one", ROSTER, watches(11)))
         .hasMessageContainingAll("6600 terms", "the limit is 6000");

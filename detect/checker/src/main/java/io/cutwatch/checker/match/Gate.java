@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
@@ -17,10 +19,14 @@ final class Gate {
   private final long variables;
   private final Join join;
   private final Overlaps overlaps;
+  private final KeyIndex index;
+  private final Binding spare;
   private boolean newcomerOverlaps;
 
   Gate(Join.Context context, List<Atom> atoms) {
     this.atoms = atoms;
+    index = context.index();
+    spare = new Binding(context.pattern());
     variables = atoms.stream().mapToLong(Gate::variablesOf).reduce(0, (a, b) -> a | b);
     join = new Join(context, new JoinPlan(context.pattern(), atoms), this::note);
     overlaps =
@@ -82,6 +88,23 @@ final class Gate {
   /** Once its join is done: whether the newcomer, as this trigger, could complete a match. */
   boolean admits(Atom trigger) {
     return has(trigger) ? newcomerOverlaps : !overlaps.isEmpty();
+  }
+
+  /** Frees up to so many overlaps that ended by the floor. A later one is noted anew. */
+  void collectSome(long most) {
+    overlaps.collectSome(most, spare, binding -> atoms.stream().anyMatch(a -> isOver(a, binding)));
+  }
+
+  private boolean isOver(Atom atom, Binding binding) {
+    if (atom.flag() == Atom.EXISTS) {
+      return false;
+    }
+    long track =
+        index.track(
+            requireNonNull(binding.processOf(atom)),
+            atom.flag(),
+            requireNonNull(binding.keyOf(atom)));
+    return !index.collector().isAlive(track);
   }
 
   List<Atom> atoms() {

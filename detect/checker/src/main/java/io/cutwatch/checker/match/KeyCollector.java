@@ -32,11 +32,6 @@ final class KeyCollector {
       Succession succession,
       LastMiss lastMiss) {}
 
-  /** Each change can add one group, so two for each change outrun them. */
-  private static final int GROUPS_PER_CHANGE = 2;
-
-  private static final int LEAST_GROUPS = 128;
-
   private final SemiSpaces spaces;
   private final Groups groups;
   private final Tracks tracks;
@@ -54,7 +49,6 @@ final class KeyCollector {
   private long next = NULL;
 
   private long copiedWords;
-  private long changesSeen;
 
   KeyCollector(Parts parts, BitSet negated, ToLongFunction<Timeline> floor) {
     this.parts = parts;
@@ -74,11 +68,9 @@ final class KeyCollector {
    * Does a slice of work, and returns whether any track may have moved. Call it while nothing holds
    * the address of a track or group.
    *
-   * @param changes how many the index has been given so far
+   * @param most about how many groups and tracks it may look at
    */
-  boolean collectSome(long changes) {
-    long left = LEAST_GROUPS + GROUPS_PER_CHANGE * (changes - changesSeen);
-    changesSeen = changes;
+  boolean collectSome(long most) {
     // Waiting for twice what was last copied bounds the copying by what has been added.
     if (next == NULL && due && spaces.words() > 2 * copiedWords) {
       due = false;
@@ -91,7 +83,7 @@ final class KeyCollector {
       return false;
     }
     long wordsBefore = spaces.words();
-    for (; left > 0 && next != NULL; left -= 1 + holders.size()) {
+    for (long left = most; left > 0 && next != NULL; left -= 1 + holders.size()) {
       parts.lastMiss.moved(next, copy(next));
       next = spaces.firstOld(Arena.GROUPS, groups.removeOldest(next));
     }
@@ -157,8 +149,11 @@ final class KeyCollector {
     return false;
   }
 
-  private boolean isAlive(long track) {
-    return tracks.isUp(track) || tracks.lastTime(track) > floor.applyAsLong(tracks.timeline(track));
+  /** Whether the track, which may be NULL, has an interval that had not ended by the floor. */
+  boolean isAlive(long track) {
+    return track != NULL
+        && (tracks.isUp(track)
+            || tracks.lastTime(track) > floor.applyAsLong(tracks.timeline(track)));
   }
 
   private long copyTracks(long group, boolean keepsLast) {

@@ -2,11 +2,13 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.scratch.FreeLists;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -28,7 +30,15 @@ final class Overlaps {
   private final Scratch scratch;
   private final StoredBindings bindings;
   private final HashIndex index;
+  private final FreeLists records;
   private long newest = NULL;
+
+  /** The next entry of a sweep for those that are over, or NULL. */
+  private long swept = NULL;
+
+  private long size;
+  private long sizeAtSweep;
+  private boolean sweepDue;
   private long stamps;
 
   /** For each visitor, a stamp up to which it is done with every entry. */
@@ -38,6 +48,7 @@ final class Overlaps {
     scratch = shard.scratch();
     bindings = new StoredBindings(shard, variables);
     index = new HashIndex(scratch);
+    records = new FreeLists(scratch, Arena.INSTANCES);
   }
 
   boolean isEmpty() {
@@ -50,16 +61,53 @@ final class Overlaps {
     long check = bindings.hash(2, binding);
     long entry = index.find(hash, found -> scratch.get(found) == check);
     if (entry == NULL) {
-      entry = scratch.allocate(Arena.INSTANCES, BINDING + bindings.wordsFor(binding));
+      size++;
+      entry = records.allocate(BINDING + bindings.wordsFor(binding));
       scratch.set(entry, check);
       bindings.write(entry + BINDING, binding);
       index.add(hash, entry);
     } else {
-      link(scratch.get(entry + NEWER), scratch.get(entry + OLDER));
+      unlink(entry);
     }
     link(entry, newest);
     link(NULL, entry);
     scratch.set(entry + STAMP, ++stamps);
+  }
+
+  private void unlink(long entry) {
+    swept = swept == entry ? scratch.get(entry + OLDER) : swept;
+    link(scratch.get(entry + NEWER), scratch.get(entry + OLDER));
+  }
+
+  void floorMoved() {
+    sweepDue = true;
+  }
+
+  /**
+   * Looks at up to so many entries, and frees those that are over. Call it between visits.
+   *
+   * @param spare gets each entry's binding
+   */
+  void collectSome(long most, Binding spare, Predicate<Binding> isOver) {
+    // Waiting for twice as many as were left bounds the looking by what has been added.
+    if (swept == NULL && sweepDue && size > 2 * sizeAtSweep) {
+      sweepDue = false;
+      swept = newest;
+      sizeAtSweep = 0;
+    }
+    for (long left = most; left > 0 && swept != NULL; left--) {
+      long entry = swept;
+      spare.undo(0);
+      if (bindings.read(entry + BINDING, spare) && isOver.test(spare)) {
+        unlink(entry);
+        index.remove(bindings.hash(1, spare), entry);
+        records.free(entry, BINDING + bindings.wordsFor(spare));
+        size--;
+      } else {
+        swept = scratch.get(entry + OLDER);
+        sizeAtSweep++;
+      }
+    }
   }
 
   private void link(long newer, long older) {
@@ -123,10 +171,16 @@ final class Overlaps {
   }
 
   void save(Saver out) {
+    records.save(out.put(swept).put(size).put(sizeAtSweep).put(sweepDue));
     index.save(out.put(newest).put(stamps));
   }
 
   void load(Loader in) {
+    swept = in.nextLong();
+    size = in.nextLong();
+    sizeAtSweep = in.nextLong();
+    sweepDue = in.nextBoolean();
+    records.load(in);
     newest = in.nextLong();
     stamps = in.nextLong();
     index.load(in);

@@ -100,6 +100,10 @@ final class Proposer {
     gates.forEach(Gate::expectNewcomer);
   }
 
+  List<Gate> gates() {
+    return gates;
+  }
+
   boolean isIdle() {
     return process == null;
   }

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.scratch.FreeLists;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -9,7 +10,6 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The instances that were proposed but could not be decided at once, in scratch.
@@ -35,14 +35,14 @@ final class Prospects {
   private final Pattern pattern;
   private final HashIndex index;
 
-  /** By size, the last that was closed. Its first word leads to the one before. */
-  private final Long2LongHashMap closed = new Long2LongHashMap(NULL);
+  private final FreeLists records;
 
   Prospects(Shard shard, Pattern pattern) {
     bindings = new StoredBindings(shard, IntStream.range(0, pattern.variables().size()).toArray());
     this.pattern = pattern;
     scratch = shard.scratch();
     index = new HashIndex(scratch);
+    records = new FreeLists(scratch, Arena.INSTANCES);
   }
 
   long find(Instance instance) {
@@ -51,12 +51,7 @@ final class Prospects {
 
   long create(Instance instance, Binding binding, int parts) {
     long words = PLACES + parts + bindings.wordsFor(binding);
-    long prospect = closed.remove(words);
-    if (prospect == NULL) {
-      prospect = scratch.allocate(Arena.INSTANCES, words);
-    } else if (scratch.get(prospect) != NULL) {
-      closed.put(words, scratch.get(prospect));
-    }
+    long prospect = records.allocate(words);
     scratch.set(prospect + ID_HIGH, instance.idHigh());
     scratch.set(prospect + SIZE, words);
     scratch.set(prospect, instance.idLow());
@@ -100,20 +95,17 @@ final class Prospects {
     if (isPending(prospect)) {
       scratch.set(prospect + PENDING, 0);
       index.remove(scratch.get(prospect + ID_HIGH), prospect);
-      scratch.set(prospect, closed.put(scratch.get(prospect + SIZE), prospect));
+      records.free(prospect, scratch.get(prospect + SIZE));
     }
   }
 
   void save(Saver out) {
-    index.save(out.put(closed.size()));
-    closed.forEachLong((size, prospect) -> out.put(size).put(prospect));
+    index.save(out);
+    records.save(out);
   }
 
   void load(Loader in) {
-    int sizes = in.nextInt();
     index.load(in);
-    for (; sizes > 0; sizes--) {
-      closed.put(in.nextLong(), in.nextLong());
-    }
+    records.load(in);
   }
 }

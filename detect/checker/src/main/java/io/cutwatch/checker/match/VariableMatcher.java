@@ -27,6 +27,9 @@ final class VariableMatcher implements Matcher {
   private static final int CHANGE_EFFORT = 20;
   private static final int TERM_EFFORT = 30;
 
+  /** Each step looks at so many keys for what can be freed, and at two more for each change. */
+  private static final int LEAST_COLLECTED = 128;
+
   private final WatchContext watch;
   private final RunIndex run;
   private final Effort effort;
@@ -40,6 +43,7 @@ final class VariableMatcher implements Matcher {
   private final Proposer proposer;
   private final boolean needsRoster;
   private int processesSeen;
+  private long changesAtCollection;
 
   /**
    * By timeline: the last restart or end of a gap that was proposed, if the pattern wants those.
@@ -95,9 +99,7 @@ final class VariableMatcher implements Matcher {
     if (decider.retry()) {
       return true;
     }
-    if (index.collector().collectSome(changes.passed())) {
-      decider.forgetUnfinished();
-    }
+    collectSome();
     if (!takeChanges(watermark) || !takeSplits()) {
       return watch.hasRoom();
     }
@@ -107,6 +109,17 @@ final class VariableMatcher implements Matcher {
       decider.agenda().startRounds(version(), finished);
     }
     return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
+  }
+
+  private void collectSome() {
+    long most = LEAST_COLLECTED + 2 * (changes.passed() - changesAtCollection);
+    changesAtCollection = changes.passed();
+    if (index.collector().collectSome(most)) {
+      decider.forgetUnfinished();
+    }
+    for (Gate gate : proposer.gates()) {
+      gate.collectSome(most);
+    }
   }
 
   /** An arming that has ended does no work until history of its time arrives. */
@@ -248,6 +261,7 @@ final class VariableMatcher implements Matcher {
   @Override
   public void rebased() {
     index.collector().floorMoved();
+    proposer.gates().forEach(gate -> gate.overlaps().floorMoved());
     index.numbering().clear();
     decider.forgetUnfinished();
   }

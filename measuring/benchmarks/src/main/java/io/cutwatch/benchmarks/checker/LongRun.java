@@ -45,6 +45,9 @@ public final class LongRun implements Findings {
   private static final long SNAPSHOT_MICROS = 30_000_000;
   private static final int BASES_KEPT = 3;
 
+  /** So many of the recording's shipments come in one page, as for a racer that trails. */
+  private static final int SHIPMENTS_AT_ONCE = 4;
+
   private final Recording recording;
   private final boolean freshKeys;
   private final long memoryBytes;
@@ -103,10 +106,10 @@ public final class LongRun implements Findings {
     try {
       while (run.shipments < period * Long.parseLong(args[2])) {
         run.ship();
-        if (betweenBases > 0 && run.shipments % betweenBases == 0) {
+        if (betweenBases > 0 && run.hasJustPassed(betweenBases)) {
           run.trim();
         }
-        if (run.shipments % period == 0) {
+        if (run.hasJustPassed(period)) {
           run.print(run.shipments / perMinute, period);
         }
       }
@@ -114,6 +117,11 @@ public final class LongRun implements Findings {
     } finally {
       Directories.deleteTree(run.directory);
     }
+  }
+
+  /** Whether the last page completed a multiple of so many shipments. */
+  private boolean hasJustPassed(long interval) {
+    return shipments % interval < SHIPMENTS_AT_ONCE;
   }
 
   private Checker open() {
@@ -133,7 +141,7 @@ public final class LongRun implements Findings {
 
   private void ship() {
     checker.offer(nextPage());
-    nowNanos += 1_000 * recording.shipmentMicros();
+    nowNanos += 1_000L * SHIPMENTS_AT_ONCE * recording.shipmentMicros();
     long began = cpuNanos();
     for (boolean more = true; more; ) {
       more = checker.step(nowNanos);
@@ -142,7 +150,7 @@ public final class LongRun implements Findings {
       checkingNanos += ended - began;
       began = ended;
     }
-    if (snapshot != null || shipments % (SNAPSHOT_MICROS / recording.shipmentMicros()) == 1) {
+    if (snapshot != null || hasJustPassed(SNAPSHOT_MICROS / recording.shipmentMicros())) {
       saveSome();
       saveMicros.recordValue((cpuNanos() - began) / 1_000);
       savingNanos += cpuNanos() - began;
@@ -159,7 +167,7 @@ public final class LongRun implements Findings {
     for (LoopedHistory history : histories.values()) {
       ids[count] = history.id;
       offsets[count] = history.length(shipments);
-      lengths[count] = (int) (history.length(shipments + 1) - offsets[count]);
+      lengths[count] = (int) (history.length(shipments + SHIPMENTS_AT_ONCE) - offsets[count]);
       starts[count + 1] = starts[count] + lengths[count];
       count += lengths[count] > 0 ? 1 : 0;
     }
@@ -167,7 +175,7 @@ public final class LongRun implements Findings {
     for (int i = 0; i < count; i++) {
       requireNonNull(histories.get(ids[i])).read(offsets[i], bytes, starts[i], lengths[i]);
     }
-    shipments++;
+    shipments += SHIPMENTS_AT_ONCE;
     return new Pieces(count, ids, offsets, starts, lengths, new long[count], bytes);
   }
 

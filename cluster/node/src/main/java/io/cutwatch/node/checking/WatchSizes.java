@@ -1,0 +1,67 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.AtLeast;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much heap watches take beside the checker's caches, in <em>terms</em>: what a glob stands for
+ * on one process. It remembers the count of each glob, so it is for one roster. Not thread-safe.
+ */
+public final class WatchSizes {
+  /** Of a node's whole heap. A term takes about a quarter of this. */
+  public static final long HEAP_BYTES_PER_TERM = 4 << 10;
+
+  /** A watch that chooses its processes has a cursor in each, and so many take what a term does. */
+  private static final int CURSORS_PER_TERM = 8;
+
+  /** In a larger run, a watch is about a part of the processes. */
+  private static final int MAX_CURSORS = 1_000;
+
+  private final List<String> roster;
+  private final Map<Glob, Long> matches = new HashMap<>();
+
+  public WatchSizes(@Nullable List<String> roster) {
+    this.roster = roster == null ? List.of() : roster;
+  }
+
+  /** The terms that its globs stand for. */
+  public long ofGlobs(WatchSpec watch) {
+    return watch.condition().contains("*") ? ofGlobs(termsOf(watch)) : 0;
+  }
+
+  /** Those, and the worth of its cursors in a run of so many processes. */
+  long of(WatchSpec watch, int processes) {
+    List<Term> terms = termsOf(watch);
+    boolean chooses =
+        terms.stream()
+            .anyMatch(t -> t.process() instanceof Variable || t.process() instanceof AtLeast);
+    return ofGlobs(terms) + (chooses ? Math.min(MAX_CURSORS, processes) / CURSORS_PER_TERM : 0);
+  }
+
+  private long ofGlobs(List<Term> terms) {
+    long sum = 0;
+    for (Term term : terms) {
+      if (term.process() instanceof Glob glob) {
+        sum += matches.computeIfAbsent(glob, g -> roster.stream().filter(g::matches).count());
+      }
+    }
+    return sum;
+  }
+
+  private static List<Term> termsOf(WatchSpec watch) {
+    try {
+      return ConditionParser.parse(watch.condition()).terms();
+    } catch (BadInputException e) {
+      return List.of(); // The ledger refuses it, and names the watch.
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.cutwatch.checker.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One checker runs through many bases, while two processes lock keys that never come again. */
+class FreeingTest implements Findings {
+  private static final int KEYS_PER_BASE = 1_000;
+
+  private final ScriptedProbe a = ScriptedProbe.open("run", "a", 1, StampKind.DIRECT, 0);
+  private final ScriptedProbe b = ScriptedProbe.open("run", "b", 2, StampKind.DIRECT, 0);
+  private final Map<Long, byte[]> histories = new HashMap<>();
+  private final MemoryPageFile file = new MemoryPageFile();
+  private final Checker checker =
+      Checker.at(Base.START, new Checker.Resources(this::read, file, 1 << 20), this);
+  private final List<Detection> found = new ArrayList<>();
+  private MemoryBase oldest = MemoryBase.START;
+  private MemoryBase newest = MemoryBase.START;
+  private long nowNanos;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lock[$k]@$x AND lock[$k]@$y",
+        "lock[$k]@$x AND lock[$k]@$y WITHIN 1s",
+        "lock[$k]@a AND lock[$j]@b",
+        "AT LEAST 2 lock[$k]@*",
+        "lock[$k]@$x AND idle[$k]@$y AND $x IN a AND open@b"
+      })
+  void itsScratchStaysLevelAndItsNumbersGoOn(String condition) {
+    checker.factsChanged(
+        new RunFacts(1, List.of("a", "b"), false, List.of(), List.of(), List.of()));
+    checker.addWatch(new WatchSpec("w", condition, null));
+    b.probe().flag("open");
+    long early = 0;
+    for (int round = 0; round < 40; round++) {
+      for (int key = 0; key < KEYS_PER_BASE; key++) {
+        takeTurns("order-" + (round * KEYS_PER_BASE + key));
+      }
+      takeTurns("again");
+      check();
+      makeBase();
+      early = round < 20 ? file.bytes() : early;
+    }
+    assertThat(file.bytes()).isLessThan(early + early / 10);
+    assertThat(found).isEmpty();
+
+    b.probe().flag("open").set(true);
+    a.probe().keyedFlag("lock").set("again", true);
+    b.probe().keyedFlag("lock").set("again", true);
+    b.probe().keyedFlag("idle").set("again", true);
+    finish();
+    assertThat(found).hasSize(1);
+    assertThat(found.get(0).cut().get(0).interval()).isEqualTo(41);
+  }
+
+  /** While a holds the lock, b is idle on the same key. */
+  private void takeTurns(String key) {
+    b.probe().keyedFlag("idle").set(key, true);
+    a.probe().accept(b.probe().stamp());
+    a.probe().keyedFlag("lock").set(key, true);
+    a.probe().keyedFlag("lock").set(key, false);
+    b.probe().accept(a.probe().stamp());
+    b.probe().keyedFlag("idle").set(key, false);
+    b.probe().keyedFlag("lock").set(key, true);
+    b.probe().keyedFlag("lock").set(key, false);
+    a.probe().accept(b.probe().stamp());
+    b.probe().accept(a.probe().stamp());
+  }
+
+  private void check() {
+    histories.putAll(Map.of(1L, a.bytes(), 2L, b.bytes()));
+    histories.forEach((id, bytes) -> checker.historyGrew(id, bytes.length, 0));
+    for (int idle = 0; idle < 100; ) {
+      nowNanos += 10_000_000;
+      idle = checker.step(nowNanos) ? 0 : idle + 1;
+    }
+  }
+
+  private void finish() {
+    List<RunFacts.Listed> listed =
+        List.of(
+            new RunFacts.Listed(1, "a", a.length(), 0), new RunFacts.Listed(2, "b", b.length(), 0));
+    checker.factsChanged(new RunFacts(2, List.of("a", "b"), true, List.of(), listed, List.of()));
+    check();
+  }
+
+  private void makeBase() {
+    NeedsSurvey survey = checker.survey(Long.MIN_VALUE);
+    Needs needs = survey.step();
+    while (needs == null) {
+      needs = survey.step();
+    }
+    Map<Long, Long> lengths = Map.of(1L, a.length(), 2L, b.length());
+    var maker = new BaseMaker(newest.base(), this::read, lengths, RunFacts.NONE, List.of(needs));
+    oldest = newest;
+    newest = newest.next(maker, Map.of("w", 0L));
+    checker.rebase(new KeptBases(oldest.base(), newest.base()));
+    checker.snapshot().finish();
+    checker.releaseOlderSnapshots();
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    assertThat(offset).isGreaterThanOrEqualTo(oldest.base().cutoff(history).offset());
+    System.arraycopy(histories.get(history), (int) offset, into, 0, length);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    found.add(detection);
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    assertThat(conclusion.gaps()).noneMatch(gap -> gap.reason().contains("trimmed"));
+  }
+}
