@@ -47,7 +47,9 @@ import org.jspecify.annotations.Nullable;
  * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
  */
 public final class Checker {
+  /** The most shards of each kind: for watches that are whole, and for parts of divided ones. */
   private static final int MAX_SHARDS = ChangeLogs.BUCKETS;
+
   private static final int LARGE_ROSTER = 1_000;
 
   private final TaskRunner runner;
@@ -81,7 +83,7 @@ public final class Checker {
     runner = resources.runner();
     file = new ScratchFile(resources.file());
     int shardCount =
-        saved == null ? Math.min(MAX_SHARDS, runner.parallelism()) : saved.nextInt() - 1;
+        saved == null ? 2 * Math.min(MAX_SHARDS, runner.parallelism()) : saved.nextInt() - 1;
     memoryBytes = resources.memoryBytes();
     long sixteenth = memoryBytes / 16;
     var spare = new SpareMemory(5 * sixteenth);
@@ -255,9 +257,14 @@ public final class Checker {
   public void addWatch(Assignment assignment) {
     SharedWatch present = watches.get(assignment.key());
     if (present == null || !present.assignment.equals(assignment)) {
-      ShardTask emptiest = Collections.min(shards, Comparator.comparingInt(ShardTask::size));
+      // Whole watches come first, since a wide one is the longest task of a step.
+      int divided = shards.size() / 2;
       List<ShardTask> tasks =
-          assignment.dividesByKey() ? shards.subList(0, parts()) : List.of(emptiest);
+          assignment.dividesByKey()
+              ? shards.subList(divided, divided + parts())
+              : List.of(
+                  Collections.min(
+                      shards.subList(0, parts()), Comparator.comparingInt(ShardTask::size)));
       var watch = newWatch(assignment, tasks, Pager::newScratch);
       removeWatch(assignment.key());
       watches.put(assignment.key(), watch);
@@ -268,7 +275,7 @@ public final class Checker {
   private int parts() {
     List<String> roster = run.facts().roster();
     int wanted = roster != null && roster.size() > LARGE_ROSTER ? MAX_SHARDS : MAX_SHARDS / 2;
-    return Math.min(shards.size(), wanted);
+    return Math.min(shards.size() / 2, wanted);
   }
 
   /** Frees the watch's memory at once, and its disk as soon as no snapshot needs that. */

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * pay for waking those. For that checker's thread alone.
  */
 public final class ThreadedRunner implements TaskRunner {
-  /** Work that moves between cores costs up to twice the CPU, so short steps stay on one. */
-  private static final long NANOS_PER_THREAD = 2_000_000;
+  /** Work that moves between cores costs up to twice the CPU, so a shorter batch stays on one. */
+  private static final long LEAST_SHARED_NANOS = 4_000_000;
+
+  private static final long NANOS_PER_THREAD = 1_000_000;
 
   /** Below this, one slow task is more likely a detection than a backlog. */
-  private static final long SURPRISE_NANOS = 5 * NANOS_PER_THREAD;
+  private static final long SURPRISE_NANOS = 10_000_000;
 
   /** The last task mostly ends within this time of the others, so sleeping would cost more. */
   private static final long SPIN_NANOS = 20_000;
@@ -53,7 +55,8 @@ public final class ThreadedRunner implements TaskRunner {
       long soFarNanos = batch.nanos.get() / Math.max(1, batch.done.get());
       long eachNanos = soFarNanos > SURPRISE_NANOS ? Math.max(expected, soFarNanos) : expected;
       int left = tasks.size() - batch.taken.get();
-      long wanted = Math.min(Math.min(threads, left), eachNanos * left / NANOS_PER_THREAD);
+      long sharedNanos = eachNanos * left < LEAST_SHARED_NANOS ? 0 : eachNanos * left;
+      long wanted = Math.min(Math.min(threads, left), sharedNanos / NANOS_PER_THREAD);
       for (; working < wanted; working++) {
         pool.execute(batch::work);
       }

@@ -47,9 +47,11 @@ public final class Frontier {
     return receives[timeline];
   }
 
-  /** Notes how far the timeline has been read. */
-  void update(Timeline timeline) {
-    known[timeline.number()] = timeline.known();
+  void readThrough(int timeline, long time) {
+    known[timeline] = time;
+  }
+
+  void noteStamps(Timeline timeline) {
     direct[timeline.number()] = timeline.isDirect();
   }
 
@@ -60,8 +62,8 @@ public final class Frontier {
 
   /**
    * Takes in receives: for each a {@link Heard} word of its receiver, then one of its sender. Call
-   * {@link #update} first for all that was read with them, so that few seem to dangle. Threads may
-   * call this at once, for different senders.
+   * {@link #readThrough} first for all that was read with them, so that few seem to dangle. Threads
+   * may call this at once, for different senders.
    */
   void heard(long[] pairs, int words) {
     for (int i = 0; i < words; i += 2) {

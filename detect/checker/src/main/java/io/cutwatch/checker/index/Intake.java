@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 
 /**
  * Chooses the confirmed bytes that each step reads. Mostly they come in pages, as their hosts
@@ -42,7 +41,6 @@ final class Intake {
   private final List<Timeline> backlog = new ArrayList<>();
   private final List<Timeline> newlyBehind = new ArrayList<>();
   private final BitSet fromStore = new BitSet();
-  private final IntArrayList grown = new IntArrayList();
   private long queuedBytes;
   private long queuedMemory;
 
@@ -183,24 +181,27 @@ final class Intake {
   }
 
   private void publish(List<Skimmer> chosen, TaskRunner tasks) {
-    grown.clear();
-    chosen.forEach(skimmer -> skimmer.publishProgress(grown));
     long recordsBefore = records;
+    long words = 0;
+    for (Skimmer skimmer : chosen) {
+      skimmer.publishProgress();
+      records += skimmer.receivesRead + skimmer.eventsRead;
+      words += (ReceiveWindow.WIDTH + Hearers.WIDTH) * skimmer.receivesRead;
+      words += EventWindow.WIDTH * skimmer.eventsRead;
+      skimmer.missed.stream().filter(t -> t.supply().unreadBytes() > 0).forEach(this::fetchLater);
+    }
+
     int parts = chosen.size();
     while (scatterers.size() < parts) {
       scatterers.add(new Scatterer(run.frontier(), scatterers.size()));
     }
     scatterers.forEach(scatterer -> scatterer.assign(chosen, run.all().size()));
-    tasks.runAll(scatterers.subList(0, parts));
-    long words = 0;
-    for (Skimmer skimmer : chosen) {
-      long receives = skimmer.receivesRead;
-      records += receives + skimmer.eventsRead;
-      words += (long) (ReceiveWindow.WIDTH + Hearers.WIDTH) * receives;
-      words += EventWindow.WIDTH * skimmer.eventsRead;
-      skimmer.missed.stream().filter(t -> t.supply().unreadBytes() > 0).forEach(this::fetchLater);
-    }
-    run.landmarks().update(grown, records - recordsBefore, run.liveCount(), run.all().size());
+    long read = records - recordsBefore;
+    long sample = chosen.get((int) (records % parts)).receives.sample(records);
+    List<Runnable> all = new ArrayList<>(scatterers.subList(0, parts));
+    all.add(1, () -> chosen.forEach(skimmer -> skimmer.changes.moveToLogs()));
+    all.add(1, () -> run.landmarks().update(read, sample, run.liveCount(), run.all().size()));
+    tasks.runAll(all);
     run.skimmed(words);
   }
 

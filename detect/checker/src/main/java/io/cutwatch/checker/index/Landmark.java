@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -20,13 +21,12 @@ final class Landmark {
 
   // By timeline: its latest time known to be in the past, and its earliest in the future.
   private long[] past = {};
-  private long[] future = {};
+  private AtomicLongArray future = new AtomicLongArray(0);
 
   /** The timelines in the past, in the order in which they were found. */
   private final IntArrayList found = new IntArrayList();
 
   private int searched;
-  private int followers;
 
   Landmark(Frontier frontier) {
     this.frontier = frontier;
@@ -36,25 +36,32 @@ final class Landmark {
   void moveTo(int timeline, long time, int timelines) {
     if (past.length < timelines) {
       past = new long[timelines + timelines / 8];
-      future = new long[past.length];
+      future = new AtomicLongArray(past.length);
     }
     Arrays.fill(past, 0);
-    Arrays.fill(future, NEVER);
+    for (int each = 0; each < past.length; each++) {
+      future.setPlain(each, NEVER);
+    }
     past[timeline] = time;
-    future[timeline] = time;
+    future.setPlain(timeline, time);
     found.clear();
     found.addInt(timeline);
     searched = 0;
-    followers = 1;
   }
 
   /** Whether it lies between the target's time, which must be above 0, and the later point. */
   boolean isBetween(int target, long least, int later, long time) {
-    return Math.max(target, later) < past.length && past[target] >= least && future[later] <= time;
+    return Math.max(target, later) < past.length
+        && past[target] >= least
+        && future.getPlain(later) <= time;
   }
 
   /** How many timelines are known to have it in their past. */
-  int followers() {
+  int countFollowers() {
+    int followers = 0;
+    for (int each = 0; each < past.length; each++) {
+      followers += future.getPlain(each) == NEVER ? 0 : 1;
+    }
     return followers;
   }
 
@@ -83,19 +90,19 @@ final class Landmark {
     }
   }
 
-  /** Looks whether the latest receives of a timeline put it in the future. */
-  void extendFuture(int timeline) {
-    if (timeline >= future.length || future[timeline] != NEVER || !frontier.isDirect(timeline)) {
+  /**
+   * Looks whether a timeline's latest receives put it in the future. Skimmers call this at once.
+   */
+  void extendFuture(int timeline, ReceiveWindow receives) {
+    if (timeline >= past.length || future.getOpaque(timeline) != NEVER) {
       return;
     }
-    ReceiveWindow receives = frontier.receives(timeline);
     long next = Math.max(receives.first() + 1, receives.end() - RECEIVES_PER_LOOK);
     for (; next < receives.end(); next++) {
       long heard = receives.heard(next);
       int sender = Heard.timeline(heard);
-      if (sender < future.length && future[sender] <= Heard.time(heard)) {
-        future[timeline] = receives.time(next);
-        followers++;
+      if (sender < past.length && future.getOpaque(sender) <= Heard.time(heard)) {
+        future.setOpaque(timeline, receives.time(next));
         return;
       }
     }

@@ -1,7 +1,5 @@
 package io.cutwatch.checker.index;
 
-import org.agrona.collections.IntArrayList;
-
 /**
  * Shows with no search that a recent point follows an old one: a {@link Landmark} lies between
  * them. Keys that rest between holders are the commonest case, and their ends are out of every
@@ -20,8 +18,10 @@ public final class Landmarks {
   private Landmark newest;
   private Landmark older;
   private long recordsSinceReview;
-  private int followersAtReview;
-  private int moves;
+
+  // As of the last review.
+  private int followers;
+  private int followersOfOlder;
 
   Landmarks(Frontier frontier) {
     this.frontier = frontier;
@@ -35,40 +35,46 @@ public final class Landmarks {
         || older.isBetween(target, least, from, time);
   }
 
-  /** Call when so many records have been read, of these timelines. */
-  void update(IntArrayList grown, long records, int live, int timelines) {
+  /** A skimmer has added receives to a timeline with {@code direct} stamps. Thread-safe. */
+  void heard(int timeline, ReceiveWindow receives) {
+    newest.extendFuture(timeline, receives);
+  }
+
+  /**
+   * Call while no skimmer runs, once they have read so many records.
+   *
+   * @param heard a {@link Heard} word of a recent receive, as a place for the next landmark; or 0
+   */
+  void update(long records, long heard, int live, int timelines) {
     newest.extendPast(1 + records / RECORDS_PER_SEARCHED_PROCESS);
-    for (int i = 0; i < grown.size(); i++) {
-      newest.extendFuture(grown.getInt(i));
-    }
     recordsSinceReview += records;
-    if (recordsSinceReview >= (long) RECORDS_PER_PROCESS * live && !grown.isEmpty()) {
+    int sender = Heard.timeline(heard);
+    long time = heard == 0 ? 0 : Math.min(Heard.time(heard), frontier.known(sender));
+    if (recordsSinceReview >= (long) RECORDS_PER_PROCESS * live
+        && time > 0
+        && frontier.isDirect(sender)) {
       recordsSinceReview = 0;
-      int before = followersAtReview;
-      followersAtReview = newest.followers();
-      boolean isSpreading = followersAtReview > before + before / 8 + 1;
-      if (!isSpreading || followersAtReview >= live - live / 8) {
-        moveOn(
-            frontier.receives(grown.getInt(Math.floorMod(Hashes.mix(moves++), grown.size()))),
-            timelines);
+      int before = followers;
+      followers = newest.countFollowers();
+      boolean isSpreading = followers > before + before / 8 + 1 && followers < live - live / 8;
+      if (!isSpreading) {
+        retireNewest();
+        newest.moveTo(sender, time, timelines);
       }
     }
   }
 
-  /** Takes the sending of this window's last message, since busy senders spread word fastest. */
-  private void moveOn(ReceiveWindow receives, int timelines) {
-    long heard = receives.heard(receives.end() - 1);
-    int sender = Heard.timeline(heard);
-    long time = Math.min(Heard.time(heard), frontier.known(sender));
-    if (receives.end() - 1 > receives.first() && time > 0 && frontier.isDirect(sender)) {
-      // One that few have heard of is worth less than its predecessor.
-      if (2 * newest.followers() >= older.followers()) {
-        Landmark spare = older;
-        older = newest;
-        newest = spare;
-      }
-      newest.moveTo(sender, time, timelines);
-      followersAtReview = 0;
+  /** One that few have heard of is worth less than its predecessor. */
+  private void retireNewest() {
+    if (2 * followers >= followersOfOlder) {
+      Landmark spare = older;
+      older = newest;
+      newest = spare;
+      followersOfOlder = followers;
+    } else {
+      // Otherwise a run that has shrunk would keep its last landmark for ever.
+      followersOfOlder /= 2;
     }
+    followers = 0;
   }
 }

@@ -54,6 +54,13 @@ final class ReceivesBySender {
     }
   }
 
+  /** The {@link Heard} word of one of the receives, which the seed chooses; or perhaps 0. */
+  long sample(long seed) {
+    long hash = Hashes.mix(seed) >>> 1;
+    int group = (int) (hash % Math.max(1, sizes.length));
+    return size(group) == 0 ? 0 : words[group][(int) ((hash >>> Integer.SIZE) % sizes[group]) | 1];
+  }
+
   /** Only for a group whose {@link #size} is above 0. */
   long[] words(int group) {
     return words[group];

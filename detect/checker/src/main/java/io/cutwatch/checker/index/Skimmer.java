@@ -12,7 +12,7 @@ import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Decodes one pass's new bytes of some histories into their windows. No two skimmers have the same
@@ -59,7 +59,10 @@ final class Skimmer implements Runnable {
   /** The receives of this pass, once they are resolved. */
   final ReceivesBySender receives = new ReceivesBySender();
 
-  private final List<Timeline> grown = new ArrayList<>();
+  /** For each history that has grown, a {@link Heard} word with the time that it has reached. */
+  private final LongArrayList reached = new LongArrayList();
+
+  private final List<Timeline> opened = new ArrayList<>();
 
   /** The histories that the unresolved receives are of, and where those of each end. */
   private final Timeline[] unresolvedOf = new Timeline[TOUCHED_TOGETHER];
@@ -67,7 +70,7 @@ final class Skimmer implements Runnable {
   private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
   private int unresolvedRuns;
 
-  private final NewChanges changes;
+  final NewChanges changes;
 
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
@@ -168,6 +171,7 @@ final class Skimmer implements Runnable {
   private void read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
     Supply supply = timeline.supply();
     long offsetOfIndex0 = supply.readBytes() - from;
+    boolean wasOpened = timeline.isOpened();
     timeline.resume(record);
     record.feed(bytes, from, to);
     int accepted = from;
@@ -199,7 +203,10 @@ final class Skimmer implements Runnable {
     endRun(timeline);
     supply.advance(accepted - from, tried - from);
     bytesRead += accepted - from;
-    grown.add(timeline);
+    reached.addLong(Heard.of(timeline.number(), timeline.known()));
+    if (!wasOpened) {
+      opened.add(timeline);
+    }
   }
 
   /** Returns false if the bytes end within the record. */
@@ -271,16 +278,19 @@ final class Skimmer implements Runnable {
       window.add(pairs[2 * i], heard);
       receives.add(receiver | pairs[2 * i], heard);
     }
+    if (timeline.isDirect()) {
+      run.landmarks().heard(timeline.number(), window);
+    }
   }
 
   /** Call for every skimmer, on one thread, before any {@link Scatterer} runs. */
-  void publishProgress(IntArrayList allGrown) {
+  void publishProgress() {
     Frontier frontier = run.frontier();
-    for (Timeline timeline : grown) {
-      frontier.update(timeline);
-      allGrown.addInt(timeline.number());
+    for (int i = 0; i < reached.size(); i++) {
+      frontier.readThrough(Heard.timeline(reached.getLong(i)), Heard.time(reached.getLong(i)));
     }
-    grown.clear();
-    changes.moveToLogs();
+    reached.clear();
+    opened.forEach(frontier::noteStamps);
+    opened.clear();
   }
 }

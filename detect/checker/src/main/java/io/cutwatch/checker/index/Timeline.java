@@ -259,7 +259,8 @@ public final class Timeline extends IndexedRecords {
     omitted = in.nextLongs();
     breaks.load(in);
     run.frontier().load(in, number);
-    run.frontier().update(this);
+    run.frontier().readThrough(number, known());
+    run.frontier().noteStamps(this);
     run.frontier().setReceives(number, recentReceives());
   }
 }
