@@ -126,7 +126,7 @@ public final class Node implements AutoCloseable {
             saved,
             MemoryAccount.ofNode(),
             run -> StoreCensus.take(peers, holders, run));
-    host = resources.add(new CheckerHost(checkers, setting, standby::jobs, plans::isFirst));
+    host = resources.add(new CheckerHost(checkers, setting, standby::jobs, standby::isFirst));
     retainer =
         resources.add(
             new Retainer(new Retainer.Parts(ledger, store, peers, plans, scheduler, background)));

@@ -58,6 +58,9 @@ public final class Standby {
   private final Plans plans;
   private volatile Map<Job, Decision> decisions = Map.of();
 
+  /** The jobs that no node ahead of this one is keeping up with. */
+  private volatile Set<Job> uncovered = Set.of();
+
   public Standby(LedgerView ledger, Plans plans) {
     this.self = plans.self();
     this.ledger = ledger;
@@ -81,6 +84,11 @@ public final class Standby {
     return jobs;
   }
 
+  /** Whether this node is the one to report a job's detections at once. Any thread may ask. */
+  public boolean isFirst(Job job) {
+    return uncovered.contains(job) || plans.isFirst(job);
+  }
+
   /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
   public void review(Peers peers, long nowNanos) {
     review(new Survey(nodes -> peers.ask(nodes, Peer::health)), nowNanos);
@@ -88,16 +96,21 @@ public final class Standby {
 
   void review(Survey survey, long nowNanos) {
     Map<Job, Decision> revised = new HashMap<>();
+    Set<Job> nowUncovered = new HashSet<>();
     List<Runnable> judgements = new ArrayList<>();
     for (Run run : ledger.runs().stream().filter(Placement::needsChecking).toList()) {
       Plan plan = plans.of(run);
       for (Job job : plan.split().unfinished(run)) {
         Decision last = decisions.getOrDefault(job, new Decision(Role.WATCHING, nowNanos, false));
         int rank = plan.rank(job, self);
+        List<Address> ahead = plan.ranking(job).subList(0, Math.min(rank, MAX_ASKED));
+        if (rank > 0 && last.role() != Role.WATCHING) {
+          survey.expect(ahead);
+          judgements.add(() -> addIfUncovered(job, survey.standings(job, ahead), nowUncovered));
+        }
         if (rank < Placement.RACERS) {
           revised.put(job, new Decision(Role.RACING, nowNanos, false));
         } else if (isDue(last, rank - Placement.RACERS, nowNanos)) {
-          List<Address> ahead = plan.ranking(job).subList(0, Math.min(rank, MAX_ASKED));
           survey.expect(plan.racers(job));
           judgements.add(() -> revised.put(job, judge(job, last, ahead, survey, nowNanos)));
         } else {
@@ -107,6 +120,13 @@ public final class Standby {
     }
     judgements.forEach(Runnable::run);
     decisions = revised;
+    uncovered = nowUncovered;
+  }
+
+  private static void addIfUncovered(Job job, List<Standing> ahead, Set<Job> jobs) {
+    if (!ahead.contains(Standing.KEEPING_UP)) {
+      jobs.add(job);
+    }
   }
 
   private static boolean isDue(Decision last, long distance, long nowNanos) {

@@ -61,6 +61,24 @@ class PlacementTest {
   }
 
   @Test
+  void theSecondRacerReportsAtOnceWhileTheFirstIsDownOrBehind() {
+    Standby second = standbys.get(ranked.get(1));
+    checkersAfter(2);
+    assertThat(second.isFirst(WHOLE)).isFalse();
+    down.add(ranked.get(0));
+    checkersAfter(3);
+    assertThat(second.isFirst(WHOLE)).isTrue();
+    assertThat(standbys.get(ranked.get(2)).isFirst(WHOLE)).isFalse();
+    down.clear();
+    behind = (node, job) -> node.equals(ranked.get(0));
+    checkersAfter(1);
+    assertThat(second.isFirst(WHOLE)).isTrue();
+    behind = (node, job) -> false;
+    checkersAfter(1);
+    assertThat(second.isFirst(WHOLE)).isFalse();
+  }
+
+  @Test
   void racersThatStartSlowlyAreGivenTime() {
     behind = (node, job) -> true;
     assertThat(checkersAfter(10)).containsExactly(0, 1);
