@@ -7,7 +7,6 @@ import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
-import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Assignment;
@@ -28,14 +27,7 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,18 +39,13 @@ import org.jspecify.annotations.Nullable;
  * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
  */
 public final class Checker {
-  /** The most shards of each kind: for watches that are whole, and for parts of divided ones. */
-  private static final int MAX_SHARDS = ChangeLogs.BUCKETS;
-
-  private static final int LARGE_ROSTER = 1_000;
 
   private final TaskRunner runner;
   private final ScratchFile file;
   private final RunIndex run;
   private final List<ShardTask> shards = new ArrayList<>();
   private final Findings findings;
-  private final Map<String, SharedWatch> watches = new LinkedHashMap<>();
-  private KeptBases bases;
+  private final Watches watches;
   private long memoryBytes;
   private boolean busy;
   private List<Gap> gaps = List.of();
@@ -79,11 +66,13 @@ public final class Checker {
 
   private Checker(KeptBases bases, Resources resources, @Nullable Loader saved, Findings findings) {
     this.findings = new SerialFindings(findings);
-    this.bases = bases;
+
     runner = resources.runner();
     file = new ScratchFile(resources.file());
     int shardCount =
-        saved == null ? 2 * Math.min(MAX_SHARDS, runner.parallelism()) : saved.nextInt() - 1;
+        saved == null
+            ? 2 * Math.min(Watches.MAX_SHARDS, runner.parallelism())
+            : saved.nextInt() - 1;
     memoryBytes = resources.memoryBytes();
     long sixteenth = memoryBytes / 16;
     var spare = new SpareMemory(5 * sixteenth);
@@ -98,6 +87,7 @@ public final class Checker {
     Scratch scratch = saved == null ? ofIndex.newScratch() : ofIndex.scratch(0);
     run = new RunIndex(bases.oldest(), resources.source(), scratch, 8 * sixteenth);
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
+    watches = new Watches(run, shards, bases, this.findings);
   }
 
   /** Makes a checker that reads no history before the base, which may be {@link Base#START}. */
@@ -134,6 +124,7 @@ public final class Checker {
   }
 
   private void load(Loader in) {
+    KeptBases bases = bases();
     long oldest = in.nextLong();
     if (oldest > bases.oldest().number() || in.nextLong() > bases.newest().number()) {
       throw new UnknownBaseException();
@@ -141,27 +132,16 @@ public final class Checker {
     boolean trimmed = oldest < bases.oldest().number();
     run.load(in);
     if (trimmed) {
-      run.trimTo(bases.oldest());
+      run.trimming().moveTo(bases.oldest());
     }
-    for (int left = in.nextInt(); left > 0; left--) {
-      Assignment assignment = Assignment.load(in);
-      List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
-      var watch = newWatch(assignment, tasks, pager -> pager.scratch(in.nextLong()));
-      watches.put(assignment.key(), watch);
-      watch.shares.forEach(share -> share.load(in));
-    }
+    watches.load(in);
     if (trimmed) {
-      restart(stragglers(bases.oldest()));
+      watches.restart(watches.stragglers(bases.oldest()));
     }
-  }
-
-  private SharedWatch newWatch(
-      Assignment assignment, List<ShardTask> tasks, Function<Pager, Scratch> scratches) {
-    return new SharedWatch(assignment, tasks, scratches, bases.of(assignment.arming()), findings);
   }
 
   public KeptBases bases() {
-    return bases;
+    return watches.bases();
   }
 
   /**
@@ -173,32 +153,14 @@ public final class Checker {
    */
   public void rebase(KeptBases later) {
     List<Assignment> stragglers = List.of();
-    if (later.oldest().number() > bases.oldest().number()) {
-      run.requireReadThrough(later.oldest());
-      stragglers = stragglers(later.oldest());
-      run.trimTo(later.oldest());
+    if (later.oldest().number() > bases().oldest().number()) {
+      run.trimming().requireRead(later.oldest());
+      stragglers = watches.stragglers(later.oldest());
+      run.trimming().moveTo(later.oldest());
     }
-    bases = later;
-    for (SharedWatch watch : watches.values()) {
-      watch.shares.forEach(share -> share.rebase(later.of(watch.assignment.arming())));
-    }
-    restart(stragglers);
+    watches.rebase(later);
+    watches.restart(stragglers);
     run.invalidate();
-  }
-
-  /** The watches that are still within the cut, which only another checker can have got past. */
-  private List<Assignment> stragglers(Base trimmed) {
-    return watches.values().stream()
-        .filter(watch -> !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
-        .map(watch -> watch.assignment)
-        .toList();
-  }
-
-  private void restart(List<Assignment> stragglers) {
-    for (Assignment assignment : stragglers) {
-      removeWatch(assignment.key());
-      addWatch(assignment);
-    }
   }
 
   /** Changes {@link Resources#memoryBytes}. What no longer fits is let go at once. */
@@ -255,40 +217,17 @@ public final class Checker {
   }
 
   public void addWatch(Assignment assignment) {
-    SharedWatch present = watches.get(assignment.key());
-    if (present == null || !present.assignment.equals(assignment)) {
-      // Whole watches come first, since a wide one is the longest task of a step.
-      int divided = shards.size() / 2;
-      List<ShardTask> tasks =
-          assignment.dividesByKey()
-              ? shards.subList(divided, divided + parts())
-              : List.of(
-                  Collections.min(
-                      shards.subList(0, parts()), Comparator.comparingInt(ShardTask::size)));
-      var watch = newWatch(assignment, tasks, Pager::newScratch);
-      removeWatch(assignment.key());
-      watches.put(assignment.key(), watch);
-    }
-  }
-
-  /** Each part costs a little at every step, even on one thread, so a small run has fewer. */
-  private int parts() {
-    List<String> roster = run.facts().roster();
-    int wanted = roster != null && roster.size() > LARGE_ROSTER ? MAX_SHARDS : MAX_SHARDS / 2;
-    return Math.min(shards.size() / 2, wanted);
+    watches.add(assignment);
   }
 
   /** Frees the watch's memory at once, and its disk as soon as no snapshot needs that. */
   public void removeWatch(String name) {
-    SharedWatch removed = watches.remove(name);
-    if (removed != null) {
-      removed.close();
-    }
+    watches.remove(name);
   }
 
   /** The names of its watches, a restored checker's included. */
   public List<String> watchNames() {
-    return List.copyOf(watches.keySet());
+    return watches.keys();
   }
 
   /**
@@ -316,7 +255,7 @@ public final class Checker {
   }
 
   private void concludeWhatIsSettled() {
-    List<SharedWatch> due = watches.values().stream().filter(w -> w.isDue(run.version())).toList();
+    List<SharedWatch> due = watches.all().filter(w -> w.isDue(run.version())).toList();
     if (!due.isEmpty()
         && run.all().stream().noneMatch(Timeline::isAwaited)
         && !run.lacksLostHistory()) {
@@ -335,12 +274,13 @@ public final class Checker {
   }
 
   public WatchProgress progress(String watch) {
-    return Objects.requireNonNull(watches.get(watch), watch).progress(run.lagBytes(), gaps());
+    return watches.get(watch).progress(run.lagBytes(), gaps());
   }
 
   /** Where the current arming of each watch stands. */
   public List<WatchProgress> progress() {
-    return watches.values().stream()
+    return watches
+        .all()
         .filter(watch -> watch.assignment.arming().untilMicros() == null)
         .map(watch -> watch.progress(run.lagBytes(), gaps()))
         .toList();
@@ -363,7 +303,7 @@ public final class Checker {
 
   /** Starts to explain why a watch has not held. In a finished run, it waits for the conclusion. */
   public Inquiry explain(String watch) {
-    SharedWatch asked = Objects.requireNonNull(watches.get(watch), watch);
+    SharedWatch asked = watches.get(watch);
     return new MissInquiry(
         run,
         shards.get(0).effort,
@@ -378,9 +318,7 @@ public final class Checker {
    */
   public NeedsSurvey survey(long goneBeforeMicros) {
     return new NeedsSurvey(
-        run,
-        watches.values().stream().flatMap(watch -> watch.shares.stream()).toList(),
-        goneBeforeMicros);
+        run, watches.all().flatMap(watch -> watch.shares.stream()).toList(), goneBeforeMicros);
   }
 
   private List<Gap> gaps() {
@@ -400,14 +338,8 @@ public final class Checker {
   }
 
   private void save(Saver out) {
-    run.save(out.put(bases.oldest().number()).put(bases.newest().number()));
-    out.put(watches.size());
-    for (SharedWatch watch : watches.values()) {
-      watch.assignment.save(out);
-      out.put(watch.tasks.stream().mapToInt(shards::indexOf).toArray(), watch.tasks.size());
-      watch.shares.forEach(share -> out.put(share.scratch().number()));
-      watch.shares.forEach(share -> share.save(out));
-    }
+    run.save(out.put(bases().oldest().number()).put(bases().newest().number()));
+    watches.save(out);
   }
 
   /**

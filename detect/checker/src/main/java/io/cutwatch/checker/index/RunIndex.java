@@ -4,8 +4,6 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Cutoff;
-import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
@@ -32,7 +30,6 @@ public final class RunIndex {
 
   private static final int HISTORIES_PER_STRIDE = 640;
   private static final int NO_NUMBER = -1;
-  private static final int FREED_PER_STEP = 16;
 
   private final HistorySource store;
   private final BlockCache cache;
@@ -57,10 +54,7 @@ public final class RunIndex {
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
-  private Base base;
-
-  /** The timelines from this one on have yet to free what the last trim left of no use. */
-  private int unfreed = Integer.MAX_VALUE;
+  private final Trimming trimming;
 
   private long firstHole = Breaks.NEVER;
 
@@ -73,7 +67,7 @@ public final class RunIndex {
 
   /** It reads a prelude in place of each history's bytes before the base. */
   public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
-    this.base = base;
+    trimming = new Trimming(this, base);
     store = source;
     this.scratch = scratch;
     budget = new WindowBudget(memoryBytes * 3 / 4);
@@ -101,34 +95,13 @@ public final class RunIndex {
 
   /** Call once, after any snapshot has been loaded. */
   public void takePreludes() {
-    base.cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
+    base().cutoffs().forEach(cutoff -> grew(cutoff.history(), 0, 0));
     // Shards ask for these, maybe before the prelude that names one is read, and must add none.
-    base.untraced().keySet().forEach(this::timeline);
+    base().untraced().keySet().forEach(this::timeline);
   }
 
-  /**
-   * Forgets the history before a later base, whose preludes stand for it from now on.
-   *
-   * @throws TrimmedUnreadException if it has yet to read some of that history
-   */
-  public void trimTo(Base later) {
-    requireReadThrough(later);
-    base = later;
-    later.cutoffs().forEach(cutoff -> timeline(cutoff.history()).trimmed(cutoff));
-    later.untraced().keySet().forEach(this::timeline);
-    cache.dropIf(Block::isTrimmed);
-    unfreed = 0;
-    changed();
-  }
-
-  /** As {@link #trimTo} does, before that changes anything. */
-  public void requireReadThrough(Base later) {
-    for (Cutoff cutoff : later.cutoffs()) {
-      Supply supply = timeline(cutoff.history()).supply();
-      if (supply.readBytes() < supply.place(cutoff.offset())) {
-        throw new TrimmedUnreadException();
-      }
-    }
+  public Trimming trimming() {
+    return trimming;
   }
 
   /** Has the watches look again, since what they go by has changed. */
@@ -159,10 +132,7 @@ public final class RunIndex {
       wholeThrough = Math.min(firstHole, frontier.review());
     }
     intake.updateWatermark(nowNanos);
-    for (int left = FREED_PER_STEP * stride(); left > 0 && unfreed < timelines.size(); left--) {
-      timelines.get(unfreed++).freeTrimmed();
-    }
-    unfreed = unfreed < timelines.size() ? unfreed : Integer.MAX_VALUE;
+    trimming.freeSome();
   }
 
   /** A step has a cost for each history, so in a large run it must do so many times the work. */
@@ -366,7 +336,7 @@ public final class RunIndex {
 
   /** Where its histories start. */
   public Base base() {
-    return base;
+    return trimming.base();
   }
 
   WindowBudget budget() {
@@ -376,7 +346,7 @@ public final class RunIndex {
   /** By a {@link Supply}'s offsets. The base's prelude lies just before the base's cut. */
   HistorySource source() {
     return (history, offset, into, length) ->
-        base.read(store, history, offset - timeline(history).preludeOffset(), into, length);
+        base().read(store, history, offset - timeline(history).preludeOffset(), into, length);
   }
 
   BlockCache cache() {
@@ -402,7 +372,7 @@ public final class RunIndex {
       opened(numbered(number));
     }
     firstHole = in.nextLong();
-    unfreed = 0;
+
     for (int left = in.nextInt(); left > 0; left--) {
       firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
