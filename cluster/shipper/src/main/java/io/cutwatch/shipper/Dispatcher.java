@@ -47,11 +47,6 @@ public final class Dispatcher {
     void run() throws IOException;
   }
 
-  /**
-   * For the copy that no reader waits for. It bounds the delay when one of the other two stalls.
-   */
-  private static final long LAZY_MILLIS = 80;
-
   private static final long IDLE_TICK_MILLIS = 50;
   private static final long TICKS_PER_UPKEEP = 10;
 
@@ -156,7 +151,7 @@ public final class Dispatcher {
       router.route(placement, streams.all());
     }
     streams.write(clock);
-    long lazyTurn = wallMillis / LAZY_MILLIS;
+    long lazyTurn = wallMillis / Message.Hints.LAZY_MILLIS;
     for (StreamWriter stream : streams.all()) {
       stream.send(lazyTurn != lastLazyTurn);
     }

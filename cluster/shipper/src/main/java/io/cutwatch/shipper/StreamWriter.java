@@ -67,6 +67,7 @@ final class StreamWriter {
   private long keptBytes;
   private long shareBytes;
   private int turn;
+  private boolean overdue;
 
   StreamWriter(StreamId id, Spools.Run spools, PagePool pool, Warnings warnings) {
     this.id = id;
@@ -151,7 +152,7 @@ final class StreamWriter {
     for (int i = 0; i < deliveries.size(); i++) {
       Delivery delivery = deliveries.get(i);
       delivery.sent = Math.max(delivery.sent, first);
-      boolean due = delivery.prompt || lazyToo || keptBytes > shareBytes / 4;
+      boolean due = delivery.prompt || lazyToo || overdue || keptBytes > shareBytes / 4;
       while (due && delivery.sent < first + pages.size() && delivery.link.isWritable()) {
         int from = (int) (delivery.sent - first);
         int to = from;
@@ -164,6 +165,7 @@ final class StreamWriter {
         delivery.sent = first + to;
       }
     }
+    overdue = false;
   }
 
   /** Confirms the stream as far as two stores have it, or one says that it is confirmed. */
@@ -171,6 +173,7 @@ final class StreamWriter {
     if (Math.max(position.held(), position.confirmed()) > first + pages.size()) {
       throw new MalformedException("a store has pages that were never written");
     }
+    overdue |= position.isOverdue() && from.hints().mirroredRuns().contains(id.run());
     long upTo = position.confirmed();
     for (Delivery delivery : deliveries) {
       if (delivery.link == from && position.held() > delivery.held) {

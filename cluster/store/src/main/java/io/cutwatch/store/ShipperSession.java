@@ -86,10 +86,20 @@ final class ShipperSession implements Link.Handler {
     }
   }
 
-  void synced() {
-    if (unacknowledgedBytes >= BYTES_PER_ACKNOWLEDGEMENT) {
+  /** With {@code watchful}, it tells at once of a stream for which the third store must step in. */
+  void synced(boolean watchful) {
+    if (unacknowledgedBytes >= BYTES_PER_ACKNOWLEDGEMENT || (watchful && hasOverdueStream())) {
       acknowledge();
     }
+  }
+
+  private boolean hasOverdueStream() {
+    for (Stream stream : streams.values()) {
+      if (stream.partition.run.mirror != null && stream.position().isOverdue()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.

@@ -98,7 +98,11 @@ final class Shippers {
   }
 
   void synced() {
-    sessions.forEach(ShipperSession::synced);
+    // At longer ticks, the third copy is due by the time that a shipper could be told.
+    boolean watchful = 2 * hints.tickMillis() < Message.Hints.LAZY_MILLIS;
+    for (int i = 0; i < sessions.size(); i++) {
+      sessions.get(i).synced(watchful);
+    }
   }
 
   void setReading(boolean wanted) {

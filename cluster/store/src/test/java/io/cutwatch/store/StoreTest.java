@@ -220,6 +220,23 @@ class StoreTest {
   }
 
   @Test
+  void aShipperHearsBeforeItsTurnOnlyIfTheOtherStoreIsLate() {
+    for (int number = 0; number < 3; number++) {
+      peerHolds(number);
+      ship(number, page(HISTORY, number, 1, 0));
+      node.work();
+    }
+    assertThat(shipperLink.sent(Message.Positions.class)).isEmpty();
+
+    ship(3, page(HISTORY, 3, 1, 0));
+    node.work();
+
+    assertThat(shipperLink.sent(Message.Positions.class))
+        .singleElement()
+        .matches(told -> told.positions().get(0).isOverdue());
+  }
+
+  @Test
   void theLogIsOpenedNowAndThenButNotForEachSync() {
     for (int number = 0; number < 10; number++) {
       ship(number, page(HISTORY, number, 1, 0));

@@ -41,6 +41,9 @@ public sealed interface Message {
 
     /** A shipper hears from a store once in so many of its ticks, or sooner if it is busy. */
     public static final int TICKS_PER_ACKNOWLEDGEMENT = 10;
+
+    /** How often the copy goes that no reader waits for, unless a stream is overdue. */
+    public static final int LAZY_MILLIS = 80;
   }
 
   /**
@@ -97,7 +100,15 @@ public sealed interface Message {
    * @param held each page before this number is either synced to the store's disk or confirmed
    * @param confirmed the pages before this number are known to have been synced by enough stores
    */
-  record Position(StreamId stream, long held, long confirmed) {}
+  record Position(StreamId stream, long held, long confirmed) {
+    /**
+     * Whether a page is still unconfirmed though the next is synced. From a store that mirrors the
+     * run, it means that the other prompt store is late.
+     */
+    public boolean isOverdue() {
+      return held - confirmed > 1;
+    }
+  }
 
   /**
    * One history on one store.

@@ -1,0 +1,151 @@
+package io.cutwatch.shipper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Stretch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A shipper of 100 busy histories, stepped by hand. Of its stores, "a" and "b" mirror the run. */
+class DispatcherTest implements Clock {
+  private static final String RUN = "run";
+  private static final List<String> STORES = List.of("a", "b", "c");
+
+  private static final class TestLink implements Link {
+    final Handler handler;
+    final List<Message.Pages> frames = new ArrayList<>();
+
+    TestLink(Handler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void send(Message message) {
+      if (message instanceof Message.Pages pages) {
+        frames.add(pages);
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {}
+
+    Stretch last() {
+      return frames.get(frames.size() - 1).stretches().get(0);
+    }
+  }
+
+  private final Map<String, TestLink> links = new TreeMap<>();
+  private Dispatcher shipper;
+  private long nowMillis;
+
+  @BeforeEach
+  void connect() {
+    List<RecordedHistory> histories =
+        LongStream.range(0, 100)
+            .mapToObj(
+                i -> new RecordedHistory(4 * i, "p" + i, new byte[10_000], micros -> nowMillis))
+            .toList();
+    List<ClusterView.Member> members =
+        STORES.stream().map(name -> new ClusterView.Member(name, new Address(name, 1))).toList();
+    Link.Dialer dialer =
+        (to, handler) -> links.computeIfAbsent(to.host(), name -> new TestLink(handler));
+    var world =
+        new Dispatcher.Environment(
+            this, new RecordedSpools(RUN, histories), dialer, () -> 1, 16 << 20, 1);
+    shipper =
+        new Dispatcher(
+            "host", members.stream().map(ClusterView.Member::store).toList(), RUN, world);
+    ticks(1);
+    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
+    for (String name : STORES) {
+      from(name, new Message.Welcome("cluster", name));
+      from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));
+      from(name, new Message.Hints(name.equals("c") ? List.of() : List.of(RUN), 10));
+    }
+    ticks(8);
+    links.values().forEach(link -> link.frames.clear());
+  }
+
+  @Test
+  void twoStoresGetAFrameAtEachTickAndTheThirdNowAndThen() {
+    ticks(16);
+
+    assertThat(links.values().stream().map(link -> link.frames.size())).containsExactly(16, 16, 2);
+    assertThat(to("c").last().end()).isEqualTo(to("a").last().end());
+  }
+
+  @Test
+  void theThirdStoreStepsInAtOnceForAStreamThatAMirrorFindsOverdue() {
+    ticks(2);
+    long end = to("a").last().end();
+    from(
+        "a",
+        new Message.Positions(
+            List.of(new Message.Position(to("a").last().stream(), end, end - 1))));
+    ticks(1);
+    assertThat(to("c").frames).isEmpty();
+
+    from(
+        "a",
+        new Message.Positions(
+            List.of(new Message.Position(to("a").last().stream(), end + 1, end - 1))));
+    ticks(2);
+
+    assertThat(to("c").frames).hasSize(1);
+  }
+
+  @Test
+  void pagesLeaveSoAsToReachTheFirstStoreAtItsRoundTimes() {
+    from("a", new Message.Lag(-1_003_000));
+    from("b", new Message.Lag(5_000));
+    ticks(12);
+    to("a").frames.clear();
+
+    ticks(3);
+
+    assertThat(to("a").frames).hasSize(3).allMatch(frame -> frame.sentMicros() % 10_000 == 3_000);
+  }
+
+  private void ticks(int count) {
+    for (int i = 0; i < count; i++) {
+      nowMillis += shipper.tick();
+    }
+  }
+
+  private TestLink to(String store) {
+    return Objects.requireNonNull(links.get(store));
+  }
+
+  private void from(String store, Message message) {
+    to(store).handler.received(message);
+  }
+
+  @Override
+  public long millis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long wallMicros() {
+    return 8_000_000 + 1_000 * nowMillis;
+  }
+}
