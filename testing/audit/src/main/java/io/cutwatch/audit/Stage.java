@@ -139,7 +139,13 @@ final class Stage {
     life("app-a").order("baton");
     pass(2);
     if (shape.spread() > 1) {
-      cluster.await("a share is checked", "status", s -> s.toString().contains("\"share-"));
+      // An earlier release calls it a lane.
+      cluster.await(
+          "a share is checked",
+          "status",
+          s ->
+              s.findValuesAsText("part").stream()
+                  .anyMatch(part -> part.matches("(share|lane)-.*")));
     }
   }
 

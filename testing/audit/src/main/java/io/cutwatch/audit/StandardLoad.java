@@ -104,25 +104,23 @@ final class StandardLoad {
   }
 
   private void requireRightAnswers(JsonNode figures) {
-    Map.of(
-            "missed", NEVER_DROPPED,
-            "false_alarms", NO_FALSE_ALARM,
-            "wrong_verdicts", RIGHT_VERDICT,
-            "retracted", NEVER_CHANGED_OR_RETRACTED)
-        .forEach(
-            (field, promise) ->
-                stage.findings.require(
-                    figures.path(field).asLong(-1) == 0,
-                    promise,
-                    "load",
-                    field,
-                    figures.path("notes")));
+    long late = figures.path("found_late").asLong();
+    requireCount(figures, "missed", late, NEVER_DROPPED);
+    requireCount(figures, "found_late", 0, PROMPT);
+    requireCount(figures, "false_alarms", 0, NO_FALSE_ALARM);
+    requireCount(figures, "wrong_verdicts", 0, RIGHT_VERDICT);
+    requireCount(figures, "retracted", 0, NEVER_CHANGED_OR_RETRACTED);
     stage.findings.require(figures.path("planted").asLong() > 0, NEVER_DROPPED, "no plants");
     double seconds = figures.path("finish_to_verdicts_s").asDouble(Double.MAX_VALUE);
     stage.findings.require(seconds <= VERDICTS_SECONDS, PROMPT, "the load's verdicts", seconds);
     long kib = figures.path("shipper_peak_resident_bytes").asLong() >> 10;
     stage.findings.require(
         kib <= Stage.SHIPPER_RESIDENT_KIB, BOUNDED_MEMORY, "the load's shipper", kib + " KiB");
+  }
+
+  private void requireCount(JsonNode figures, String field, long due, Findings.Promise promise) {
+    long count = figures.path(field).asLong(-1);
+    stage.findings.require(count == due, promise, "load", field, count, figures.path("notes"));
   }
 
   /** Returns the delays that no fault excuses, shortest first. */

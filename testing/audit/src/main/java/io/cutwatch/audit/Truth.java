@@ -122,7 +122,9 @@ final class Truth {
                     new FlagId(words[2], words[3].equals("-") ? null : words[3]),
                     Boolean.parseBoolean(words[4]));
           };
-      history.add(new Line(diary.life() + ":" + number++, new Step(diary.identity(), op, micros)));
+      String note = op instanceof Step.SetFlag ? diary.life() + ":" + number : "";
+      history.add(new Line(note, new Step(diary.identity(), op, micros)));
+      number++;
       if (words[1].equals("garbled")
           || (words[1].equals("recv") && diary.unreadable().contains(words[2].split(":", -1)[0]))) {
         damage = !damage;
@@ -135,17 +137,18 @@ final class Truth {
 
   /** Orders the steps by their messages alone, since wall clocks prove nothing. */
   private void interleave(Map<String, Queue<Line>> histories) {
-    Set<String> sent = new HashSet<>();
+    // The application receives a message at most once.
+    Set<String> inFlight = new HashSet<>();
     while (histories.values().stream().anyMatch(history -> !history.isEmpty())) {
       int before = steps.size();
       for (Queue<Line> history : histories.values()) {
         while (!history.isEmpty()
             && !(history.element().step().op() instanceof Step.Receive receive
-                && !sent.contains(receive.message()))) {
+                && !inFlight.remove(receive.message()))) {
           Line line = history.remove();
           if (line.step().op() instanceof Step.Send send) {
-            sent.add(send.message());
-          } else {
+            inFlight.add(send.message());
+          } else if (!line.note().isEmpty()) {
             stepByNote.put(line.note(), steps.size());
           }
           steps.add(line.step());
