@@ -173,10 +173,19 @@ final class DetectionTable {
       return found.size() < limit && bytes < LedgerView.PAGE_BYTES;
     }
 
+    /** A reader that keeps up wants just the newest block, which a table finds without a seek. */
+    private @Nullable Decoder blockFrom(long next, long last) {
+      boolean near = found.isEmpty() && last - next < limit;
+      byte[] newest = near ? table.get(key(run, BY_SEQUENCE, 0, bytes(last))) : null;
+      return newest != null && new Decoder(newest).number() <= next
+          ? new Decoder(newest)
+          : blockWith(run, BY_SEQUENCE, 0, next);
+    }
+
     void read(long first, long last) {
       long next = first;
       while (next <= last && hasRoom()) {
-        Decoder block = blockWith(run, BY_SEQUENCE, 0, next);
+        Decoder block = blockFrom(next, last);
         if (block == null) {
           return;
         }

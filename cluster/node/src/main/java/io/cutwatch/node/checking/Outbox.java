@@ -46,6 +46,14 @@ public final class Outbox implements Findings, AutoCloseable {
   private static final int FLOOD_BYTES = WATCH_BYTES / 4;
 
   private static final long FLOOD_PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
+
+  /**
+   * In a busy watch the first racer's commits are paced, so another often reaches a detection that
+   * is still on its way. It gives that so long to arrive, if the first has committed others since it
+   * last did so.
+   */
+  static final long RIVAL_PATIENCE_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final Ledger ledger;
@@ -138,7 +146,7 @@ public final class Outbox implements Findings, AutoCloseable {
   @Override
   public boolean isCommitted(String watch, String instance) {
     Waiting waiting = byWatch.get(watch);
-    return waiting != null && ledger.view().isSettled(run, waiting.watchId, instance);
+    return waiting != null && waiting.isSettled(instance);
   }
 
   @Override
@@ -223,6 +231,11 @@ public final class Outbox implements Findings, AutoCloseable {
     private volatile long done;
     private volatile long bytes;
     private long marked;
+    private volatile boolean rivalSeen;
+
+    /** The findings up to this number are the ones that the present hold is for. */
+    private long heldUpTo;
+
     private boolean leftToFirst;
     private @Nullable Long heldUntilNanos;
 
@@ -247,8 +260,13 @@ public final class Outbox implements Findings, AutoCloseable {
       }
       boolean dropped = sent == 0 && dropWhatOthersCommitted();
       boolean leave = bytes > FLOOD_BYTES && !isFirst.getAsBoolean();
+      boolean contested = rivalSeen && done >= heldUpTo && !queue.isEmpty();
       if (leave && (dropped || !leftToFirst)) {
         heldUntilNanos = nowNanos + FLOOD_PATIENCE_NANOS;
+      } else if (!leave && contested && !isFirst.getAsBoolean()) {
+        rivalSeen = false;
+        heldUpTo = done + queue.size();
+        heldUntilNanos = nowNanos + RIVAL_PATIENCE_NANOS;
       } else if (heldUntilNanos != null && nowNanos - heldUntilNanos >= 0) {
         heldUntilNanos = null;
       }
@@ -258,14 +276,21 @@ public final class Outbox implements Findings, AutoCloseable {
     /** Racers go in much the same order, so it stops at the first that is new. */
     private boolean dropWhatOthersCommitted() {
       long doneBefore = done;
-      for (Finding next; (next = queue.peek()) != null && isSettled(next.detection()); ) {
-        drop();
+      for (Finding next; (next = queue.peek()) != null; drop()) {
+        if (next.detection() == null || !isSettled(next.detection().instance())) {
+          break;
+        }
       }
       return done > doneBefore;
     }
 
-    private boolean isSettled(@Nullable Encoded detection) {
-      return detection != null && ledger.view().isSettled(run, watchId, detection.instance());
+    /** It needs no lock. */
+    boolean isSettled(String instance) {
+      boolean settled = ledger.view().isSettled(run, watchId, instance);
+      if (settled) {
+        rivalSeen = true;
+      }
+      return settled;
     }
 
     void send() {

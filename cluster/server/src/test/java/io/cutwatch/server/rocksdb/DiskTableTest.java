@@ -1,5 +1,6 @@
 package io.cutwatch.server.rocksdb;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
@@ -33,12 +34,14 @@ class DiskTableTest {
     try (var table = new DiskTable(directory)) {
       LedgerState state = started(table);
       List<Detection> all = Findings.range("both", 0, 1_000);
-      for (int i = 0; i < all.size(); i++) {
+      for (int i = 0; i < all.size(); i += 2) {
         String instance = all.get(i).instance();
         assertThat(state.isSettled(RUN, 1, instance)).isFalse();
-        add(state, all.get(i));
+        add(state, all.get(i), all.get(i + 1));
         assertThat(state.isSettled(RUN, 1, instance)).isTrue();
-        assertThat(state.detections(RUN, i, 10).get(0).detection()).isEqualTo(all.get(i));
+        assertThat(state.detections(RUN, i, 10))
+            .extracting(RecordedDetection::detection)
+            .isEqualTo(all.subList(i, i + 2));
       }
       assertThat(table.calls()).isLessThan(50);
     }
@@ -70,9 +73,9 @@ class DiskTableTest {
     return state;
   }
 
-  private static void add(LedgerState state, Detection found) {
-    state.apply(
-        UUID.randomUUID(), new Command.RecordDetections(RUN, 1, List.of(Encoded.of(found))));
+  private static void add(LedgerState state, Detection... found) {
+    List<Encoded> piece = Stream.of(found).map(Encoded::of).toList();
+    state.apply(UUID.randomUUID(), new Command.RecordDetections(RUN, 1, piece));
   }
 
   @Test
