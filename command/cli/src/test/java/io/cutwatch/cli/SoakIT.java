@@ -117,6 +117,8 @@ class SoakIT {
     "--agents,127.0.0.1:1,needs --cluster"
   })
   void badOptionIsRefusedBeforeAnyNodeStarts(String option, String value, String cause) {
-    assertThat(Outcome.of("soak", option, value).expect(2).err()).contains(cause).doesNotContain("starting");
+    assertThat(Outcome.of("soak", option, value).expect(2).err())
+        .contains(cause)
+        .doesNotContain("starting");
   }
 }

@@ -49,8 +49,8 @@ public final class Outbox implements Findings, AutoCloseable {
 
   /**
    * In a busy watch the first racer's commits are paced, so another often reaches a detection that
-   * is still on its way. It gives that so long to arrive, if the first has committed others since it
-   * last did so.
+   * is still on its way. It gives that so long to arrive, if the first has committed others since
+   * it last did so.
    */
   static final long RIVAL_PATIENCE_NANOS = Duration.ofMillis(20).toNanos();
 

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends the log to one follower, one call at a time. Unlike Ratis's own blocking appender, it tells
- * the follower of each commit at once, for the sake of subscribers there, and it keeps up the
- * heartbeats during a slow call.
+ * the follower of each commit at once or even in advance, for the sake of subscribers there, and it
+ * keeps up the heartbeats during a slow call.
  */
 final class PromptAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PromptAppender.class);
@@ -53,7 +53,7 @@ final class PromptAppender extends LogAppenderBase {
   private final AwaitForSignal wakeUp = new KeptSignal();
   private volatile boolean calling;
   private long tooSlowAt = -SLOW_DISK_ENTRIES;
-  private long announced = RaftLog.INVALID_LOG_INDEX;
+  private volatile long announced = RaftLog.INVALID_LOG_INDEX;
 
   PromptAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
     super(server, leader, follower);
@@ -86,6 +86,14 @@ final class PromptAppender extends LogAppenderBase {
     if (getLeaderState().isFollowerBootstrapping(getFollower())) {
       // Despite its name, this only queues that look, which goes by the follower's real progress.
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+  }
+
+  /** Ratis calls this at each commit too, of which the follower mostly knows already. */
+  @Override
+  public void notifyLogAppender() {
+    if (hasCommitToAnnounce() || shouldSendAppendEntries()) {
+      wakeUp.signal();
     }
   }
 
@@ -135,7 +143,8 @@ final class PromptAppender extends LogAppenderBase {
       return true;
     }
     resetHeartbeatTrigger();
-    announced = Math.max(announced, committed);
+    long known = Math.max(announced, committed);
+    announced = known;
     if (followerCompletesMajority(request)) {
       request = request.toBuilder().setLeaderCommit(lastIndexOf(request)).build();
     }
@@ -158,10 +167,10 @@ final class PromptAppender extends LogAppenderBase {
     if (reply.getResult() != AppendResult.SUCCESS) {
       return false;
     }
-    getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+    // Ratis is not told the follower's commit, which only its unused watch requests need.
     // A heartbeat's reply proves no match: what the follower holds may not be synced.
     if (request.getEntriesCount() > 0) {
-      announced = Math.max(announced, Math.min(request.getLeaderCommit(), reply.getMatchIndex()));
+      announced = Math.max(known, Math.min(request.getLeaderCommit(), reply.getMatchIndex()));
       matched(reply.getMatchIndex());
     }
     return true;

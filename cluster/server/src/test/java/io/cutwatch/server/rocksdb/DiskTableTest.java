@@ -1,6 +1,5 @@
 package io.cutwatch.server.rocksdb;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
@@ -15,6 +14,7 @@ import io.cutwatch.model.WatchSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
