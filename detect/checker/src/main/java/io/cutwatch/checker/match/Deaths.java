@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Whether a head that is open, or that a restart ended, lasted long enough for one watch's {@link
@@ -107,11 +106,13 @@ final class Deaths {
   }
 
   /** Those in which an earlier match of the head's process may hide. */
-  Stream<Gap> gapsBefore(Intervals head) {
-    return doubts.stream()
-        .filter(doubt -> doubt.process == head.timeline())
-        .filter(doubt -> doubt.death.deadByMicros() <= doubt.process.wallAt(head.start()))
-        .map(Doubt::gap);
+  void addGapsBefore(Intervals head, Set<Gap> gaps) {
+    for (Doubt doubt : doubts) {
+      if (doubt.process == head.timeline()
+          && doubt.death.deadByMicros() <= doubt.process.wallAt(head.start())) {
+        gaps.add(doubt.gap());
+      }
+    }
   }
 
   void save(Saver out) {

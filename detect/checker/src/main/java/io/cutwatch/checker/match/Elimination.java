@@ -154,6 +154,11 @@ final class Elimination {
     return latestStart;
   }
 
+  /** The timeline of the {@link #latestStart}, if any start is above 0. */
+  @Nullable Timeline latestStarter() {
+    return latestStarter;
+  }
+
   /** After STARVED: a part with no interval left. */
   @Nullable Intervals starved() {
     return starved;
@@ -194,7 +199,7 @@ final class Elimination {
   private void dropEnded(List<? extends Intervals> parts, long keepUpThrough, boolean quickly) {
     closed.clear();
     for (Intervals part : parts) {
-      if (part.findHead() && !part.isOpen()) {
+      if (part.findHead() && !part.isOpen() && (starved == null || part.end() <= keepUpThrough)) {
         closed.add(part);
       }
     }
@@ -204,11 +209,12 @@ final class Elimination {
         return;
       }
       // A search over thousands of processes must not hold up the other watches.
-      if (!quickly && mayPause(part, keepUpThrough)) {
+      boolean known = isKnownToEndTooSoon(part);
+      if (!known && !quickly && mayPause(part, keepUpThrough)) {
         paused = true;
         return;
       }
-      if (quickly ? isPlainlyRuledOut(part) : isRuledOut(part)) {
+      if (known || (quickly ? isPlainlyRuledOut(part) : isRuledOut(part))) {
         effort.spend(DROP_EFFORT);
         part.drop();
         changed = true;
@@ -219,6 +225,14 @@ final class Elimination {
         anyKept = true;
       }
     }
+  }
+
+  private boolean isKnownToEndTooSoon(Intervals part) {
+    return resumed
+        && latestStarter != null
+        && watch
+            .handoffs()
+            .isKnown(latestStarter.number(), latestStart, part.timeline().number(), part.end());
   }
 
   /** Only {@link #resume} keeps what a search has found, and a base wants its answer at once. */

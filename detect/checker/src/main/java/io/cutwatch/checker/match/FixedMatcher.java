@@ -47,7 +47,7 @@ final class FixedMatcher implements Matcher {
     }
     elimination = new Elimination(watch);
     chase = Chase.suits(parts) ? new Chase(watch.shard(), parts, elimination) : null;
-    keepUp = new KeepUp(instance.idHigh());
+    keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
   }
@@ -62,8 +62,9 @@ final class FixedMatcher implements Matcher {
     }
     proof = null;
     checkedVersion = run.version();
-    keepUp.tick(nowNanos, elimination.latestStart());
-    outcome = isStarvedAtOnce() && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
+    Intervals lacking = starvedAtOnce();
+    keepUp.advance(nowNanos, lacking);
+    outcome = lacking != null && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
     if (watch.endedBefore(parts)) {
       done = true;
       return false;
@@ -91,7 +92,7 @@ final class FixedMatcher implements Matcher {
   }
 
   /** Looks for a part with no interval, without going through them all. */
-  private boolean isStarvedAtOnce() {
+  private @Nullable Intervals starvedAtOnce() {
     if (starved != null && (starved.findHead() || starved.isPaused())) {
       elimination.findHead(starved);
       starved = null;
@@ -99,7 +100,7 @@ final class FixedMatcher implements Matcher {
     if (starved == null && chase != null) {
       starved = chase.run();
     }
-    return starved != null;
+    return starved;
   }
 
   private Outcome eliminate(long nowNanos) {

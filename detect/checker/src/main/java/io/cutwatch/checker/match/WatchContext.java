@@ -184,8 +184,12 @@ final class WatchContext {
 
   private List<Gap> gapsBefore(List<? extends Intervals> heads) {
     Set<Gap> gaps = new LinkedHashSet<>();
-    heads.forEach(head -> gaps.addAll(Gaps.before(head.timeline(), head.start())));
-    heads.stream().flatMap(deaths::gapsBefore).forEach(gaps::add);
+    for (Intervals head : heads) {
+      gaps.addAll(Gaps.before(head.timeline(), head.start()));
+    }
+    for (Intervals head : heads) {
+      deaths.addGapsBefore(head, gaps);
+    }
     if (skipped) {
       if (lostVersion != run.version()) {
         lostVersion = run.version();
@@ -194,7 +198,7 @@ final class WatchContext {
       }
       gaps.addAll(lost);
     }
-    return gaps.stream().limit(MAX_GAPS_NAMED).toList();
+    return gaps.isEmpty() ? List.of() : gaps.stream().limit(MAX_GAPS_NAMED).toList();
   }
 
   void save(Saver out) {
