@@ -20,7 +20,7 @@ public final class MemoryAccount {
   private static final long MOST_PER_PROCESS_BYTES = 640L << 10;
 
   /** However few a run's processes, they may be very busy. */
-  private static final int LEAST_WEIGHT = 256;
+  private static final int LEAST_WEIGHT = 600;
 
   private final long totalBytes;
   private long termsLeft;

@@ -156,6 +156,10 @@ public final class Timeline extends IndexedRecords {
     return declared.hasFlag(flag);
   }
 
+  public int declaredFlags() {
+    return declared.flagCount;
+  }
+
   /** Its place among the run's timelines, from 0. */
   public int number() {
     return number;

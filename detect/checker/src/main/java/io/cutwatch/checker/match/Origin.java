@@ -5,7 +5,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Ground;
 import io.cutwatch.checker.base.IntervalNumbers;
 import io.cutwatch.checker.base.Standing;
-import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -35,8 +35,10 @@ final class Origin {
   /** A process that stays idle for this long after its opening holds trimming back no more. */
   private static final long DECLARING_MICROS = 10_000_000;
 
+  private static final long UNKNOWN = -1;
+
   private final RunIndex run;
-  private final Cones cones;
+  private final Handoffs handoffs;
   private final Arming arming;
   private final Condition condition;
   private final Roles roles;
@@ -48,9 +50,9 @@ final class Origin {
   /** By timeline, the time of the cut. */
   private long[] floors = {};
 
-  Origin(RunIndex run, Cones cones, Arming arming, Condition condition, Base base) {
+  Origin(RunIndex run, Handoffs handoffs, Arming arming, Condition condition, Base base) {
     this.run = run;
-    this.cones = cones;
+    this.handoffs = handoffs;
     this.arming = arming;
     this.condition = condition;
     roles = new Roles(run, condition);
@@ -61,7 +63,7 @@ final class Origin {
   void moveTo(Base later) {
     base = later;
     standing = base.standing(arming);
-    strangers = new Strangers(run, cones, base, arming, roles);
+    strangers = new Strangers(run, handoffs, base, arming, roles);
     numbers = new IntervalNumbers(base, condition);
     floors = new long[0];
   }
@@ -76,11 +78,16 @@ final class Origin {
 
   /** An interval that had ended by this time is in no match that has yet to be reported. */
   long floor(Timeline timeline) {
-    if (timeline.number() >= floors.length) {
-      floors = new long[run.all().size()];
-      Arrays.setAll(floors, number -> base.cutoff(run.numbered(number).history()).time());
+    int number = timeline.number();
+    if (number >= floors.length) {
+      int known = floors.length;
+      floors = Arrays.copyOf(floors, number + number / 2 + 1);
+      Arrays.fill(floors, known, floors.length, UNKNOWN);
     }
-    return floors[timeline.number()];
+    if (floors[number] == UNKNOWN) {
+      floors[number] = base.cutoff(timeline.history()).time();
+    }
+    return floors[number];
   }
 
   /**

@@ -8,6 +8,8 @@ import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,10 @@ final class Roles {
   private final Condition condition;
   private final List<Term> named;
   private final Collection<List<Term>> variable;
+
+  // By timeline. The answer changes only when a process declares a flag.
+  private final BitSet included = new BitSet();
+  private int[] declaredWhenAsked = {};
 
   Roles(RunIndex run, Condition condition) {
     this.run = run;
@@ -55,7 +61,16 @@ final class Roles {
 
   /** Whether the watch names it, or it has declared a flag by which a variable could bind it. */
   boolean includes(Timeline process) {
-    return !of(process).isEmpty();
+    int number = process.number();
+    if (number >= declaredWhenAsked.length) {
+      declaredWhenAsked = Arrays.copyOf(declaredWhenAsked, number + number / 2 + 1);
+    }
+    int declared = process.isOpened() ? 1 + process.declaredFlags() : 0;
+    if (declared == 0 || declaredWhenAsked[number] != declared) {
+      declaredWhenAsked[number] = declared;
+      included.set(number, !of(process).isEmpty());
+    }
+    return included.get(number);
   }
 
   /** Whether it has a part that holds with no flag raised. */

@@ -1,22 +1,24 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.Standing;
 import io.cutwatch.checker.causality.Answer;
-import io.cutwatch.checker.causality.Cone;
-import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Looks at the processes that a base did not reckon with: those that are new, that have newly
@@ -26,8 +28,13 @@ import java.util.Set;
 final class Strangers {
   private static final long NO_START = -1;
 
+  /** One gap makes the verdict. More only help to find the cause, so only the latest are kept. */
+  private static final int MAX_GAPS = 64;
+
+  private static final String REASON = "it took part before it had heard of trimmed history";
+
   private final RunIndex run;
-  private final Cones cones;
+  private final CutFollowers followers;
   private final Base base;
   private final Arming arming;
   private final Standing standing;
@@ -35,19 +42,29 @@ final class Strangers {
   private final BitSet cleared = new BitSet();
   private final BitSet reported = new BitSet();
   private final Set<Gap> missed = new LinkedHashSet<>();
+
+  /** The gaps that no further history can take away. */
+  private final Set<Gap> certain = new LinkedHashSet<>();
+
+  /** By timeline, a time up to which it is known to need no look. */
+  private long[] lookedThrough = {};
+
   private boolean undecided;
   private long lookedVersion = -1;
 
-  Strangers(RunIndex run, Cones cones, Base base, Arming arming, Roles roles) {
+  Strangers(RunIndex run, Handoffs handoffs, Base base, Arming arming, Roles roles) {
     this.run = run;
-    this.cones = cones;
+    followers = new CutFollowers(run, handoffs, base, roles);
     this.arming = arming;
     standing = base.standing(arming);
     this.roles = roles;
     this.base = base;
   }
 
-  /** A gap for each process. None if what has been read shows that no match was trimmed. */
+  /**
+   * A gap for each process, up to a limit. None if what has been read shows that no match was
+   * trimmed.
+   */
   List<Gap> missed() {
     if (isMoot()) {
       return standing.missed();
@@ -55,12 +72,41 @@ final class Strangers {
     if (lookedVersion != run.version()) {
       lookedVersion = run.version();
       missed.clear();
-      reported.clear();
-      missed.addAll(standing.missed());
       undecided = false;
-      run.opened().stream().filter(this::isStranger).forEach(this::examine);
+      coverNewTimelines();
+      for (Timeline process : run.opened()) {
+        if (process.known() > lookedThrough[process.number()]) {
+          examine(process);
+        }
+      }
     }
-    return List.copyOf(missed);
+
+    List<Gap> all =
+        Stream.of(standing.missed(), certain, missed)
+            .flatMap(Collection::stream)
+            .distinct()
+            .toList();
+    long strangers = all.stream().filter(Strangers::isOfStranger).count();
+    Set<Gap> older =
+        all.stream()
+            .filter(Strangers::isOfStranger)
+            .limit(Math.max(0, strangers - MAX_GAPS))
+            .collect(Collectors.toSet());
+    return all.stream().filter(gap -> !older.contains(gap)).toList();
+  }
+
+  private static boolean isOfStranger(Gap gap) {
+    return gap.reason().equals(REASON);
+  }
+
+  private void coverNewTimelines() {
+    int known = lookedThrough.length;
+    if (known < run.all().size()) {
+      lookedThrough = Arrays.copyOf(lookedThrough, run.all().size());
+      for (int number = known; number < lookedThrough.length; number++) {
+        lookedThrough[number] = vouchedThrough(run.numbered(number));
+      }
+    }
   }
 
   /** Whether nothing in the cut can match, or all of it is a gap already. */
@@ -94,7 +140,7 @@ final class Strangers {
   }
 
   private boolean isPastTrimmed(Timeline process) {
-    return followsTrimmed(process, process.known()) == Answer.YES;
+    return followers.follows(process, process.known()) == Answer.YES;
   }
 
   private boolean isStranger(Timeline process) {
@@ -108,19 +154,21 @@ final class Strangers {
   }
 
   private void examine(Timeline process) {
-    long start = firstStart(process);
+    long start = isStranger(process) ? firstStart(process) : NO_START;
     if (start == NO_START || arming.endedBefore(process.wallAt(start))) {
+      lookedThrough[process.number()] = process.known();
       return;
     }
-    Answer follows = followsTrimmed(process, start);
-    if (follows == Answer.YES) {
-      cleared.set(process.number());
-      return;
-    }
+    Answer follows = certain.size() < MAX_GAPS ? followers.follows(process, start) : Answer.NO;
+    cleared.set(process.number(), follows == Answer.YES);
+    reported.set(process.number(), follows != Answer.YES);
     undecided |= follows == Answer.LATE;
-    reported.set(process.number());
-    missed.add(
-        base.trimmed(process.process(), "it took part before it had heard of trimmed history"));
+    if (follows == Answer.NO || follows == Answer.YES) {
+      lookedThrough[process.number()] = Long.MAX_VALUE;
+    }
+    if (follows != Answer.YES && certain.size() < MAX_GAPS) {
+      (follows == Answer.NO ? certain : missed).add(base.trimmed(process.process(), REASON));
+    }
   }
 
   /** No interval of the watch starts earlier on it, but for those that were vouched for. */
@@ -143,22 +191,5 @@ final class Strangers {
       }
     }
     return NO_START;
-  }
-
-  private Answer followsTrimmed(Timeline process, long time) {
-    for (Cutoff cutoff : base.cutoffs()) {
-      Timeline other = run.timeline(cutoff.history());
-      if (other.known() < cutoff.time() || !other.isOpened()) {
-        return Answer.LATE;
-      }
-      if (other != process && cutoff.lastEvent() > 0 && roles.includes(other)) {
-        Cone past = cones.of(process, time);
-        Answer answer = past.contains(other, cutoff.lastEvent());
-        if (answer != Answer.YES) {
-          return answer;
-        }
-      }
-    }
-    return Answer.YES;
   }
 }

@@ -62,7 +62,7 @@ public final class WatchChecker {
     effort = shard.effort();
     this.assignment = assignment;
     condition = ConditionParser.parse(assignment.spec().condition());
-    origin = new Origin(run, shard.handoffs().cones(), assignment.arming(), condition, base);
+    origin = new Origin(run, shard.handoffs(), assignment.arming(), condition, base);
     Long since = origin.since(assignment.spec().sinceMicros());
     WallLimits limits = new WallLimits(condition, since, origin);
     context = new WatchContext(shard, assignment, limits, findings);
