@@ -207,3 +207,45 @@ The guess that checkpoints caused them was wrong.
 - `trimmed-long-pause` first had 200 and then 600 messages a millisecond behind the pause, and a retention of 6 s. At 600 the build from before
   the fix for long pauses passed it. With 1,200 and 3 s, that build failed twice in two runs, though on disk and not on delay: it had
   trimmed 12 and 36 MB of about 250.
+
+## Closing the audit's holes
+
+The audit ran at 8,000 messages a second, judged delay by a p99 alone, and left out several uses of watches and probes. These are the promises of the
+README and the manual, and what held the product to each before.
+
+| promise | before | now |
+| --- | --- | --- |
+| no false alarm; the earliest cut; never retracted; `never-held` only on whole history; late and never dropped | every scenario, at a light load | also at 1.5M messages a second, in the `full-` scenarios |
+| the application never waits; memory is bounded | the same | the same. The load's shipper is measured too |
+| no stall over 1 s while one node fails | nothing: a stall of 3 s touches under 1% of a scenario's detections | every detection of every scenario |
+| time spent dead never counts; an unseen death is a gap | traces and the simulation | `while-alive`, `deaths`, `deaths-unseen` |
+| a damaged stamp is a gap and causes no false alarm downstream | the simulation | `damaged-stamps`, `damaged-in-gap`, `damaged-host-lost` |
+| re-arming drops nothing | unit tests | `rearmed` |
+| threads share one order | the probe's tests | `threads` |
+| runs are independent; another run's stamp is no damage; a deleted run's files go | unit tests | `several-runs` |
+| what a release stored opens whole | whole runs | also a trimmed and a spread run |
+| a gap is listed only where something is missing | only where no gap at all was due | for each process |
+
+- **The full rate is `soak`, as a second run.** The oracle keeps a clock for every step, so it cannot judge 150M messages. A load of the audit's own would have had to copy
+  the standard one. With two runs, the oracle judges the small one on loaded nodes, and the plants judge the large one.
+- **Threads are judged by construction.** A diary would need a lock around each call, which hides the races that are in question. So each thread hands over keys of its own,
+  and the answers hold in any interleaving.
+- **Re-arming pauses the application.** A diary's time is some microseconds before the probe's. By estimate, one re-arming in 2,000 would fall between the two for some match.
+- **A damaged stamp is an event in the truth too**, as a change of a flag that no watch names. Positions then agree, and clocks are checked as anywhere else.
+
+### A review of the change to `upgrade-live`
+
+`2377ef4` was not as strict as what it replaced. Before, old and new probes ran side by side and every answer had to be exact. The product gave that up when stamps
+began to show their run, and the scenario was split to fit. That much follows the changelog. But `upgrade-mixed` also stopped checking interval numbers and clocks, for the whole run,
+and nothing checked that the new probe reads the old stamps. Both checks are back, and pass.
+
+### Wrong guesses
+
+| what failed | why | what changed |
+| --- | --- | --- |
+| `damaged-in-gap`, `vector`: 90 matches of other hosts missed | once every stamp is tainted, any lost record may hold damage. The architecture page says so; the guarantees did not | the scenario excuses the whole outage, and the page has the exception |
+| `trimmed-deaths`, `vector`: a stranger's gap | a process was dead for 8.3 s under a retention of 6 s, which is the documented case | that scenario has a retention of 15 s |
+| `spread-upgrade-live` never began | the release calls a share a lane | the wait takes both names |
+| `spread-members-change`: a spare could not listen | another scenario had taken its ports, which looked free | scenarios reserve their ports |
+| three jobs on eight cores, or two `full-` scenarios | a light scenario takes about 1.7 cores, and 4 while its nodes start. Two standard loads never caught up | two jobs, and a `full-` scenario counts as both |
+| two judges of `flood` or `ten-minutes-down` at once | the kernel killed the audit on a machine of 32 GB, three times | they are played apart, and the judge keeps no note for a receive |
