@@ -6,12 +6,13 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Ends a node whose heap is exhausted, so that its peers take over. The JVM would not: libraries
  * catch the error and go on, and a heap that is nearly full is collected for ever. Until then, it
- * keeps the heap {@linkplain HeapTrim trim}.
+ * {@linkplain HeapSizing sizes} the heap.
  */
 final class HeapWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -25,23 +26,24 @@ final class HeapWatch {
     var canary = new SoftReference<>(new Object());
     var exhausted = new OutOfMemoryError("the node's heap is exhausted");
     List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+    Optional<G1Heap> heap = G1Heap.find();
+    heap.ifPresent(G1Heap::touch);
     Daemons.start(
         "heap-watch",
         () -> {
-          awaitExhaustion(canary, collectors);
+          awaitExhaustion(canary, collectors, heap.map(HeapSizing::new));
           throw exhausted;
         });
   }
 
   private static void awaitExhaustion(
-      SoftReference<Object> canary, List<GarbageCollectorMXBean> collectors) {
-    // With another collector, a marking would stop the node.
-    boolean concurrent = collectors.stream().anyMatch(each -> each.getName().startsWith("G1"));
-    var trim = new HeapTrim(Runtime.getRuntime()::totalMemory, concurrent ? System::gc : () -> {});
+      SoftReference<Object> canary,
+      List<GarbageCollectorMXBean> collectors,
+      Optional<HeapSizing> sizing) {
     long collectedMillis = 0;
     for (int thrashing = 0; thrashing < THRASHING_PERIODS && canary.get() != null; ) {
       LockSupport.parkNanos(PERIOD.toNanos());
-      trim.look();
+      sizing.ifPresent(HeapSizing::look);
       long before = collectedMillis;
       collectedMillis = 0;
       for (GarbageCollectorMXBean collector : collectors) {
