@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,8 +44,10 @@ final class G1Heap implements HeapSizing.Heap {
     if (Boolean.getBoolean(PROPERTY)) {
       long most = Math.min(bytes() / 100 * HeapSizing.MARKED_AT_PERCENT, bytes() - SPARE_BYTES);
       long bytes = most - oldBytes() - TOUCHED_BYTES;
-      // The interpreter, which runs this once, zeroes them though they are never read.
-      byte[][] unused = new byte[(int) Math.max(0, bytes / TOUCHED_BYTES)][TOUCHED_BYTES];
+      List<byte[]> zeroed = new ArrayList<>();
+      while (zeroed.size() < bytes / TOUCHED_BYTES) {
+        zeroed.add(new byte[TOUCHED_BYTES]);
+      }
     }
   }
 
