@@ -37,7 +37,11 @@ public final class ManyProcesses {
   private final Map<String, Long> plantedNanos = new ConcurrentHashMap<>();
   private final Histogram delayMillis = new SynchronizedHistogram(2);
 
-  private ManyProcesses() {}
+  private final int jobs;
+
+  private ManyProcesses(int jobs) {
+    this.jobs = jobs;
+  }
 
   public static void main(String[] arguments) throws InterruptedException {
     int processes = Integer.parseInt(arguments[1]);
@@ -47,20 +51,21 @@ public final class ManyProcesses {
     try (Debugger cluster = new ClusterClient(Address.parseList(arguments[0]))) {
       cluster.startRun(
           RUN, RunStart.watching(watches).retaining(retention.isZero() ? null : retention));
-      var jobs = new ManyProcesses();
+      // The dispatcher is a process too.
+      var jobs = new ManyProcesses(processes - 1);
       try (Subscription unused = cluster.follow(RUN, 0, jobs::found)) {
         for (int first = 0; first < processes; first += processes / REPORTS) {
           jobs.runJobs(first, processes / REPORTS, nanosPerJob);
           cluster.status().nodes().forEach(ManyRuns::print);
         }
       }
-      jobs.finish(cluster, processes);
+      jobs.finish(cluster);
     }
   }
 
   private void runJobs(int first, int count, long nanosPerJob) throws InterruptedException {
     long startNanos = System.nanoTime();
-    for (int job = 0; job < count; job++) {
+    for (int job = 0; job < count && first + job < jobs; job++) {
       runJob(first + job, job % (count / PLANTS_PER_REPORT) == 0);
       TimeUnit.NANOSECONDS.sleep(startNanos + job * nanosPerJob - System.nanoTime());
     }
@@ -96,11 +101,11 @@ public final class ManyProcesses {
     delayMillis.recordValue((System.nanoTime() - Objects.requireNonNull(nanos)) / 1_000_000);
   }
 
-  private void finish(Debugger cluster, int processes) {
+  private void finish(Debugger cluster) {
     dispatcher.close();
     long startNanos = System.nanoTime();
-    Stream<String> jobs = IntStream.range(0, processes).mapToObj(number -> "job-" + number);
-    cluster.finishRun(RUN, RunFinish.of(Stream.concat(jobs, Stream.of("dispatcher")).toList()));
+    Stream<String> names = IntStream.range(0, jobs).mapToObj(number -> "job-" + number);
+    cluster.finishRun(RUN, RunFinish.of(Stream.concat(names, Stream.of("dispatcher")).toList()));
     if (!cluster.awaitVerdicts(RUN, Duration.ofMinutes(2))
         || cluster.report(RUN, 0).lastSequence() != REPORTS * PLANTS_PER_REPORT
         || !cluster.report(RUN, 0).watches().get(0).gaps().isEmpty()) {

@@ -180,7 +180,8 @@ final class SnapshotResumption implements Resumption {
     Open current = requireNonNull(open);
     boolean more = surveyor.work(current.checker(), current.outbox());
     unreadableTries = busy ? unreadableTries : 0;
-    boolean due = nowNanos - snapshotNanos >= 0 || donor.wantsSnapshot();
+    // During a transfer no page is reused, so each snapshot would take disk for all that changed.
+    boolean due = (nowNanos - snapshotNanos >= 0 && !donor.isLeased()) || donor.wantsSnapshot();
     if (hasAllPages() && due && setting.saves() && current.writer().isIdle()) {
       beginSnapshot(current);
       snapshotNanos = nowNanos + SNAPSHOT_NANOS;

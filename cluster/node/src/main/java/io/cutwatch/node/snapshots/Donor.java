@@ -9,8 +9,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The giving end of a {@link StateTransfer}. While a lease runs, the checker goes on storing
- * snapshots, but reuses no page of an older one. So a transfer may take any time. Thread-safe.
+ * The giving end of a {@link StateTransfer}. While a lease runs, the checker reuses no page of an
+ * older snapshot, and stores a new one only for another transfer. So a transfer may take any time.
+ * Thread-safe.
  */
 public final class Donor {
   /** How long an offer waits for a fresh snapshot, since the other node must catch up from it. */

@@ -162,6 +162,22 @@ class ResumptionTest {
   }
 
   @Test
+  void aDonorsDiskStaysLevelHoweverLongATransferTakes() {
+    var node = new Node("n", Donors.NONE);
+    takeTurns(5_000);
+    node.storeSnapshot();
+    List<Long> sizes = new ArrayList<>();
+    for (int round = 0; round < 12; round++) {
+      node.snapshots.chunk(JOB, node.offer.lease(), node.offer.manifest().pages(), 0);
+      takeTurns(round % 3 == 0 ? 5_000 : 1);
+      time.pass(Duration.ofSeconds(10));
+      sizes.add(node.workspace().pages(1).lengths().values().stream().reduce(0L, Long::sum));
+    }
+
+    assertThat(sizes.get(11)).isPositive().isLessThanOrEqualTo(2 * sizes.get(0));
+  }
+
+  @Test
   void aTransferThatBreaksOffLeavesTheNodesOwnSnapshot() {
     var first = new Node("first", Donors.NONE);
     var second = new Node("second", first::donate);

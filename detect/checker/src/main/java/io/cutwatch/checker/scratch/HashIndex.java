@@ -131,12 +131,12 @@ public final class HashIndex {
     oldSlotsMoved = in.nextLong();
   }
 
-  /** The new table is at most three eighths full, before the additions that fill it. */
+  /** The new table is at most half full, before the additions that fill it. */
   private void rebuild() {
     old = table;
     oldBits = bits;
     oldSlotsMoved = 0;
-    if (bits < PAGE_BITS || 8 * size > 3L << bits) {
+    if (bits < PAGE_BITS || 2 * size > 1L << bits) {
       bits = Math.max(FIRST_BITS, bits + 1);
     } else if (bits > PAGE_BITS && 8 * size < 1L << bits) {
       bits--;
