@@ -20,7 +20,7 @@ At first the replay took 7 s with no watch, 7 more for the two `ALL` watches, 8 
 
 The plan was one complete advancing cut, which had won [the race](completing-clocks.md) by two or three
 times. But it reads every record, and so did the elimination, by asking about every head. Neither is
-needed: one part that does not hold rules out a cut. `Chase` looks back a little from the latest start
+needed: one part that does not hold rules out a cut. `SkipAhead` looks back a little from the latest start
 until it meets a process whose next interval starts later still, and jumps there.
 
 What remained was mostly keeping the other heads from falling behind, which must reach every process.

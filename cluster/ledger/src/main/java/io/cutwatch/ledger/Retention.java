@@ -23,7 +23,7 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
    * @param lastWatchId no watch with an id up to this still needs the history in the cut
    */
   public record StoredBase(long number, long bytes, long madeMicros, long lastWatchId) {
-    public boolean covers(Watch watch) {
+    public boolean covers(RunWatch watch) {
       return watch.id() <= lastWatchId;
     }
   }
@@ -42,12 +42,12 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
   }
 
   /** Whether a watch was added since the newest base, and so needs all the history there is. */
-  public boolean hasLatecomer(List<Watch> watches) {
+  public boolean hasLatecomer(List<RunWatch> watches) {
     return !watches.stream().allMatch(newest()::covers);
   }
 
   /** What the next base is made from: for a late watch, it must count all history that is kept. */
-  public StoredBase startFor(List<Watch> watches) {
+  public StoredBase startFor(List<RunWatch> watches) {
     return hasLatecomer(watches) ? oldest() : newest();
   }
 

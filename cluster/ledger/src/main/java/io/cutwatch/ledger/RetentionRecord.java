@@ -87,7 +87,8 @@ final class RetentionRecord {
     open.put(piece.draft(), piece.offset() + piece.bytes().length);
   }
 
-  private void commit(Command.CommitBase commit, List<Watch> watches, long run, BaseTable table) {
+  private void commit(
+      Command.CommitBase commit, List<RunWatch> watches, long run, BaseTable table) {
     Retention before = toRetention();
     long bytes = open.getOrDefault(commit.draft(), 0L);
     var base =

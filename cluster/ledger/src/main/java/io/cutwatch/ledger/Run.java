@@ -19,16 +19,16 @@ public record Run(
     long startedMicros,
     @Nullable Long finishedMicros,
     RunFacts facts,
-    List<Watch> watches,
+    List<RunWatch> watches,
     long detections,
     int spread,
     @Nullable Retention retention) {
-  public Optional<Watch> findWatch(String watch) {
+  public Optional<RunWatch> findWatch(String watch) {
     return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();
   }
 
   /** Throws a {@link BadInputException} if there is no such watch. */
-  public Watch watch(String watch) {
+  public RunWatch watch(String watch) {
     return findWatch(watch).orElseThrow(() -> Refusals.noSuchWatch(name, watch));
   }
 

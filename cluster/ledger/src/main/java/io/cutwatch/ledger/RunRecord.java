@@ -352,7 +352,7 @@ final class RunRecord {
   }
 
   Run toRun() {
-    List<Watch> current = watches.values().stream().map(WatchRecord::toWatch).toList();
+    List<RunWatch> current = watches.values().stream().map(WatchRecord::toWatch).toList();
     return new Run(
         name,
         startedMicros,

@@ -110,9 +110,9 @@ final class WatchRecord {
     return new Arming(id(), spec, untilMicros);
   }
 
-  Watch toWatch() {
+  RunWatch toWatch() {
     List<Arming> ended = earlier.stream().map(WatchRecord::toArming).toList();
-    return new Watch(id(), spec, detections, ended, conclusionOfAll());
+    return new RunWatch(id(), spec, detections, ended, conclusionOfAll());
   }
 
   private @Nullable Conclusion conclusionOfAll() {

@@ -47,7 +47,7 @@ class ConclusionBatchesTest {
     assertThat(saved.length).isLessThan(2 * one);
     var restored = new LedgerState(new MemoryTable());
     restored.restore(saved, () -> {});
-    for (Watch watch : restored.run("r").watches()) {
+    for (RunWatch watch : restored.run("r").watches()) {
       assertThat(conclude((int) watch.id()).conclusion().equals(watch.conclusion())).isTrue();
     }
   }

@@ -57,7 +57,7 @@ class LedgerRulesTest {
     refused(new Command.AddWatches(RUN, List.of(good, watch("x", "up@c"))), "watch \"x\"");
     refused(new Command.AddWatches(RUN, List.of(good, watch("x", "ALL up@c*"))), "watch \"x\"");
     refused(new Command.AddWatches(RUN, List.of(good, watch("x", "up@a OR"))), "watch \"x\"");
-    assertThat(view.run(RUN).watches()).extracting(Watch::name).containsExactly("both");
+    assertThat(view.run(RUN).watches()).extracting(RunWatch::name).containsExactly("both");
   }
 
   @Test
@@ -271,7 +271,7 @@ class LedgerRulesTest {
     return new Command.Conclude(RUN, both().id(), conclusion);
   }
 
-  private Watch both() {
+  private RunWatch both() {
     return view.run(RUN).watch("both");
   }
 

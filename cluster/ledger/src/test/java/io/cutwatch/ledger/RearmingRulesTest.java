@@ -101,7 +101,7 @@ class RearmingRulesTest {
     commit(new Command.Conclude("r", arming, new Conclusion("w", facts, List.of(gaps), List.of())));
   }
 
-  private Watch watch() {
+  private RunWatch watch() {
     return ledger.view().run("r").watch("w");
   }
 

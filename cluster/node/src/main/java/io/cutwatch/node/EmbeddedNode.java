@@ -12,9 +12,9 @@ import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.checking.Insights;
+import io.cutwatch.node.checking.JobSnapshots;
 import io.cutwatch.node.checking.MemoryAccount;
-import io.cutwatch.node.checking.Setting;
-import io.cutwatch.node.checking.Snapshots;
+import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
@@ -126,8 +126,8 @@ public final class EmbeddedNode extends LocalDebugger {
       Predicate<Run> ready) {
     var scheduler = resources.add(new ThreadScheduler());
     var saved =
-        new Snapshots(
-            new Snapshots.Setting(
+        new JobSnapshots(
+            new JobSnapshots.Config(
                 ledger.view(),
                 histories,
                 data.checkers(),
@@ -135,12 +135,12 @@ public final class EmbeddedNode extends LocalDebugger {
                 scheduler,
                 Runnable::run,
                 false));
-    var setting =
-        new Setting(
-            scheduler, ledger, histories, saved, MemoryAccount.ofGuest(), Setting::noCensus);
+    var context =
+        new NodeContext(
+            scheduler, ledger, histories, saved, MemoryAccount.ofGuest(), NodeContext::noCensus);
     Function<Run, Set<Job>> jobs =
         run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();
-    resources.add(new CheckerHost(checkers, setting, jobs, job -> true)).start();
+    resources.add(new CheckerHost(checkers, context, jobs, job -> true)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var local =

@@ -7,7 +7,7 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.Insights;
-import io.cutwatch.node.checking.Snapshots;
+import io.cutwatch.node.checking.JobSnapshots;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
@@ -26,7 +26,7 @@ public final class LocalPeer implements Peer {
   private final DataDirectory data;
   private final Histories histories;
   private final Checkers checkers;
-  private final Snapshots snapshots;
+  private final JobSnapshots snapshots;
   private final Insights insights;
   private final ProcessNames names;
   private final Function<String, List<Needs.Hold>> holds;
@@ -36,7 +36,7 @@ public final class LocalPeer implements Peer {
       DataDirectory data,
       Histories histories,
       Checkers checkers,
-      Snapshots snapshots,
+      JobSnapshots snapshots,
       Insights insights,
       LedgerView ledger,
       Function<String, List<Needs.Hold>> holds,

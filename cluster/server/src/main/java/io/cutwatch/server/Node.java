@@ -9,12 +9,12 @@ import io.cutwatch.node.Resources;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.Donors;
-import io.cutwatch.node.checking.Holders;
 import io.cutwatch.node.checking.Insights;
+import io.cutwatch.node.checking.JobSnapshots;
 import io.cutwatch.node.checking.MemoryAccount;
+import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Plans;
-import io.cutwatch.node.checking.Setting;
-import io.cutwatch.node.checking.Snapshots;
+import io.cutwatch.node.checking.ReplicaSets;
 import io.cutwatch.node.checking.Standby;
 import io.cutwatch.node.checking.StoreCensus;
 import io.cutwatch.node.checking.ThreadScheduler;
@@ -66,7 +66,7 @@ public final class Node implements AutoCloseable {
   private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
-  private final Holders holders = new Holders();
+  private final ReplicaSets holders = new ReplicaSets();
   private final CheckerHost host;
   private final Retainer retainer;
   private final Standby standby;
@@ -96,8 +96,8 @@ public final class Node implements AutoCloseable {
     var scheduler = resources.add(new ThreadScheduler());
     Executor background = task -> Daemons.start("snapshots", task);
     var saved =
-        new Snapshots(
-            new Snapshots.Setting(
+        new JobSnapshots(
+            new JobSnapshots.Config(
                 ledger.view(),
                 store,
                 data.checkers(),
@@ -118,15 +118,15 @@ public final class Node implements AutoCloseable {
     peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     standby = new Standby(ledger.view(), plans);
-    var setting =
-        new Setting(
+    var context =
+        new NodeContext(
             scheduler,
             ledger,
             store,
             saved,
             MemoryAccount.ofNode(),
             run -> StoreCensus.take(peers, holders, run));
-    host = resources.add(new CheckerHost(checkers, setting, standby::jobs, standby::isFirst));
+    host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
     retainer =
         resources.add(
             new Retainer(new Retainer.Parts(ledger, store, peers, plans, scheduler, background)));

@@ -14,7 +14,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
-import io.cutwatch.node.checking.Placement;
+import io.cutwatch.node.checking.JobPlacement;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.Probe;
@@ -74,7 +74,7 @@ class ExplainTest {
         NODES.parallelStream().forEach(cluster::stop);
         assertThat(workspaces)
             .filteredOn(Workspace::hasSnapshot)
-            .hasSizeGreaterThanOrEqualTo(Placement.RACERS);
+            .hasSizeGreaterThanOrEqualTo(JobPlacement.RACERS);
         for (Workspace workspace : withSnapshots ? List.<Workspace>of() : workspaces) {
           workspace.erase();
         }

@@ -176,9 +176,9 @@ final class FollowerSession implements Link.Handler {
         };
     openFetches++;
     store.reader.submit(
-        () -> run == null ? Peer.NO_BYTES : read(run, fetch.ranges()),
+        () -> run == null ? FollowedStore.NO_BYTES : read(run, fetch.ranges()),
         reply,
-        failure -> reply.accept(Peer.NO_BYTES));
+        failure -> reply.accept(FollowedStore.NO_BYTES));
   }
 
   private static Page read(StoredRun run, List<Message.Range> ranges) {

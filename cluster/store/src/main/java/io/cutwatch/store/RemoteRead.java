@@ -27,7 +27,7 @@ final class RemoteRead {
   private final Mirror mirror;
   private final Message.Range range;
   private final CompletableFuture<byte[]> result;
-  private final Queue<Peer> unasked;
+  private final Queue<FollowedStore> unasked;
   private int open;
 
   RemoteRead(
@@ -47,13 +47,13 @@ final class RemoteRead {
         store.repairer.peers().stream()
             .filter(peer -> owners.contains(peer.address) || offered(peer) >= range.length())
             .sorted(
-                Comparator.comparing((Peer peer) -> offered(peer) < range.length())
-                    .thenComparingInt(Peer::openQuestions))
+                Comparator.comparing((FollowedStore peer) -> offered(peer) < range.length())
+                    .thenComparingInt(FollowedStore::openQuestions))
             .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
   /** How much a peer has said that it has from the offset on. */
-  private long offered(Peer peer) {
+  private long offered(FollowedStore peer) {
     Message.Holding holding = peer.offers.of(partition, range.history());
     return holding == null ? 0 : holding.length() - range.offset();
   }
@@ -64,7 +64,7 @@ final class RemoteRead {
     }
     unasked.removeIf(
         peer -> !peer.isUp() || peer.openQuestions() >= FollowerSession.MAX_OPEN_FETCHES - 1);
-    Peer peer = unasked.poll();
+    FollowedStore peer = unasked.poll();
     if (peer != null) {
       // The cache must hold what is read ahead for every history at once.
       long ahead =

@@ -33,9 +33,9 @@ final class Repairer {
 
   private final Store store;
   private final StoreLimits limits;
-  private final Redialer<Peer> peers;
+  private final Redialer<FollowedStore> peers;
   private final Set<String> mirroredRuns = new TreeSet<>();
-  private final Set<Peer> busy = new HashSet<>();
+  private final Set<FollowedStore> busy = new HashSet<>();
   private List<Integer> surplusGroups = List.of();
   private int unfiledAnswers;
 
@@ -47,14 +47,14 @@ final class Repairer {
             store.member,
             store.clock,
             address -> {
-              Peer peer = new Peer(store, dialer, address);
+              FollowedStore peer = new FollowedStore(store, dialer, address);
               peer.follow(follow());
               return peer;
             });
   }
 
   /** The latest link to each other member, whether or not it is up. */
-  List<Peer> peers() {
+  List<FollowedStore> peers() {
     return peers.links();
   }
 
@@ -96,7 +96,7 @@ final class Repairer {
     Set<Address> others = new LinkedHashSet<>(placement.stores());
     others.remove(placement.storeOf(store.member));
     peers.keep(others);
-    for (Peer peer : peers()) {
+    for (FollowedStore peer : peers()) {
       peer.closeIfNoMember();
       peer.closeIfStuck();
     }
@@ -110,7 +110,7 @@ final class Repairer {
 
   private void fetch() {
     long now = store.clock.millis();
-    for (Peer peer : peers()) {
+    for (FollowedStore peer : peers()) {
       if (peer.isUp() && unfiledAnswers < MAX_FETCHES && !busy.contains(peer)) {
         peer.offers.byPartition().entrySet().stream()
             .filter(each -> !each.getValue().lacking.isEmpty() && !each.getKey().run.deleted)
@@ -125,7 +125,7 @@ final class Repairer {
     }
   }
 
-  private void fetch(Peer peer, Partition partition, Offers.OfPartition offers) {
+  private void fetch(FollowedStore peer, Partition partition, Offers.OfPartition offers) {
     List<Message.Range> ranges = takeRanges(partition, offers.lacking);
     if (ranges.isEmpty()) {
       return;
@@ -190,7 +190,7 @@ final class Repairer {
     for (Partition partition : store.catalog.partitions()) {
       if (partition.belongsHere) {
         Map<Long, Long> missing = new HashMap<>();
-        for (Peer peer : peers()) {
+        for (FollowedStore peer : peers()) {
           Offers.OfPartition offers = peer.offers.byPartition().get(partition);
           for (Message.Holding offer :
               offers == null ? List.<Message.Holding>of() : offers.lacking.values()) {

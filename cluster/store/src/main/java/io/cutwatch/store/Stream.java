@@ -14,10 +14,10 @@ import java.util.List;
 final class Stream {
   /** How much of the stream a connected peer says that it holds. */
   static final class Claim {
-    final Peer peer;
+    final FollowedStore peer;
     long held;
 
-    Claim(Peer peer) {
+    Claim(FollowedStore peer) {
       this.peer = peer;
     }
   }
@@ -100,7 +100,7 @@ final class Stream {
     return bytes;
   }
 
-  void claim(Peer peer, long held) {
+  void claim(FollowedStore peer, long held) {
     for (Claim claim : claims) {
       if (claim.peer == peer) {
         claim.held = held;
@@ -111,7 +111,7 @@ final class Stream {
     claim(peer, held);
   }
 
-  long heldBy(Peer peer) {
+  long heldBy(FollowedStore peer) {
     return claims.stream().filter(claim -> claim.peer == peer).mapToLong(claim -> claim.held).sum();
   }
 

@@ -78,7 +78,7 @@ final class Surplus {
         == Placement.COPIES;
   }
 
-  private static long filedBy(Peer peer, Partition partition, long history) {
+  private static long filedBy(FollowedStore peer, Partition partition, long history) {
     Message.Holding holding = peer.offers.of(partition, history);
     return holding == null ? 0 : holding.filed();
   }

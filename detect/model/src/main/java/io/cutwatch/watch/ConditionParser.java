@@ -34,7 +34,7 @@ public final class ConditionParser {
   /** The other keywords count only where no name could stand. */
   private static final Set<String> KEYWORDS = Set.of("and", "or", "not", "all", "within");
 
-  private final Cursor cursor;
+  private final TextCursor cursor;
   private final Set<Term> terms = new LinkedHashSet<>();
   private final Set<Condition.Difference> differences = new LinkedHashSet<>();
   private final Set<Condition.Restriction> restrictions = new LinkedHashSet<>();
@@ -43,7 +43,7 @@ public final class ConditionParser {
   private boolean whileAlive;
 
   private ConditionParser(String text) {
-    cursor = new Cursor(text);
+    cursor = new TextCursor(text);
   }
 
   /**

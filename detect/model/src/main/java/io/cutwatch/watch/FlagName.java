@@ -10,7 +10,7 @@ public record FlagName(String name, @Nullable String key) {
    * quotes are needed only for a name or key that has a bracket or starts with a quote.
    */
   public static FlagName parse(String text) {
-    Cursor cursor = new Cursor(text);
+    TextCursor cursor = new TextCursor(text);
     String name = Names.normalize(part(cursor), "a flag name");
     String key = null;
     if (cursor.take('[')) {
@@ -28,7 +28,7 @@ public record FlagName(String name, @Nullable String key) {
     return new FlagName(name, key);
   }
 
-  private static String part(Cursor cursor) {
+  private static String part(TextCursor cursor) {
     return cursor.sees('"') ? cursor.quoted() : cursor.untilBracket();
   }
 

@@ -56,7 +56,7 @@ public final class RosterFile {
   }
 
   private static String quoted(String item) {
-    Cursor cursor = new Cursor(item);
+    TextCursor cursor = new TextCursor(item);
     String name = cursor.quoted();
     cursor.skipSpace();
     if (!cursor.atEnd() && !cursor.sees('#')) {

@@ -37,7 +37,7 @@ final class IntervalReader {
   /** A local part, and those of its intervals that have started and not yet ended. */
   private record Followed(PartState state, List<StoredInterval> running) {}
 
-  private final Tape tape;
+  private final HistoryBytes tape;
   private final List<StoredInterval> intervals;
   private final Queue<StoredInterval> waiting =
       new PriorityQueue<>(Comparator.comparingLong(interval -> interval.entry.from()));
@@ -54,7 +54,7 @@ final class IntervalReader {
   private boolean afterDamage;
   private boolean afterGap;
 
-  IntervalReader(Tape tape, List<StoredInterval> intervals) {
+  IntervalReader(HistoryBytes tape, List<StoredInterval> intervals) {
     this.tape = tape;
     this.intervals = intervals;
     waiting.addAll(intervals);
@@ -72,7 +72,7 @@ final class IntervalReader {
 
   void read() {
     try {
-      Cursor cursor = new Cursor(tape, null);
+      HistoryCursor cursor = new HistoryCursor(tape, null);
       String problem =
           cursor.hasRecord()
               ? "the stored history of %s ends before its interval"
@@ -86,7 +86,7 @@ final class IntervalReader {
     }
   }
 
-  private void walk(Cursor cursor) {
+  private void walk(HistoryCursor cursor) {
     HistoryDecoder record = cursor.record;
     String process = record.text();
     long openedWall = record.wall();
@@ -125,7 +125,7 @@ final class IntervalReader {
     }
   }
 
-  private void apply(Cursor cursor) {
+  private void apply(HistoryCursor cursor) {
     int type = cursor.type();
     long position = cursor.record.position();
     afterDamage |= type == DAMAGE || type == TAINT;
@@ -146,7 +146,7 @@ final class IntervalReader {
     }
   }
 
-  private void change(Cursor cursor, boolean keyed, boolean value) {
+  private void change(HistoryCursor cursor, boolean keyed, boolean value) {
     if (flagNames.contains(cursor.flag())) {
       FlagId flag = new FlagId(cursor.flag(), keyed ? cursor.record.key() : null);
       for (Followed part : partsByFlag.getOrDefault(flag, List.of())) {
@@ -159,7 +159,7 @@ final class IntervalReader {
   }
 
   /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
-  private @Nullable Death deathAt(Cursor cursor) {
+  private @Nullable Death deathAt(HistoryCursor cursor) {
     if (cursor.type() != RESTART) {
       return cursor.hasRecord() ? null : ended;
     }
@@ -168,7 +168,7 @@ final class IntervalReader {
         : new Death(wallBefore, scripted ? wallBefore : cursor.record.wall());
   }
 
-  private void finish(Followed part, Cursor cursor) {
+  private void finish(Followed part, HistoryCursor cursor) {
     part.running.forEach(interval -> interval.finish(cursor, deathAt(cursor)));
     running -= part.running.size();
     part.running.clear();

@@ -12,7 +12,7 @@ import java.util.Arrays;
 
 /** What one history says of its process up to some Lamport time. */
 final class Moment {
-  /** The latest time heard of each of {@link Tape#peers}. */
+  /** The latest time heard of each of {@link HistoryBytes#peers}. */
   long[] heard = {};
 
   /** The latest event that is, or may be, an unreadable stamp. 0 if there is none. */
@@ -47,7 +47,7 @@ final class Moment {
   }
 
   /** Takes in the cursor's record, unless it comes after this time. */
-  boolean include(Cursor cursor, long time) {
+  boolean include(HistoryCursor cursor, long time) {
     HistoryDecoder record = cursor.record;
     int type = cursor.type();
     if (type == INCOMPLETE
@@ -77,7 +77,7 @@ final class Moment {
   }
 
   /** Allows for what is missing between the last record taken in and this time. */
-  void closeAt(Cursor cursor, long time) {
+  void closeAt(HistoryCursor cursor, long time) {
     boolean inGap = cursor.type() == SKIP;
     mostPosition = leastPosition;
     if ((inGap || !cursor.hasRecord()) && cursor.timeBefore() < time) {

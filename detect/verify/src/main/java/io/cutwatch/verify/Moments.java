@@ -18,20 +18,20 @@ final class Moments {
   /** Every nth bookmark is kept for a distance of this many times n. */
   private static final int DENSITY = 4;
 
-  private record Bookmark(long number, Cursor.Place place, Moment moment) {}
+  private record Bookmark(long number, HistoryCursor.Place place, Moment moment) {}
 
-  final Tape tape;
+  final HistoryBytes tape;
   private final List<Bookmark> bookmarks = new ArrayList<>();
   private long bookmarksMade;
   private long nextBookmarkOffset = MIN_SPACING_BYTES;
 
-  Moments(Tape tape) {
+  Moments(HistoryBytes tape) {
     this.tape = tape;
   }
 
   Moment at(long time) {
     Bookmark from = latestBefore(time);
-    Cursor cursor = new Cursor(tape, from == null ? null : from.place);
+    HistoryCursor cursor = new HistoryCursor(tape, from == null ? null : from.place);
     Moment moment = from == null ? new Moment() : from.moment.copy();
     for (; moment.include(cursor, time); cursor.next()) {
       if (cursor.offset() >= nextBookmarkOffset) {
@@ -50,7 +50,7 @@ final class Moments {
     return index < 0 ? null : bookmarks.get(index);
   }
 
-  private void leaveBookmark(Cursor cursor, Moment moment) {
+  private void leaveBookmark(HistoryCursor cursor, Moment moment) {
     bookmarks.add(new Bookmark(++bookmarksMade, cursor.place(), moment.copy()));
     bookmarks.removeIf(
         old -> bookmarksMade - old.number >= DENSITY * Long.lowestOneBit(old.number));

@@ -94,7 +94,7 @@ final class StoredInterval {
   }
 
   /** The cursor is on the ending event, or past the last record. */
-  void finish(Cursor cursor, @Nullable Death death) {
+  void finish(HistoryCursor cursor, @Nullable Death death) {
     HistoryDecoder record = cursor.record;
     boolean open = !cursor.hasRecord();
     long until = open ? record.position() + 1 : record.position();

@@ -39,13 +39,13 @@ public final class Verifier {
 
   /** Gives the results in the order of the claims. */
   public List<Verification> verify(List<Claim> claims) {
-    List<Hearing> hearings = open(claims);
+    List<StagedVerification> hearings = open(claims);
     LongFunction<Moments> histories = histories();
     hearings.stream()
         .flatMap(hearing -> hearing.steps(histories).stream())
         .sorted(Comparator.comparingLong(ClockCheck.Step::time))
         .forEachOrdered(step -> step.check().run());
-    return hearings.stream().map(Hearing::result).toList();
+    return hearings.stream().map(StagedVerification::result).toList();
   }
 
   /**
@@ -81,12 +81,12 @@ public final class Verifier {
    */
   public List<Detection> settle(WatchSpec watch, List<Detection> detections) {
     Condition condition = ConditionParser.parse(watch.condition());
-    Map<Integer, Hearing> hearings = new HashMap<>();
+    Map<Integer, StagedVerification> hearings = new HashMap<>();
     List<StoredInterval> wanted = new ArrayList<>();
     for (int i = 0; i < detections.size(); i++) {
       Detection detection = detections.get(i);
       if (isUnsettled(detection)) {
-        Hearing hearing = new Hearing(watch, condition, detection, run);
+        StagedVerification hearing = new StagedVerification(watch, condition, detection, run);
         List<CutEntry> entries = WallOverlap.unsettled(detection.cut());
         hearing.intervals().stream().filter(s -> entries.contains(s.entry)).forEach(wanted::add);
         hearings.put(i, hearing);
@@ -99,14 +99,14 @@ public final class Verifier {
     return settled;
   }
 
-  /** Opens a hearing for each claim, and reads the intervals that they name. */
-  private List<Hearing> open(List<Claim> claims) {
+  /** Opens a verification for each claim, and reads the intervals that they name. */
+  private List<StagedVerification> open(List<Claim> claims) {
     Map<String, Condition> conditions = new HashMap<>();
-    List<Hearing> hearings = new ArrayList<>();
+    List<StagedVerification> hearings = new ArrayList<>();
     for (Claim claim : claims) {
       Condition condition =
           conditions.computeIfAbsent(claim.watch.condition(), ConditionParser::parse);
-      hearings.add(new Hearing(claim.watch, condition, claim.detection, run));
+      hearings.add(new StagedVerification(claim.watch, condition, claim.detection, run));
     }
     read(hearings.stream().flatMap(hearing -> hearing.intervals().stream()));
     return hearings;
@@ -115,11 +115,12 @@ public final class Verifier {
   private void read(Stream<StoredInterval> wanted) {
     wanted
         .collect(Collectors.groupingBy(interval -> interval.history))
-        .forEach((id, intervals) -> new IntervalReader(new Tape(run, id), intervals).read());
+        .forEach(
+            (id, intervals) -> new IntervalReader(new HistoryBytes(run, id), intervals).read());
   }
 
   private LongFunction<Moments> histories() {
     Map<Long, Moments> opened = new HashMap<>();
-    return history -> opened.computeIfAbsent(history, id -> new Moments(new Tape(run, id)));
+    return history -> opened.computeIfAbsent(history, id -> new Moments(new HistoryBytes(run, id)));
   }
 }

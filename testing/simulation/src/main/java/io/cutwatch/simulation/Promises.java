@@ -1,7 +1,7 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.ledger.Verdict;
-import io.cutwatch.ledger.Watch;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.oracle.Match;
@@ -125,7 +125,7 @@ final class Promises {
     if (!world.ledger.hasRun()) {
       return;
     }
-    for (Watch watch : world.ledger.run().watches()) {
+    for (RunWatch watch : world.ledger.run().watches()) {
       if (watch.conclusion() != null && watch.conclusion().gaps().isEmpty()) {
         for (FakeSpool spool : world.spools.values()) {
           require(
@@ -142,7 +142,7 @@ final class Promises {
     if (!world.ledger.run().facts().unconfirmedHosts().isEmpty()) {
       return "a host has not listed its histories";
     }
-    for (Watch watch : world.ledger.run().watches()) {
+    for (RunWatch watch : world.ledger.run().watches()) {
       if (watch.conclusion() == null) {
         return watch.name() + " has no conclusion";
       }
@@ -178,7 +178,7 @@ final class Promises {
         .anyMatch(loss -> Long.valueOf(spool.history.id()).equals(loss.history()));
   }
 
-  private boolean hasTheOraclesVerdict(Watch watch) {
+  private boolean hasTheOraclesVerdict(RunWatch watch) {
     boolean whole = world.scenario.unfinished().isEmpty();
     Verdict verdict = watch.verdict();
     return verdict.name().equals(judge.answer(watch.name()).verdict().name())
@@ -216,7 +216,7 @@ final class Promises {
         .anyMatch(name -> name.startsWith("segment-" + group + "-"));
   }
 
-  private List<Match> missed(Watch watch) {
+  private List<Match> missed(RunWatch watch) {
     var answer = judge.answer(watch.name());
     List<Match> missed = new ArrayList<>(answer.matches());
     for (Detection detection : world.ledger.detections()) {

@@ -3,8 +3,8 @@ package io.cutwatch.simulation;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.MemoryAccount;
+import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Resumption;
-import io.cutwatch.node.checking.Setting;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.store.GrowthListener;
@@ -22,18 +22,18 @@ final class SimulatedChecking {
   static CheckerHost start(
       World world, SimulatedNode node, Store store, SimulatedReplica ledger, Checkers checkers) {
     Histories histories = new StoreHistories(world, node, store);
-    var setting =
-        new Setting(
+    var context =
+        new NodeContext(
             new SimulatedScheduler(world, node.life),
             ledger,
             histories,
             new Keeper(world, node, histories),
             new MemoryAccount(4L << 20),
-            Setting::noCensus);
+            NodeContext::noCensus);
     var host =
         new CheckerHost(
             checkers,
-            setting,
+            context,
             run -> node.checks ? Set.of(Job.whole(run.name())) : Set.of(),
             job -> world.random.nextBoolean());
     host.start();

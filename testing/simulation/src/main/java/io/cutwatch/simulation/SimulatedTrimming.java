@@ -6,7 +6,7 @@ import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,8 +59,8 @@ final class SimulatedTrimming {
   /** Makes a base now, and returns what commits it unless the ledger has moved on. */
   Runnable make(Run run, Base parent, HistorySource store, Map<Long, Long> lengths, Needs needs) {
     Map<String, Long> ids =
-        run.watches().stream().collect(Collectors.toMap(Watch::name, Watch::id));
-    if (needs.standings().size() < ids.size()) {
+        run.watches().stream().collect(Collectors.toMap(RunWatch::name, RunWatch::id));
+    if (needs.coverages().size() < ids.size()) {
       return () -> {};
     }
     if (parent != base) {

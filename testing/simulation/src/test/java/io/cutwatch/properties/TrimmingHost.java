@@ -212,7 +212,7 @@ final class TrimmingHost implements Findings {
     holds = new ArrayList<>(maker.holds());
     needs.forEach(own -> holds.addAll(own.holds()));
     assertThat(maker.reaches(parent.base())).as("the cut has its parent's").isTrue();
-    if (needs.stream().allMatch(own -> own.standings().size() == watches.size())
+    if (needs.stream().allMatch(own -> own.coverages().size() == watches.size())
         && maker.reaches(newest)) {
       Map<String, Long> ids = new HashMap<>();
       watches.forEach((key, arming) -> ids.put(key, arming.id()));

@@ -6,7 +6,7 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
@@ -27,33 +27,33 @@ import org.jspecify.annotations.Nullable;
 /** One life of a checker: it is kept in step with the ledger, fed, and asked. For one thread. */
 final class CheckSession {
   private final Job job;
-  private final Setting setting;
+  private final NodeContext context;
   private final Resumption resumption;
   private final Checker checker;
   private final Outbox outbox;
   private final LossSurvey losses;
   private final Stopwatch stopwatch;
-  private final Admission admission;
+  private final WatchAdmission admission;
   private @Nullable Run run;
   private boolean searching;
   private boolean rebased;
 
   CheckSession(
       Job job,
-      Setting setting,
+      NodeContext context,
       Resumption resumption,
       Checker checker,
       Outbox outbox,
       Stopwatch stopwatch,
-      Admission admission) {
+      WatchAdmission admission) {
     this.admission = admission;
     this.stopwatch = stopwatch;
     this.job = job;
-    this.setting = setting;
+    this.context = context;
     this.resumption = resumption;
     this.checker = checker;
     this.outbox = outbox;
-    losses = new LossSurvey(checker, () -> setting.census().apply(job.run()));
+    losses = new LossSurvey(checker, () -> context.census().apply(job.run()));
   }
 
   Checker checker() {
@@ -88,7 +88,7 @@ final class CheckSession {
     }
     boolean busy = checker.step(nowNanos);
     searching = busy;
-    boolean more = outbox.pump(setting.scheduler().nanoTime());
+    boolean more = outbox.pump(context.scheduler().nanoTime());
     more |= resumption.step(run, busy, nowNanos);
     return questions.work(this) || more || busy;
   }
@@ -120,9 +120,9 @@ final class CheckSession {
     }
     run = state;
     followBases();
-    for (Watch watch : state.watches()) {
+    for (RunWatch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
-          && Placement.needsChecking(watch)
+          && JobPlacement.needsChecking(watch)
           && admission.admits(watch)) {
         add(watch);
       }
@@ -138,7 +138,7 @@ final class CheckSession {
     }
   }
 
-  private void add(Watch watch) {
+  private void add(RunWatch watch) {
     for (Assignment share : Split.sharesOf(job, watch)) {
       Arming arming = share.arming();
       if (!outbox.isOpen(arming.key())) {
@@ -165,7 +165,7 @@ final class CheckSession {
   /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
   Inquiry explain(String watch) {
     if (!outbox.isOpen(watch)) {
-      Watch asked = setting.ledger().view().run(job.run()).watch(watch);
+      RunWatch asked = context.ledger().view().run(job.run()).watch(watch);
       if (!admission.admits(asked)) {
         throw new UnavailableException("that watch waits for memory");
       }

@@ -27,7 +27,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   private static final long KEEP_OPEN_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final Checkers checkers;
-  private final Setting setting;
+  private final NodeContext context;
   private final Function<Run, Set<Job>> placedHere;
   private final Predicate<Job> isFirst;
   private final Runnable wake;
@@ -44,19 +44,19 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   /** {@code isFirst} says whether this node is the first of those that do a job. */
   public CheckerHost(
       Checkers checkers,
-      Setting setting,
+      NodeContext context,
       Function<Run, Set<Job>> placedHere,
       Predicate<Job> isFirst) {
     this.checkers = checkers;
-    this.setting = setting;
+    this.context = context;
     this.placedHere = placedHere;
     this.isFirst = isFirst;
-    wake = setting.scheduler().wakerOf("checker-host", this);
+    wake = context.scheduler().wakerOf("checker-host", this);
   }
 
   /** Call it once the ledger has caught up: saved state may be newer than a ledger that has not. */
   public void start() {
-    setting.ledger().addListener(this);
+    context.ledger().addListener(this);
     checkers.whenAsked(wake);
     wake.run();
   }
@@ -94,7 +94,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   }
 
   private void reconcile(long nowNanos) throws IOException {
-    LedgerView view = setting.ledger().view();
+    LedgerView view = context.ledger().view();
     List<Run> runs = view.runs();
     long version = view.version();
     if (version < newestVersion) {
@@ -118,7 +118,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
             .collect(Collectors.toSet());
     for (String run : view.deletedRuns()) {
       if (!inUse.contains(run) && erased.add(run)) {
-        setting.saved().erase(run);
+        context.saved().erase(run);
       }
     }
   }
@@ -127,11 +127,11 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     checkers.takeAsked().forEach(job -> askedNanos.put(job, nowNanos));
     askedNanos.values().removeIf(asked -> nowNanos - asked > KEEP_OPEN_NANOS);
     Set<Job> wanted = new HashSet<>(askedNanos.keySet());
-    if (!setting.saved().saves()) {
+    if (!context.saved().saves()) {
       // With nothing saved to open again, explaining the run later would mean reading all of it.
       wanted.addAll(checkers.jobs());
     }
-    for (Run run : runs.stream().filter(Placement::needsChecking).toList()) {
+    for (Run run : runs.stream().filter(JobPlacement::needsChecking).toList()) {
       wanted.addAll(placedHere.apply(run));
     }
     Set<String> names = runs.stream().map(Run::name).collect(Collectors.toSet());
@@ -140,15 +140,15 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   }
 
   private void begin(Job job) {
-    setting.histories().mirror(job.run(), true);
-    checkers.add(new RunChecker(job, setting));
+    context.histories().mirror(job.run(), true);
+    checkers.add(new RunChecker(job, context));
   }
 
   private void stop(Job job) {
     RunChecker stopped = checkers.remove(job);
     awaitEnd(stopped, stopped.stop());
     if (checkers.of(job.run()).isEmpty()) {
-      setting.histories().mirror(job.run(), false);
+      context.histories().mirror(job.run(), false);
     }
   }
 
@@ -162,7 +162,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     for (var each : Map.copyOf(ending).entrySet()) {
       if (each.getValue().isDone()) {
         ending.remove(each.getKey());
-        setting.saved().release(each.getKey().job);
+        context.saved().release(each.getKey().job);
       }
     }
   }
@@ -170,7 +170,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   /** Returns once every checker has been saved. */
   @Override
   public void close() {
-    setting.ledger().removeListener(this);
+    context.ledger().removeListener(this);
     closing = true;
     wake.run();
     closed.join();

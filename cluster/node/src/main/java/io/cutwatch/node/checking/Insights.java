@@ -4,7 +4,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
@@ -119,7 +119,7 @@ public final class Insights {
   /** Null if the watch was removed, even if another now has its name. */
   private @Nullable String conditionOf(Question question, String name) {
     LedgerView view = ledger.view();
-    for (Watch watch : view.run(question.run()).watches()) {
+    for (RunWatch watch : view.run(question.run()).watches()) {
       if (watch.name().equals(name)
           && watch.detections() > 0
           && view.detections(question.run(), name, 0, 1).get(0).sequence()

@@ -25,11 +25,11 @@ public final class Plan {
     this.split = new Split(run);
     this.members = members;
     Map<Address, Integer> loads = new HashMap<>();
-    int racers = Math.min(Placement.RACERS, members.size());
+    int racers = Math.min(JobPlacement.RACERS, members.size());
     int seats = racers * split.jobs().size();
     int part = seats / Math.max(1, members.size());
     for (Job job : split.jobs()) {
-      List<Address> ranking = new ArrayList<>(Placement.ranked(job, members));
+      List<Address> ranking = new ArrayList<>(JobPlacement.ranked(job, members));
       List<Address> chosen =
           ranking.stream()
               .sorted(Comparator.comparingInt(n -> Math.max(part - 1, loads.getOrDefault(n, 0))))
@@ -52,11 +52,12 @@ public final class Plan {
 
   /** Every member, the racers first. A job that is not of this plan goes by the hash alone. */
   public List<Address> ranking(Job job) {
-    return Objects.requireNonNullElseGet(rankings.get(job), () -> Placement.ranked(job, members));
+    return Objects.requireNonNullElseGet(
+        rankings.get(job), () -> JobPlacement.ranked(job, members));
   }
 
   public List<Address> racers(Job job) {
-    return ranking(job).subList(0, Math.min(Placement.RACERS, members.size()));
+    return ranking(job).subList(0, Math.min(JobPlacement.RACERS, members.size()));
   }
 
   /** How many nodes come before this one. */

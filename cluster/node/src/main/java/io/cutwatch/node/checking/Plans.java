@@ -43,7 +43,7 @@ public final class Plans {
     if (known == null || !known.plan().isOf(run, present)) {
       byRun
           .keySet()
-          .removeIf(name -> ledger.findRun(name).filter(Placement::needsChecking).isEmpty());
+          .removeIf(name -> ledger.findRun(name).filter(JobPlacement::needsChecking).isEmpty());
       known = new Planned(new Plan(run, present), known == null ? null : known.plan());
       byRun.put(run.name(), known);
     }

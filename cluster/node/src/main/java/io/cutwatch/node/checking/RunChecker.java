@@ -53,11 +53,11 @@ final class RunChecker implements Agent {
   }
 
   final Job job;
-  private final Setting setting;
+  private final NodeContext context;
   private final Runnable wake;
   private final Resumption resumption;
   private final MemoryAccount.Grant memory;
-  private final Admission admission;
+  private final WatchAdmission admission;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
   private final Stopwatch stopwatch;
@@ -82,21 +82,21 @@ final class RunChecker implements Agent {
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
   private long dueNanos;
 
-  RunChecker(Job job, Setting setting) {
+  RunChecker(Job job, NodeContext context) {
     this.job = job;
-    this.setting = setting;
-    wake = setting.scheduler().wakerOf("checker", this);
-    stopwatch = new Stopwatch(setting.scheduler()::wallMicros);
+    this.context = context;
+    wake = context.scheduler().wakerOf("checker", this);
+    stopwatch = new Stopwatch(context.scheduler()::wallMicros);
     feed = new Feed(inbox, wake);
-    resumption = setting.saved().of(job, wake);
-    memory = setting.memory().newGrant(wake);
-    admission = new Admission(job, memory);
-    dueNanos = setting.scheduler().nanoTime();
+    resumption = context.saved().of(job, wake);
+    memory = context.memory().newGrant(wake);
+    admission = new WatchAdmission(job, memory);
+    dueNanos = context.scheduler().nanoTime();
     levelNanos = dueNanos - BEHIND_NANOS;
   }
 
   void offer(Pieces page, long shippedMicros, long receivedMicros) {
-    long nowMicros = setting.scheduler().wallMicros();
+    long nowMicros = context.scheduler().wallMicros();
     inbox.offer(
         new Inbox.Arrival(page, new Inbox.PageTimes(shippedMicros, receivedMicros, nowMicros)));
     feed.historyCame();
@@ -136,7 +136,7 @@ final class RunChecker implements Agent {
 
   NodeHealth.Checking health() {
     boolean behind =
-        state != State.RESTING && setting.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
+        state != State.RESTING && context.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
     return new NodeHealth.Checking(job, behind, problem, failures.get());
   }
 
@@ -205,19 +205,19 @@ final class RunChecker implements Agent {
       problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
       return UNTIL_WOKEN;
     }
-    var outbox = new Outbox(setting.ledger(), job.run(), () -> first, stopwatch::found, wake);
+    var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
-    var source = HistoryUnreadable.thrownBy(setting.histories(), job.run());
+    var source = HistoryUnreadable.thrownBy(context.histories(), job.run());
     var supplies =
         new Resumption.Supplies(
-            source, memoryBytes, setting.scheduler().newRunner(), outbox, this::fits);
+            source, memoryBytes, context.scheduler().newRunner(), outbox, this::fits);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
       return UNTIL_WOKEN;
     }
-    session = new CheckSession(job, setting, resumption, checker, outbox, stopwatch, admission);
+    session = new CheckSession(job, context, resumption, checker, outbox, stopwatch, admission);
     inbox.open(memoryBytes / INBOX_DIVISOR);
-    setting
+    context
         .histories()
         .list(job.run(), (run, id, length, alive) -> inbox.historyGrew(id, length, alive));
     state = State.CHECKING;
@@ -247,11 +247,11 @@ final class RunChecker implements Agent {
         return beginToLeave(open, nowNanos);
       }
     }
-    return feed.waitNanos(setting.scheduler().nanoTime());
+    return feed.waitNanos(context.scheduler().nanoTime());
   }
 
   private boolean fits(Collection<Long> armingIds) {
-    Run run = setting.ledger().view().findRun(job.run()).orElse(null);
+    Run run = context.ledger().view().findRun(job.run()).orElse(null);
     if (run != null) {
       admission.review(run, processes);
     }
@@ -288,7 +288,7 @@ final class RunChecker implements Agent {
 
   private boolean mayRest(CheckSession open, long quietNanos) {
     return (quietNanos > REST_NANOS || (quietNanos > BEHIND_NANOS && memory.isCoveted()))
-        && setting.saved().saves()
+        && context.saved().saves()
         && open.isIdle()
         && !questions.hasAny();
   }

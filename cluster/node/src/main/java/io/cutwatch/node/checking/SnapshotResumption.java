@@ -47,11 +47,11 @@ final class SnapshotResumption implements Resumption {
 
   private final Job job;
   private final BaseCache bases;
-  private final Snapshots.Setting setting;
+  private final JobSnapshots.Config config;
   private final Runnable wake;
   private final Workspace workspace;
   private final Donor donor;
-  private final Surveyor surveyor = new Surveyor();
+  private final NeedsRequests needsRequests = new NeedsRequests();
   private @Nullable Open open;
   private @Nullable DiskPageFile pages;
   private @Nullable StateTransfer transfer;
@@ -67,13 +67,13 @@ final class SnapshotResumption implements Resumption {
   private int failures;
   private int unreadableTries;
 
-  SnapshotResumption(Job job, Snapshots.Setting setting, Runnable wake) {
+  SnapshotResumption(Job job, JobSnapshots.Config config, Runnable wake) {
     this.job = job;
-    bases = new BaseCache(setting.ledger(), job.run());
-    this.setting = setting;
+    bases = new BaseCache(config.ledger(), job.run());
+    this.config = config;
     this.wake = wake;
-    workspace = new Workspace(job.directory(setting.directory()));
-    Scheduler time = setting.scheduler();
+    workspace = new Workspace(job.directory(config.directory()));
+    Scheduler time = config.scheduler();
     donor = new Donor(workspace, time.wallMicros(), time::nanoTime, wake);
   }
 
@@ -82,19 +82,19 @@ final class SnapshotResumption implements Resumption {
   }
 
   CompletableFuture<Peer.Survey> survey(long base, long goneBeforeMicros) {
-    CompletableFuture<Peer.Survey> answer = surveyor.ask(base, goneBeforeMicros);
+    CompletableFuture<Peer.Survey> answer = needsRequests.ask(base, goneBeforeMicros);
     wake.run();
     return answer;
   }
 
   void released() {
-    surveyor.refuse();
+    needsRequests.refuse();
   }
 
   @Override
   public Checker open(Supplies supplies, long nowNanos) throws IOException {
     donor.revoke();
-    Run run = setting.ledger().findRun(job.run()).orElse(null);
+    Run run = config.ledger().findRun(job.run()).orElse(null);
     KeptBases start = bases.get();
     Manifest own = ownSnapshot();
     boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
@@ -119,7 +119,7 @@ final class SnapshotResumption implements Resumption {
     if (saved != null) {
       saved.watchIds().forEach(outbox::open);
     }
-    var writer = new SnapshotWriter(this::store, file, setting.background(), wake);
+    var writer = new SnapshotWriter(this::store, file, config.background(), wake);
     open = new Open(checker, outbox, writer);
     lastBegun = false;
     rested = false;
@@ -138,7 +138,7 @@ final class SnapshotResumption implements Resumption {
     } catch (IOException | UncheckedIOException e) {
       LOG.log(Level.WARNING, "The snapshot of {0} is unusable: {1}", job.describe(), e);
     }
-    if (own == null || own.cluster() != setting.ledger().clusterId()) {
+    if (own == null || own.cluster() != config.ledger().clusterId()) {
       workspace.erase();
       return null;
     }
@@ -148,13 +148,13 @@ final class SnapshotResumption implements Resumption {
 
   /** A node that is behind may be no further than this one's own snapshot. */
   private Donors.@Nullable Found findBetter(Run run, @Nullable Manifest own) {
-    long ageMicros = setting.scheduler().wallMicros() - workspace.storedMicros();
+    long ageMicros = config.scheduler().wallMicros() - workspace.storedMicros();
     boolean ownIsGood =
         own != null && failures == 0 && (rested || Math.abs(ageMicros) < YOUNG_MICROS);
-    if (ownIsGood || !Placement.needsChecking(run)) {
+    if (ownIsGood || !JobPlacement.needsChecking(run)) {
       return null;
     }
-    return setting.donors().find(job, own == null ? Peer.Index.BEHIND : Peer.Index.OPEN);
+    return config.donors().find(job, own == null ? Peer.Index.BEHIND : Peer.Index.OPEN);
   }
 
   private void store(Manifest manifest) {
@@ -178,11 +178,11 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean step(Run run, boolean busy, long nowNanos) throws IOException {
     Open current = requireNonNull(open);
-    boolean more = surveyor.work(current.checker(), current.outbox());
+    boolean more = needsRequests.work(current.checker(), current.outbox());
     unreadableTries = busy ? unreadableTries : 0;
     // During a transfer no page is reused, so each snapshot would take disk for all that changed.
     boolean due = (nowNanos - snapshotNanos >= 0 && !donor.isLeased()) || donor.wantsSnapshot();
-    if (hasAllPages() && due && setting.saves() && current.writer().isIdle()) {
+    if (hasAllPages() && due && config.saves() && current.writer().isIdle()) {
       beginSnapshot(current);
       snapshotNanos = nowNanos + SNAPSHOT_NANOS;
     }
@@ -198,7 +198,7 @@ final class SnapshotResumption implements Resumption {
       if (transfer.isComplete()) {
         transfer = null;
       } else {
-        background = CompletableFuture.runAsync(transfer::copySome, setting.background());
+        background = CompletableFuture.runAsync(transfer::copySome, config.background());
         background.whenComplete((ignored, failure) -> wake.run());
       }
     }
@@ -217,7 +217,7 @@ final class SnapshotResumption implements Resumption {
         .writer()
         .begin(
             new SnapshotWriter.Order(
-                setting.ledger().clusterId(),
+                config.ledger().clusterId(),
                 pagesNumber,
                 current.outbox().watchIds(),
                 current.checker().snapshot(),
@@ -228,15 +228,15 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean isIdle() {
     boolean donating = donor.wantsSnapshot() || (open != null && donor.isLeased());
-    return transfer == null && !surveyor.isAsked() && !donating;
+    return transfer == null && !needsRequests.isAsked() && !donating;
   }
 
   @Override
   public boolean leave(long nowNanos) {
     Open current = requireNonNull(open);
     boolean wanted =
-        setting.ledger().findRun(job.run()).filter(r -> r.spread() == job.shares()).isPresent();
-    if (!setting.saves() || !wanted || transfer != null) {
+        config.ledger().findRun(job.run()).filter(r -> r.spread() == job.shares()).isPresent();
+    if (!config.saves() || !wanted || transfer != null) {
       return true;
     }
     if (!lastBegun && current.writer().isIdle()) {
@@ -254,7 +254,7 @@ final class SnapshotResumption implements Resumption {
   public void close() throws IOException {
     Open closing = open;
     open = null;
-    surveyor.reset();
+    needsRequests.reset();
     background.exceptionally(failure -> null).join();
     background = CompletableFuture.completedFuture(null);
     transfer = null;

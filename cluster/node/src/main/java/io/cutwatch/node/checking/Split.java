@@ -2,7 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
@@ -38,13 +38,13 @@ public final class Split {
     watchIds = watchIds(run);
     jobs =
         IntStream.range(0, spread).mapToObj(share -> new Job(run.name(), spread, share)).toList();
-    for (Watch watch : run.watches()) {
+    for (RunWatch watch : run.watches()) {
       jobsByWatch.put(watch.name(), placesOf(watch, spread).stream().map(jobs::get).toList());
     }
   }
 
   private static List<Long> watchIds(Run run) {
-    return run.watches().stream().map(Watch::id).toList();
+    return run.watches().stream().map(RunWatch::id).toList();
   }
 
   /**
@@ -52,7 +52,7 @@ public final class Split {
    * so it gets no more than its size calls for, nor more than have nodes to themselves.
    */
   public static int spreadFor(int processes, int nodes, IntSupplier coresPerNode) {
-    int most = nodes / Placement.RACERS;
+    int most = nodes / JobPlacement.RACERS;
     if (most <= 1 || processes <= PROCESSES_PER_CORE) {
       return 1;
     }
@@ -61,7 +61,7 @@ public final class Split {
   }
 
   /** Ids are given in turn, so this is even, and does not change as other watches come and go. */
-  private static List<Integer> placesOf(Watch watch, int spread) {
+  private static List<Integer> placesOf(RunWatch watch, int spread) {
     if (spread == 1) {
       return List.of(0);
     }
@@ -73,7 +73,7 @@ public final class Split {
   }
 
   /** The share of each of the watch's armings that the job checks, if any. */
-  static List<Assignment> sharesOf(Job job, Watch watch) {
+  static List<Assignment> sharesOf(Job job, RunWatch watch) {
     List<Integer> places = placesOf(watch, job.shares());
     int share = places.indexOf(job.share());
     return share < 0
@@ -108,7 +108,7 @@ public final class Split {
   Set<Job> unfinished(Run run) {
     Set<Job> unfinished = new HashSet<>();
     run.watches().stream()
-        .filter(Placement::needsChecking)
+        .filter(JobPlacement::needsChecking)
         .forEach(watch -> unfinished.addAll(jobsOf(watch.name())));
     return unfinished;
   }

@@ -2,7 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.node.checking.Placement.Standing;
+import io.cutwatch.node.checking.JobPlacement.NodeState;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
@@ -70,7 +70,7 @@ public final class Standby {
   /** The checking that this node should be doing for a run. Any thread may ask. */
   public Set<Job> jobs(Run run) {
     Set<Job> jobs = new HashSet<>();
-    if (Placement.needsChecking(run)) {
+    if (JobPlacement.needsChecking(run)) {
       Plan plan = plans.of(run);
       Set<Job> unfinished = plan.split().unfinished(run);
       unfinished.stream().filter(job -> plan.racers(job).contains(self)).forEach(jobs::add);
@@ -91,14 +91,14 @@ public final class Standby {
 
   /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
   public void review(Peers peers, long nowNanos) {
-    review(new Survey(nodes -> peers.ask(nodes, Peer::health)), nowNanos);
+    review(new HealthRound(nodes -> peers.ask(nodes, Peer::health)), nowNanos);
   }
 
-  void review(Survey survey, long nowNanos) {
+  void review(HealthRound survey, long nowNanos) {
     Map<Job, Decision> revised = new HashMap<>();
     Set<Job> nowUncovered = new HashSet<>();
     List<Runnable> judgements = new ArrayList<>();
-    for (Run run : ledger.runs().stream().filter(Placement::needsChecking).toList()) {
+    for (Run run : ledger.runs().stream().filter(JobPlacement::needsChecking).toList()) {
       Plan plan = plans.of(run);
       for (Job job : plan.split().unfinished(run)) {
         Decision last = decisions.getOrDefault(job, new Decision(Role.WATCHING, nowNanos, false));
@@ -106,11 +106,11 @@ public final class Standby {
         List<Address> ahead = plan.ranking(job).subList(0, Math.min(rank, MAX_ASKED));
         if (rank > 0 && last.role() != Role.WATCHING) {
           survey.expect(ahead);
-          judgements.add(() -> addIfUncovered(job, survey.standings(job, ahead), nowUncovered));
+          judgements.add(() -> addIfUncovered(job, survey.states(job, ahead), nowUncovered));
         }
-        if (rank < Placement.RACERS) {
+        if (rank < JobPlacement.RACERS) {
           revised.put(job, new Decision(Role.RACING, nowNanos, false));
-        } else if (isDue(last, rank - Placement.RACERS, nowNanos)) {
+        } else if (isDue(last, rank - JobPlacement.RACERS, nowNanos)) {
           survey.expect(plan.racers(job));
           judgements.add(() -> revised.put(job, judge(job, last, ahead, survey, nowNanos)));
         } else {
@@ -123,8 +123,8 @@ public final class Standby {
     uncovered = nowUncovered;
   }
 
-  private static void addIfUncovered(Job job, List<Standing> ahead, Set<Job> jobs) {
-    if (!ahead.contains(Standing.KEEPING_UP)) {
+  private static void addIfUncovered(Job job, List<NodeState> ahead, Set<Job> jobs) {
+    if (!ahead.contains(NodeState.KEEPING_UP)) {
       jobs.add(job);
     }
   }
@@ -136,14 +136,14 @@ public final class Standby {
   }
 
   private static Decision judge(
-      Job job, Decision last, List<Address> ahead, Survey survey, long nowNanos) {
-    List<Standing> standings = survey.standings(job, ahead.subList(0, Placement.RACERS));
-    if (Collections.frequency(standings, Standing.KEEPING_UP) < Placement.RACERS) {
-      standings = survey.standings(job, ahead);
+      Job job, Decision last, List<Address> ahead, HealthRound survey, long nowNanos) {
+    List<NodeState> states = survey.states(job, ahead.subList(0, JobPlacement.RACERS));
+    if (Collections.frequency(states, NodeState.KEEPING_UP) < JobPlacement.RACERS) {
+      states = survey.states(job, ahead);
     }
-    boolean needed = Placement.mustCheck(job, standings);
-    boolean covered = Collections.frequency(standings, Standing.KEEPING_UP) >= Placement.RACERS;
-    long stepInNanos = standings.contains(Standing.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+    boolean needed = JobPlacement.mustCheck(job, states);
+    boolean covered = Collections.frequency(states, NodeState.KEEPING_UP) >= JobPlacement.RACERS;
+    long stepInNanos = states.contains(NodeState.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
     return switch (last.role()) {
       case WATCHING -> move(last, Role.WATCHING, needed, Role.STEPPED_IN, stepInNanos, nowNanos);
       case STEPPED_IN ->

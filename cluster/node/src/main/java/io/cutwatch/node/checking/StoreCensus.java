@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
 public final class StoreCensus {
   private StoreCensus() {}
 
-  public static CompletableFuture<StoredLengths> take(Peers peers, Holders holders, String run) {
+  public static CompletableFuture<StoredLengths> take(
+      Peers peers, ReplicaSets holders, String run) {
     return CompletableFuture.supplyAsync(
         () -> {
           List<Address> nodes = peers.addresses();

@@ -2,7 +2,7 @@ package io.cutwatch.node.requests;
 
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.WatchSizes;
@@ -59,7 +59,7 @@ final class ExpansionLimit {
   }
 
   private static List<WatchSpec> specs(Run run) {
-    return run.watches().stream().map(Watch::spec).toList();
+    return run.watches().stream().map(RunWatch::spec).toList();
   }
 
   private static boolean mayHaveGlob(WatchSpec watch) {

@@ -22,7 +22,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
@@ -146,7 +146,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<WatchSpec> watches(String run) {
-    return caughtUp().run(run).watches().stream().map(Watch::spec).toList();
+    return caughtUp().run(run).watches().stream().map(RunWatch::spec).toList();
   }
 
   @Override

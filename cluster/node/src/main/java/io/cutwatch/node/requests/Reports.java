@@ -9,7 +9,7 @@ import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
@@ -62,7 +62,7 @@ final class Reports {
     return peers.progress(run, allHere ? List.of(peers.self()) : peers.addresses());
   }
 
-  private WatchReport report(Run run, Watch watch, @Nullable WatchProgress progress) {
+  private WatchReport report(Run run, RunWatch watch, @Nullable WatchProgress progress) {
     List<Gap> gaps = new ArrayList<>();
     List<TermCount> terms = List.of();
     Conclusion conclusion = watch.conclusion();

@@ -4,10 +4,10 @@ import io.cutwatch.api.Status;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
-import io.cutwatch.node.checking.Placement;
+import io.cutwatch.node.checking.JobPlacement;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
@@ -46,7 +46,7 @@ final class StatusSurvey {
         peers.addresses().stream().map(survey::node).toList(),
         survey.hosts(),
         ledger.runs().stream()
-            .filter(run -> !run.facts().finished() || Placement.needsChecking(run))
+            .filter(run -> !run.facts().finished() || JobPlacement.needsChecking(run))
             .map(survey::run)
             .toList());
   }
@@ -144,9 +144,9 @@ final class StatusSurvey {
   }
 
   private static Status.Watch watch(
-      Watch watch, List<Address> checkers, @Nullable WatchProgress progress) {
+      RunWatch watch, List<Address> checkers, @Nullable WatchProgress progress) {
     if (progress == null) {
-      String waitingFor = Placement.needsChecking(watch) ? "a checker" : "";
+      String waitingFor = JobPlacement.needsChecking(watch) ? "a checker" : "";
       return new Status.Watch(watch.name(), List.of(), 0, waitingFor, watch.detections());
     }
     return new Status.Watch(

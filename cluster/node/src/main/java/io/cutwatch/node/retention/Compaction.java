@@ -4,12 +4,12 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Needs;
-import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Split;
@@ -80,7 +80,8 @@ final class Compaction {
         watchIds.putAll(ids);
         needs.add(own);
         holds.addAll(own.holds());
-        whole &= own.standings().stream().map(Standing::watch).distinct().count() == ids.size();
+        whole &=
+            own.coverages().stream().map(WatchCoverage::watch).distinct().count() == ids.size();
       }
     }
     if (whole) {
@@ -137,7 +138,7 @@ final class Compaction {
     if (maker.advances() && maker.reaches(last)) {
       var draft = new Draft(ledger, run.name());
       Set<Long> sources = maker.write(watchIds, draft::append);
-      long lastWatchId = run.watches().stream().mapToLong(Watch::id).max().orElse(0);
+      long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
       draft.commit(parent.number(), lastWatchId, nowMicros, sources);
     }
     return maker.holds();

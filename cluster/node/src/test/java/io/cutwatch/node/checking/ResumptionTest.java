@@ -290,7 +290,7 @@ class ResumptionTest {
   private final class Node {
     final Path directory;
     final Checkers checkers = new Checkers();
-    final Snapshots snapshots;
+    final JobSnapshots snapshots;
     final Queue<Runnable> held = new ArrayDeque<>();
     LongPredicate unreadable = offset -> false;
     boolean checks = true;
@@ -316,12 +316,12 @@ class ResumptionTest {
                     return method.invoke(histories, arguments);
                   });
       snapshots =
-          new Snapshots(
-              new Snapshots.Setting(
+          new JobSnapshots(
+              new JobSnapshots.Config(
                   ledger.view(), store, directory, donors, time, this::inBackground, true));
       var memory = new MemoryAccount(32 << 20);
-      var setting = new Setting(time, ledger, store, snapshots, memory, Setting::noCensus);
-      new CheckerHost(checkers, setting, run -> checks ? Set.of(JOB) : Set.of(), job -> true)
+      var context = new NodeContext(time, ledger, store, snapshots, memory, NodeContext::noCensus);
+      new CheckerHost(checkers, context, run -> checks ? Set.of(JOB) : Set.of(), job -> true)
           .start();
       nodes.add(this);
     }

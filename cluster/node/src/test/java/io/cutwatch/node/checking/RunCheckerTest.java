@@ -292,11 +292,11 @@ class RunCheckerTest {
 
   private RunChecker open(String run, boolean first) {
     var saved =
-        new Snapshots(
-            new Snapshots.Setting(
+        new JobSnapshots(
+            new JobSnapshots.Config(
                 ledger.view(), histories, root, donors, time, Runnable::run, true));
-    var setting = new Setting(time, ledger, histories, saved, memory, Setting::noCensus);
-    var checker = new RunChecker(Job.whole(run), setting);
+    var context = new NodeContext(time, ledger, histories, saved, memory, NodeContext::noCensus);
+    var checker = new RunChecker(Job.whole(run), context);
     checker.runIsNow(ledger.view().run(run), first);
     return checker;
   }

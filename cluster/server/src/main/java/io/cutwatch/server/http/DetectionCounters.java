@@ -2,7 +2,7 @@ package io.cutwatch.server.http;
 
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -19,7 +19,7 @@ final class DetectionCounters {
     CounterSnapshot.Builder counters =
         CounterSnapshot.builder().name("cutwatch_detections").help("Detections of a watch");
     for (Run run : ledger.runs()) {
-      for (Watch watch : run.watches()) {
+      for (RunWatch watch : run.watches()) {
         counters.dataPoint(
             CounterDataPointSnapshot.builder()
                 .labels(Labels.of("run", run.name(), "watch", watch.name()))

@@ -5,7 +5,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.Watch;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.node.waiting.UnavailableException;
@@ -134,7 +134,7 @@ final class DetectionSearch {
         .map(DetectionSearch::keysOf);
   }
 
-  private static List<Operand> keysOf(Watch watch) {
+  private static List<Operand> keysOf(RunWatch watch) {
     return ConditionParser.parse(watch.spec().condition()).terms().stream()
         .map(Term::key)
         .filter(Objects::nonNull)

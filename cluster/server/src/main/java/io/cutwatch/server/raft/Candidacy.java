@@ -35,7 +35,7 @@ final class Candidacy {
   private final RaftLedgerConfig config;
   private final VoterDisk disk;
   private final Replica replica;
-  private final Acquaintances acquaintances;
+  private final KnownPeers knownPeers;
   private final Rpc rpc;
   private final Observer observer;
   private final StopSignal stop;
@@ -49,14 +49,14 @@ final class Candidacy {
       RaftLedgerConfig config,
       VoterDisk disk,
       Replica replica,
-      Acquaintances acquaintances,
+      KnownPeers knownPeers,
       Rpc rpc,
       Observer observer,
       StopSignal stop) {
     this.config = config;
     this.disk = disk;
     this.replica = replica;
-    this.acquaintances = acquaintances;
+    this.knownPeers = knownPeers;
     this.rpc = rpc;
     this.observer = observer;
     this.stop = stop;
@@ -83,7 +83,7 @@ final class Candidacy {
       clearIfDamaged();
       if (disk.exists()) {
         ticket = comeBack(failing);
-      } else if (config.initialise() && acquaintances.group() == null) {
+      } else if (config.initialise() && knownPeers.group() == null) {
         ticket = found();
       }
       if (ticket.isEmpty()) {
@@ -111,11 +111,11 @@ final class Candidacy {
     Set<Address> founders = new LinkedHashSet<>(config.peers());
     founders.add(config.self());
     while (true) {
-      List<PeerState> answers = acquaintances.greet(founders);
-      UUID group = acquaintances.group();
+      List<PeerState> answers = knownPeers.greet(founders);
+      UUID group = knownPeers.group();
       for (PeerState peer : answers) {
         UUID theirs = peer.group();
-        if (theirs != null && acquaintances.learn(theirs, peer.voters())) {
+        if (theirs != null && knownPeers.learn(theirs, peer.voters())) {
           group = theirs;
         }
       }
@@ -127,10 +127,10 @@ final class Candidacy {
         seats.sort(Comparator.comparing(Seat::id));
         group = UUID.nameUUIDFromBytes(Codec.encode(seats));
         List<Seat> seated = seats.stream().limit(Leadership.wantedVoters(seats.size())).toList();
-        acquaintances.learn(group, new Voters(seated, List.of()));
+        knownPeers.learn(group, new Voters(seated, List.of()));
       }
       if (group != null) {
-        Voters voters = acquaintances.voters();
+        Voters voters = knownPeers.voters();
         if (voters.find(self.id()).isEmpty()) {
           return Optional.empty();
         }
@@ -154,7 +154,7 @@ final class Candidacy {
     if (!identity.seat().address().equals(config.self())) {
       return lost("belongs to " + identity.seat().address());
     }
-    if (!acquaintances.learn(identity.group(), content.voters())) {
+    if (!knownPeers.learn(identity.group(), content.voters())) {
       return lost("belongs to another cluster");
     }
     long quorumSinceNanos = System.nanoTime();
@@ -162,9 +162,9 @@ final class Candidacy {
       PeerState self =
           describe(id, Standing.RETURNING, content.term(), content.last(), content.voters());
       state = self;
-      List<PeerState> answers = acquaintances.greet(acquaintances.contacts());
-      var admission = new Admission(self, answers);
-      acquaintances.learn(identity.group(), admission.voters());
+      List<PeerState> answers = knownPeers.greet(knownPeers.contacts());
+      var admission = new VoteAdmission(self, answers);
+      knownPeers.learn(identity.group(), admission.voters());
       if (admission.witnessed() > content.last().index()) {
         return rolledBack(id, admission.witnessed());
       }
@@ -214,8 +214,8 @@ final class Candidacy {
   }
 
   private Optional<Ticket> rolledBack(String id, long seenAt) {
-    acquaintances.witness(id, seenAt); // The witness may be away at the next start.
-    acquaintances.save();
+    knownPeers.witness(id, seenAt); // The witness may be away at the next start.
+    knownPeers.save();
     return lost("is older than it has been seen to be");
   }
 
@@ -231,7 +231,7 @@ final class Candidacy {
   private Optional<PeerState> confirmedLeader(List<PeerState> answers) throws InterruptedException {
     for (PeerState peer : answers) {
       if (peer.leads() && commits(peer.address())) {
-        return acquaintances.greet(List.of(peer.address())).stream()
+        return knownPeers.greet(List.of(peer.address())).stream()
             .filter(PeerState::leads)
             .findFirst();
       }
@@ -251,9 +251,9 @@ final class Candidacy {
   private Optional<Ticket> join() throws IOException, InterruptedException {
     long ledNanos = System.nanoTime();
     for (int pauses = 1; ; pauses++) {
-      state = describe("", Standing.OBSERVING, 0, Position.NONE, acquaintances.voters());
+      state = describe("", Standing.OBSERVING, 0, Position.NONE, knownPeers.voters());
       clearIfDamaged();
-      UUID group = acquaintances.group();
+      UUID group = knownPeers.group();
       Optional<Observer.Source> source = observer.source();
       if (group == null || source.isEmpty()) {
         if (disk.exists() && System.nanoTime() - ledNanos > SECOND_LOOK.toNanos()) {
@@ -264,9 +264,9 @@ final class Candidacy {
         continue;
       }
       ledNanos = System.nanoTime();
-      acquaintances.save();
+      knownPeers.save();
       Address leader = source.get().leader();
-      Voters voters = acquaintances.voters();
+      Voters voters = knownPeers.voters();
       boolean worthAsking =
           voters.addresses().contains(config.self())
               || pauses % PAUSES_BETWEEN_APPLICATIONS == 0
@@ -287,10 +287,10 @@ final class Candidacy {
 
   /** The peers that the user gave may be observers, which know the voters. */
   private void askAround() throws InterruptedException {
-    for (PeerState peer : acquaintances.greet(acquaintances.contacts())) {
+    for (PeerState peer : knownPeers.greet(knownPeers.contacts())) {
       UUID group = peer.group();
       if (group != null) {
-        acquaintances.learn(group, peer.voters());
+        knownPeers.learn(group, peer.voters());
       }
     }
   }
@@ -306,9 +306,9 @@ final class Candidacy {
 
   private PeerState describe(
       String id, Standing standing, long term, Position last, Voters voters) {
-    UUID group = standing == Standing.FOUNDING ? null : acquaintances.group();
+    UUID group = standing == Standing.FOUNDING ? null : knownPeers.group();
     return new PeerState(
-        config.self(), group, id, standing, term, last, -1, voters, acquaintances.seen(), null);
+        config.self(), group, id, standing, term, last, -1, voters, knownPeers.seen(), null);
   }
 
   private void pause(String reason) throws InterruptedException {

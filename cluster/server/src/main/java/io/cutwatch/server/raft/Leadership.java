@@ -152,7 +152,7 @@ final class Leadership {
 
   /**
    * Call at a steady pace. A leader that can call out but cannot be called, as behind a firewall,
-   * satisfies Raft for ever, though commands reach it only late, by the {@link Courier}.
+   * satisfies Raft for ever, though commands reach it only late, by the {@link ReverseForwarder}.
    */
   void checkReachable() throws IOException {
     if (looksSinceGreeted.incrementAndGet() < UNGREETED_LOOKS) {

@@ -33,7 +33,7 @@ final class Observer implements Runnable {
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
 
   private final Replica replica;
-  private final Acquaintances acquaintances;
+  private final KnownPeers knownPeers;
   private final Rpc rpc;
   private final Path download;
   private final BooleanSupplier mustRest;
@@ -50,7 +50,7 @@ final class Observer implements Runnable {
 
   Observer(
       Replica replica,
-      Acquaintances acquaintances,
+      KnownPeers knownPeers,
       Rpc rpc,
       Path download,
       BooleanSupplier mustRest,
@@ -58,7 +58,7 @@ final class Observer implements Runnable {
       StopSignal stop) {
     this.sourceChanged = sourceChanged;
     this.replica = replica;
-    this.acquaintances = acquaintances;
+    this.knownPeers = knownPeers;
     this.rpc = rpc;
     this.download = download;
     this.mustRest = mustRest;
@@ -97,7 +97,7 @@ final class Observer implements Runnable {
   /** A paused voter is left out for a while, or each round would wait for it again. */
   private List<Address> contactsToTry() {
     silentNanos.values().removeIf(then -> System.nanoTime() - then > SHUN.toNanos());
-    List<Address> contacts = new ArrayList<>(acquaintances.contacts());
+    List<Address> contacts = new ArrayList<>(knownPeers.contacts());
     if (!silentNanos.keySet().containsAll(contacts)) {
       contacts.removeAll(silentNanos.keySet());
     }
@@ -111,7 +111,7 @@ final class Observer implements Runnable {
         long index = replica.applied();
         var request = new Request.Fetch(index);
         Request.Fetched fetched = rpc.await(voter, request, Request.Fetched.class, patience);
-        if (!acquaintances.learn(fetched.group(), fetched.voters())) {
+        if (!knownPeers.learn(fetched.group(), fetched.voters())) {
           break;
         }
         boolean first = source == null;
@@ -136,12 +136,13 @@ final class Observer implements Runnable {
     source = null;
   }
 
-  private void copy(Address voter, Snapshots.Listing snapshot) throws IOException {
+  private void copy(Address voter, RaftSnapshots.Listing snapshot) throws IOException {
     Directories.deleteTree(download);
     Files.createDirectories(download);
     try {
       for (Map.Entry<String, Long> file : snapshot.files().entrySet()) {
-        try (OutputStream out = Files.newOutputStream(Snapshots.file(download, file.getKey()))) {
+        try (OutputStream out =
+            Files.newOutputStream(RaftSnapshots.file(download, file.getKey()))) {
           long offset = 0;
           while (offset < file.getValue()) {
             var request = new Request.ReadSnapshot(snapshot.position(), file.getKey(), offset);

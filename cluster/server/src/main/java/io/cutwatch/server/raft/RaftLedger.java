@@ -42,14 +42,14 @@ public final class RaftLedger implements Ledger {
   private final Rpc rpc;
   private final Submitter submitter;
   private final Forwarder forwarder;
-  private final Reception reception;
+  private final RequestHandler requestHandler;
   private final Barriers barriers;
   private final Replica replica;
   private final PacedListeners listeners = new PacedListeners();
   private final ConclusionBatches conclusions;
   private final DetectionBatches detections;
   private final EarlyElection election;
-  private final Acquaintances acquaintances;
+  private final KnownPeers knownPeers;
   private final Supervisor supervisor;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable Acceptor acceptor;
@@ -61,16 +61,18 @@ public final class RaftLedger implements Ledger {
     submitter = new Submitter(this::send, this::checkLeader);
     election = new EarlyElection(rpc);
     forwarder = new Forwarder(rpc);
-    var courier = new Courier(rpc, submitter);
+    var reverseForwarder = new ReverseForwarder(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
     replica.state().addListener(listeners);
     conclusions = new ConclusionBatches(replica.state(), this::submit);
     detections = new DetectionBatches(batch -> commit(UUID.randomUUID(), batch), submitter.timer());
-    acquaintances = new Acquaintances(config, rpc);
+    knownPeers = new KnownPeers(config, rpc);
     supervisor =
-        new Supervisor(config, replica, acquaintances, rpc, courier, submitter::resendAll, stop);
-    reception = new Reception(supervisor, acquaintances, submitter, courier, election);
+        new Supervisor(
+            config, replica, knownPeers, rpc, reverseForwarder, submitter::resendAll, stop);
+    requestHandler =
+        new RequestHandler(supervisor, knownPeers, submitter, reverseForwarder, election);
   }
 
   /** Returns once the ledger listens. It finds its cluster in the background. */
@@ -86,7 +88,7 @@ public final class RaftLedger implements Ledger {
     var ledger = new RaftLedger(config, lock(config.directory()), dial);
     try {
       ledger.acceptor =
-          new Acceptor(config.listen().ledger(), config.credential(), ledger.reception);
+          new Acceptor(config.listen().ledger(), config.credential(), ledger.requestHandler);
     } catch (IOException e) {
       ledger.close();
       throw new BadInputException(
@@ -223,7 +225,7 @@ public final class RaftLedger implements Ledger {
       for (Thread thread : threads) {
         thread.join();
       }
-      acquaintances.save();
+      knownPeers.save();
       replica.close();
       lock.close();
     } catch (InterruptedException e) {

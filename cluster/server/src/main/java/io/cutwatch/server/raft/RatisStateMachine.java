@@ -39,7 +39,7 @@ final class RatisStateMachine extends BaseStateMachine {
       ThreadLocalRandom.current().nextLong(SNAPSHOT_AFTER_BYTES * 3 / 4, SNAPSHOT_AFTER_BYTES);
 
   private final Replica replica;
-  private final Snapshots snapshots;
+  private final RaftSnapshots snapshots;
   private final Events events;
   private final Object progress = new Object();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
@@ -54,7 +54,7 @@ final class RatisStateMachine extends BaseStateMachine {
     void leaderChanged();
   }
 
-  RatisStateMachine(Replica replica, Snapshots snapshots, Events events) {
+  RatisStateMachine(Replica replica, RaftSnapshots snapshots, Events events) {
     this.replica = replica;
     this.snapshots = snapshots;
     this.events = events;

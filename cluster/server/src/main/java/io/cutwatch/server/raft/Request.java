@@ -78,7 +78,7 @@ sealed interface Request {
       Voters voters,
       Address leader,
       List<byte[]> entries,
-      Snapshots.@Nullable Listing snapshot) {}
+      RaftSnapshots.@Nullable Listing snapshot) {}
 
   /** Answered with the next bytes of a snapshot's file. */
   record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}

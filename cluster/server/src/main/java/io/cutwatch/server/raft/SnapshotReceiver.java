@@ -17,17 +17,17 @@ import org.jspecify.annotations.Nullable;
  * Passes a leader's snapshot to Ratis, and deletes what broken transfers leave. Ratis would finish
  * a transfer whose earlier files are gone, so only the latest may go on.
  *
- * <p>It holds the lock of the {@link Snapshots}, since the last chunk replaces their directory.
+ * <p>It holds the lock of the {@link RaftSnapshots}, since the last chunk replaces their directory.
  */
 final class SnapshotReceiver {
-  private final Snapshots snapshots;
+  private final RaftSnapshots snapshots;
   private final RaftAnswers ratis;
   private final LongSupplier applied;
   private volatile @Nullable Transfer current;
 
   private record Transfer(String id, long index) {}
 
-  SnapshotReceiver(Snapshots snapshots, RaftAnswers ratis, LongSupplier applied) {
+  SnapshotReceiver(RaftSnapshots snapshots, RaftAnswers ratis, LongSupplier applied) {
     this.snapshots = snapshots;
     this.ratis = ratis;
     this.applied = applied;

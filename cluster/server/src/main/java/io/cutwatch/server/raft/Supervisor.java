@@ -26,9 +26,9 @@ final class Supervisor implements Runnable {
   private final Address self;
   private final VoterDisk disk;
   private final Replica replica;
-  private final Acquaintances acquaintances;
+  private final KnownPeers knownPeers;
   private final Rpc rpc;
-  private final Courier courier;
+  private final ReverseForwarder reverseForwarder;
   private final Runnable routeChanged;
   private final StopSignal stop;
   private final Observer observer;
@@ -41,24 +41,24 @@ final class Supervisor implements Runnable {
   Supervisor(
       RaftLedgerConfig config,
       Replica replica,
-      Acquaintances acquaintances,
+      KnownPeers knownPeers,
       Rpc rpc,
-      Courier courier,
+      ReverseForwarder reverseForwarder,
       Runnable routeChanged,
       StopSignal stop) {
     this.self = config.self();
     this.disk = new VoterDisk(config.directory().resolve("voter"));
     this.replica = replica;
-    this.acquaintances = acquaintances;
+    this.knownPeers = knownPeers;
     this.rpc = rpc;
-    this.courier = courier;
+    this.reverseForwarder = reverseForwarder;
     this.routeChanged = routeChanged;
     this.stop = stop;
     Path download = config.directory().resolve("download");
     this.observer =
         new Observer(
-            replica, acquaintances, rpc, download, this::observerMustRest, routeChanged, stop);
-    this.candidacy = new Candidacy(config, disk, replica, acquaintances, rpc, observer, stop);
+            replica, knownPeers, rpc, download, this::observerMustRest, routeChanged, stop);
+    this.candidacy = new Candidacy(config, disk, replica, knownPeers, rpc, observer, stop);
   }
 
   /**
@@ -95,7 +95,7 @@ final class Supervisor implements Runnable {
 
   /** As its own Raft server has them if that has a seat, and otherwise as it last heard. */
   Voters voters() {
-    return voter().filter(Voter::isSeated).map(Voter::voters).orElseGet(acquaintances::voters);
+    return voter().filter(Voter::isSeated).map(Voter::voters).orElseGet(knownPeers::voters);
   }
 
   /**
@@ -163,7 +163,7 @@ final class Supervisor implements Runnable {
         voter.maintain();
         leadership.checkOwnDisk();
         leadership.checkReachable();
-        courier.look(voter);
+        reverseForwarder.look(voter);
         if (seating.isDone() && !voter.isSeated()) {
           if (!seating.join()) {
             return;
@@ -191,10 +191,10 @@ final class Supervisor implements Runnable {
     Office held = office;
     if (held != null) {
       Voter voter = held.voter();
-      acquaintances.learn(voter.identity().group(), voter.voters());
-      acquaintances.witness(voter.identity().seat().id(), voter.durable());
-      acquaintances.greet(voter.voters().addresses());
-      acquaintances.save();
+      knownPeers.learn(voter.identity().group(), voter.voters());
+      knownPeers.witness(voter.identity().seat().id(), voter.durable());
+      knownPeers.greet(voter.voters().addresses());
+      knownPeers.save();
     }
   }
 }

@@ -55,7 +55,7 @@ final class Voter implements AutoCloseable {
   private final Identity identity;
   private final VoterDisk disk;
   private final RaftGroupId group;
-  private final Snapshots snapshots;
+  private final RaftSnapshots snapshots;
   private final RatisStateMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -136,7 +136,7 @@ final class Voter implements AutoCloseable {
     return identity;
   }
 
-  Snapshots snapshots() {
+  RaftSnapshots snapshots() {
     return snapshots;
   }
 

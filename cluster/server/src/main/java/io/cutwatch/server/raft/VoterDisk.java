@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * identity   who the voter is, and what its anchor was like
- * anchor*    the {@link Anchor}, which no copy reproduces
+ * anchor*    the {@link CopyDetector}, which no copy reproduces
  * raft/      Ratis's log, term and vote, and the snapshots
  * </pre>
  */
@@ -27,9 +27,9 @@ final class VoterDisk {
 
   private final Path root;
   private final Path identityFile;
-  private final Anchor anchor;
+  private final CopyDetector anchor;
 
-  private record Stored(Identity identity, String anchor, Anchor.@Nullable Origin origin) {}
+  private record Stored(Identity identity, String anchor, CopyDetector.@Nullable Origin origin) {}
 
   /**
    * What a readable disk holds.
@@ -48,7 +48,7 @@ final class VoterDisk {
   VoterDisk(Path root) {
     this.root = root;
     this.identityFile = root.resolve("identity");
-    this.anchor = new Anchor(root);
+    this.anchor = new CopyDetector(root);
   }
 
   Path storage() {
@@ -60,8 +60,8 @@ final class VoterDisk {
     return root.resolve("is-current");
   }
 
-  Snapshots snapshots(UUID group) {
-    return new Snapshots(storage().resolve(group.toString()).resolve("sm"));
+  RaftSnapshots snapshots(UUID group) {
+    return new RaftSnapshots(storage().resolve(group.toString()).resolve("sm"));
   }
 
   boolean hasRoom() {

@@ -2,13 +2,14 @@
  * The ledger of a cluster. {@link io.cutwatch.server.raft.RaftLedger} is the way in.
  *
  * <ul>
- *   <li>A command's way to the leader: {@code Submitter}, {@code Forwarder}, {@code Courier} and
- *       {@code Barriers}, over {@code Rpc}. The {@code Reception} is the other end.
+ *   <li>A command's way to the leader: {@code Submitter}, {@code Forwarder}, {@code
+ *       ReverseForwarder} and {@code Barriers}, over {@code Rpc}. The {@code RequestHandler} is the
+ *       other end.
  *   <li>Its way back: {@code RatisStateMachine} or {@code Observer} feeds the {@code Replica}.
  *   <li>Voting: the {@code Supervisor} runs a {@code Voter}, whose {@code Leadership} chooses the
  *       other voters. A {@code Removal} takes one out.
  *   <li>Whether a disk may vote: {@code Candidacy} reads the {@code VoterDisk}, asks its {@code
- *       Acquaintances}, and follows the rules of {@code Admission}.
+ *       KnownPeers}, and follows the rules of {@code VoteAdmission}.
  * </ul>
  */
 package io.cutwatch.server.raft;

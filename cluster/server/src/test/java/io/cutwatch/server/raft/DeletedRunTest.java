@@ -45,7 +45,7 @@ class DeletedRunTest extends ClusterFixture {
   @Test
   void theSnapshotBeforeTheLatestGoesOnceNobodyShouldBeCopyingIt() throws IOException {
     Path directory = Files.createDirectory(root.resolve("sm"));
-    var snapshots = new Snapshots(directory);
+    var snapshots = new RaftSnapshots(directory);
     try (var submitter = new Submitter((id, entry) -> new CompletableFuture<>(), () -> {});
         var replica = new Replica(root.resolve("scratch"), submitter)) {
       for (int index = 0; index < 2; index++) {
@@ -55,7 +55,7 @@ class DeletedRunTest extends ClusterFixture {
     }
     snapshots.dropSuperseded(System.nanoTime());
     assertThat(Directories.list(directory)).hasSize(2);
-    snapshots.dropSuperseded(System.nanoTime() + Snapshots.COPYING_TIME.toNanos());
+    snapshots.dropSuperseded(System.nanoTime() + RaftSnapshots.COPYING_TIME.toNanos());
     assertThat(Directories.list(directory)).containsExactly(directory.resolve("1_1"));
   }
 

@@ -201,8 +201,8 @@ class LostDiskTest extends ClusterFixture {
     String before = cluster.seated(1);
     cluster.stop(0, 1, 2);
     assumeTrue(
-        new Anchor(cluster.directory(1).resolve("voter")).origin() != null, "no birth times");
-    AnchorTest.run(root, "chown -R $(id -u):$(id -g) . && chmod -R g+rw .");
+        new CopyDetector(cluster.directory(1).resolve("voter")).origin() != null, "no birth times");
+    CopyDetectorTest.run(root, "chown -R $(id -u):$(id -g) . && chmod -R g+rw .");
     cluster.start(0, false);
     cluster.start(1, false);
     cluster.assertComplete(1);

@@ -240,7 +240,7 @@ final class TestCluster implements AutoCloseable {
     var any =
         CompletableFuture.anyOf(
             IntStream.of(nodes).mapToObj(n -> node(n).barrier()).toArray(CompletableFuture[]::new));
-    assertThatThrownBy(() -> any.get(Admission.GRACE.toMillis() + 1500, TimeUnit.MILLISECONDS))
+    assertThatThrownBy(() -> any.get(VoteAdmission.GRACE.toMillis() + 1500, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
     IntStream.of(nodes).forEach(n -> assertThat(node(n).status().leader()).isNull());
   }

@@ -170,19 +170,19 @@ public final class Base {
   }
 
   /** Where an arming of a watch stands, if it starts here. */
-  public Standing standing(Arming arming) {
+  public WatchCoverage coverage(Arming arming) {
     WatchSpec spec = arming.spec();
     Contents.WatchEntry entry = entryOf(arming);
     Long since = spec.sinceMicros();
     // A watch that was re-armed after the cut wants nothing from it but the numbers.
     if (entry != null && (entry.id() == arming.id() || (since != null && since > latestWall))) {
-      return entry.standing();
+      return entry.coverage();
     }
     if (isEmpty()) {
-      return new Standing(spec.name(), spec.condition(), List.of(), null, false, Map.of());
+      return new WatchCoverage(spec.name(), spec.condition(), List.of(), null, false, Map.of());
     }
     List<Gap> missed = List.of(trimmedUnwatched());
-    return new Standing(spec.name(), spec.condition(), missed, latestWall, false, Map.of());
+    return new WatchCoverage(spec.name(), spec.condition(), missed, latestWall, false, Map.of());
   }
 
   /** The gap of a watch that has seen none of the history in the cut. */
@@ -214,7 +214,7 @@ public final class Base {
     if (counted == null) {
       counted =
           contents.watches().values().stream()
-              .map(watch -> ConditionParser.parse(watch.standing().condition()))
+              .map(watch -> ConditionParser.parse(watch.coverage().condition()))
               .collect(Collectors.toSet());
     }
     return hasWholeCounts() && counted.contains(condition);
@@ -222,7 +222,7 @@ public final class Base {
 
   private Contents.@Nullable WatchEntry entryOf(String watch, String condition) {
     Contents.WatchEntry entry = contents.watches().get(watch);
-    return entry != null && entry.standing().condition().equals(condition) ? entry : null;
+    return entry != null && entry.coverage().condition().equals(condition) ? entry : null;
   }
 
   /** What its {@link Counts} have for the part. */

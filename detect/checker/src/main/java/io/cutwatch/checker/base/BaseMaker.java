@@ -91,24 +91,25 @@ public final class BaseMaker {
    * @return the numbers of the earlier bases whose bytes must be kept for as long as this one
    */
   public Set<Long> write(Map<String, Long> watchIds, Consumer<byte[]> sink) {
-    Map<String, Standing> standings = new TreeMap<>();
+    Map<String, WatchCoverage> coverages = new TreeMap<>();
     for (Needs checker : needs) {
-      checker.standings().forEach(own -> standings.merge(own.watch(), own, Standing::and));
+      checker.coverages().forEach(own -> coverages.merge(own.watch(), own, WatchCoverage::and));
     }
-    standings.keySet().retainAll(watchIds.keySet());
+    coverages.keySet().retainAll(watchIds.keySet());
     Map<String, Condition> conditions = new TreeMap<>();
-    standings.forEach(
+    coverages.forEach(
         (watch, own) -> conditions.put(watch, ConditionParser.parse(own.condition())));
 
     var out = new Output(sink);
     CountsWriter writer = parent.nextCounts(out);
-    var condenser = new Condenser(parent, source, List.copyOf(conditions.values()), cut, writer);
+    var preludeMaker =
+        new PreludeMaker(parent, source, List.copyOf(conditions.values()), cut, writer);
 
     Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
     boolean droppedTables = false;
     for (long history : lengths.keySet()) {
       if (cut.bytes(history) > 0) {
-        var entry = condenser.condense(history, out);
+        var entry = preludeMaker.condense(history, out);
         histories.put(history, entry);
         droppedTables |= !entry.tables().keySet().containsAll(parent.tables(history).keySet());
       }
@@ -117,13 +118,13 @@ public final class BaseMaker {
     Map<String, Contents.WatchEntry> watches = new LinkedHashMap<>();
     watchIds.forEach(
         (watch, id) -> {
-          Standing standing = Objects.requireNonNull(standings.get(watch), watch);
+          WatchCoverage coverage = Objects.requireNonNull(coverages.get(watch), watch);
           List<Long> uncounted = new ArrayList<>();
           for (Term term : Objects.requireNonNull(conditions.get(watch)).terms()) {
-            long before = parent.uncounted(watch, standing.condition(), uncounted.size());
-            uncounted.add(before + condenser.uncounted(term));
+            long before = parent.uncounted(watch, coverage.condition(), uncounted.size());
+            uncounted.add(before + preludeMaker.uncounted(term));
           }
-          watches.put(watch, new Contents.WatchEntry(id, standing, uncounted));
+          watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted));
         });
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
     Map<Long, Long> untraced = new TreeMap<>(cut.untraced());

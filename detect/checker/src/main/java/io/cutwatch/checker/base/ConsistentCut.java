@@ -149,7 +149,7 @@ final class ConsistentCut implements Cut {
   private final class Edge {
     final Replay replay;
     final List<Edge> peers = new ArrayList<>();
-    final Suspects suspects = new Suspects();
+    final DamageHeard suspects = new DamageHeard();
     final long limit;
     final long preludeBytes;
     String name;

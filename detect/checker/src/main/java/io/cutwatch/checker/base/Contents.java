@@ -22,7 +22,7 @@ import java.util.function.LongSupplier;
  * @param hiddenThrough lost records before the cut may have heard anything older than this time
  * @param unnamedLosses the preludes may lack the receives that name lost records, as in format 1
  * @param untraced by history, the latest time of which the preludes may not say who follows it,
- *     though it may have {@link Suspects} behind it
+ *     though it may have {@link DamageHeard} behind it
  */
 record Contents(
     boolean wholeCounts,
@@ -49,7 +49,7 @@ record Contents(
       Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, Long> tables, long[] omitted) {}
 
   /** For each term, how many of the changes that make it hold are in no prelude, nor omitted. */
-  record WatchEntry(long id, Standing standing, List<Long> uncountedByTerm) {}
+  record WatchEntry(long id, WatchCoverage coverage, List<Long> uncountedByTerm) {}
 
   /** The bytes that end a base which has so many before them. */
   byte[] encode(long offset) {
@@ -90,7 +90,7 @@ record Contents(
     Map<String, WatchEntry> watches = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       WatchEntry watch = watch(in, version);
-      watches.put(watch.standing().watch(), watch);
+      watches.put(watch.coverage().watch(), watch);
     }
     if (version == 1) {
       histories.forEach((id, history) -> untraced.put(id, history.cutoff().time()));
@@ -155,19 +155,19 @@ record Contents(
   }
 
   private static void put(Packing out, WatchEntry entry) {
-    Standing standing = entry.standing();
-    out.number(entry.id()).text(standing.watch()).text(standing.condition());
-    out.number(standing.missed().size());
-    for (Gap missed : standing.missed()) {
+    WatchCoverage coverage = entry.coverage();
+    out.number(entry.id()).text(coverage.watch()).text(coverage.condition());
+    out.number(coverage.missed().size());
+    for (Gap missed : coverage.missed()) {
       out.text(missed.process()).text(missed.reason()).optional(missed.toMicros());
       String history = missed.history();
       out.optional(history == null ? null : HistoryIds.parse(history))
           .optional(missed.fromMicros());
     }
-    out.optional(standing.blindMicros()).flag(standing.skipped());
-    out.number(standing.vouched().size());
+    out.optional(coverage.blindMicros()).flag(coverage.skipped());
+    out.number(coverage.vouched().size());
     // FOR_GOOD, which nearly all are, wraps round to one byte.
-    standing.vouched().forEach((id, time) -> out.number(id).number((time + 1) & Long.MAX_VALUE));
+    coverage.vouched().forEach((id, time) -> out.number(id).number((time + 1) & Long.MAX_VALUE));
     out.number(entry.uncountedByTerm().size());
     entry.uncountedByTerm().forEach(out::number);
   }
@@ -188,15 +188,15 @@ record Contents(
       Gap gap = Gap.trimmed(in.text(), in.text(), in.optional());
       missed.add(version == 1 ? gap : located(gap, in));
     }
-    var standing =
-        new Standing(watch, condition, missed, in.optional(), in.flag(), new HashMap<>());
+    var coverage =
+        new WatchCoverage(watch, condition, missed, in.optional(), in.flag(), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
-      standing.vouched().put(in.number(), (in.number() - 1) & Long.MAX_VALUE);
+      coverage.vouched().put(in.number(), (in.number() - 1) & Long.MAX_VALUE);
     }
     List<Long> uncounted = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       uncounted.add(in.number());
     }
-    return new WatchEntry(id, standing, uncounted);
+    return new WatchEntry(id, coverage, uncounted);
   }
 }

@@ -20,7 +20,9 @@ interface Cut {
   /** The histories of which no later word may come, so that preludes keep the last one. */
   Set<Long> silent();
 
-  /** Where the history's receives end that brought news of {@link Suspects}, in ascending order. */
+  /**
+   * Where the history's receives end that brought news of {@link DamageHeard}, in ascending order.
+   */
   default long[] newsOfSuspects(long history) {
     return new long[0];
   }

@@ -23,8 +23,8 @@ public final class IntervalNumbers {
   }
 
   /** How many of the part's intervals start in the cut, or at the start of the history. */
-  public long startedInCut(long history, Set<Ground> part, Map<String, String> bindings) {
-    long fromStart = part.stream().allMatch(Ground::negated) ? 1 : 0;
+  public long startedInCut(long history, Set<GroundTerm> part, Map<String, String> bindings) {
+    long fromStart = part.stream().allMatch(GroundTerm::negated) ? 1 : 0;
     Cutoff cutoff = base.cutoff(history);
     if (cutoff.position() == 0) {
       return fromStart;
@@ -43,14 +43,14 @@ public final class IntervalNumbers {
     return fromStart + inPrelude(history, part);
   }
 
-  private static Set<Ground> ground(PartShape shape, List<String> keys) {
+  private static Set<GroundTerm> ground(PartShape shape, List<String> keys) {
     return shape.slots().stream()
-        .map(s -> new Ground(s.negated(), s.flag().name(), s.flag().keyed(), s.keyIn(keys)))
+        .map(s -> new GroundTerm(s.negated(), s.flag().name(), s.flag().keyed(), s.keyIn(keys)))
         .collect(Collectors.toSet());
   }
 
   /** How many intervals the events of the history's prelude start. */
-  private long inPrelude(long history, Set<Ground> part) {
+  private long inPrelude(long history, Set<GroundTerm> part) {
     long[] started = {0};
     var counter =
         new IntervalCounter(List.of(PartShape.of(part)), (shape, keys, more) -> started[0] += more);

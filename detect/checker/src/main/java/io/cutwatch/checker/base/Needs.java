@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param holds why the watches that need old history do so
  */
 public record Needs(
-    Map<Long, Long> spare, @Nullable TimeCut timeCut, List<Standing> standings, List<Hold> holds) {
+    Map<Long, Long> spare,
+    @Nullable TimeCut timeCut,
+    List<WatchCoverage> coverages,
+    List<Hold> holds) {
   /** Whether the watches need nothing in this base's cut. */
   public boolean spares(Base base) {
     return base.cutoffs().stream()

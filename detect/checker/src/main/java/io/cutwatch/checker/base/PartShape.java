@@ -99,7 +99,7 @@ final class PartShape {
   }
 
   /** That of a part with no variable left. */
-  static PartShape of(Set<Ground> part) {
+  static PartShape of(Set<GroundTerm> part) {
     var anyone = new Name("");
     return new PartShape(
         part.stream()

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
  * its last fall; the last word of each process that has ended; the receives that brought news of
- * {@link Suspects}; and the rare records of restarts, gaps and damage. A SKIP with no GAP before it
- * leads from each to the next.
+ * {@link DamageHeard}; and the rare records of restarts, gaps and damage. A SKIP with no GAP before
+ * it leads from each to the next.
  */
 final class Prelude {
   /**

@@ -11,7 +11,7 @@ final class BackwardQueue {
   private static final int BUCKETS = 8192;
   private static final int NONE = -1;
 
-  private final Stretches far = new Stretches();
+  private final ScanQueue far = new ScanQueue();
   private final BitSet occupied = new BitSet(BUCKETS);
   private final int[] firsts = new int[BUCKETS];
   private int[] nexts = new int[BUCKETS];

@@ -1,9 +1,9 @@
 package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.ForwardEdges;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Heard;
-import io.cutwatch.checker.index.Hearers;
 import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Window;
@@ -183,25 +183,26 @@ final class BidirectionalSearch {
     int timeline = forward.topTimeline();
     long rank = forward.topRank();
     long time = latest - (marks[2 * timeline + FORTH] - base);
-    Hearers hearers = frontier.hearers(timeline);
-    long next = forward.isTopMarked() ? nextEntries[2 * timeline + FORTH] : hearers.firstFrom(time);
+    ForwardEdges forwardEdges = frontier.forwardEdges(timeline);
+    long next =
+        forward.isTopMarked() ? nextEntries[2 * timeline + FORTH] : forwardEdges.firstFrom(time);
     forward.removeTop();
     forward.reserve(records + 1);
     int newProcesses = 0;
-    for (long stop = Math.min(hearers.end(), next + records); next < stop; next++) {
-      long sentAt = hearers.sentAt(next);
-      int receiver = hearers.receiver(next);
+    for (long stop = Math.min(forwardEdges.end(), next + records); next < stop; next++) {
+      long sentAt = forwardEdges.sentAt(next);
+      int receiver = forwardEdges.receiver(next);
       // A message that was sent too early leaves no room.
-      long room = (latest - hearers.receivedAt(next)) | ((sentAt - time) >> SIGN);
+      long room = (latest - forwardEdges.receivedAt(next)) | ((sentAt - time) >> SIGN);
       if (meets(room, marks[2 * receiver + BACK])) {
         return timeline == target ? sentAt : earliest;
       }
       newProcesses += reach(forward, FORTH, receiver, room);
     }
-    forwardIsWhole &= hearers.isWholeFrom(time);
-    if (next < hearers.end()) {
+    forwardIsWhole &= forwardEdges.isWholeFrom(time);
+    if (next < forwardEdges.end()) {
       nextEntries[2 * timeline + FORTH] = next;
-      long room = Math.max(0, latest - hearers.latestAt(next));
+      long room = Math.max(0, latest - forwardEdges.latestAt(next));
       forward.addMarkedLater(rankToGoOn(rank, room, newProcesses, records), timeline);
     }
     return 0;

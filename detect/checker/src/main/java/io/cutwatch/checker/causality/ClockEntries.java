@@ -1,9 +1,9 @@
 package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.ForwardEdges;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Heard;
-import io.cutwatch.checker.index.Hearers;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.function.LongConsumer;
@@ -95,14 +95,14 @@ public final class ClockEntries {
    * point's time. Where messages wait in queues, that is far below its position at that time.
    */
   private long likelyBound(Timeline target) {
-    Hearers hearers = frontier.hearers(target.number());
-    long newest = hearers.firstFrom(point) - 1;
+    ForwardEdges forwardEdges = frontier.forwardEdges(target.number());
+    long newest = forwardEdges.firstFrom(point) - 1;
     long next = newest;
-    while (next > hearers.first() && hearers.receivedAt(next) > point) {
+    while (next > forwardEdges.first() && forwardEdges.receivedAt(next) > point) {
       next--;
     }
     effort.spend((newest - next) / 2);
-    return target.positionAt(Math.min(point, hearers.latestAt(next)));
+    return target.positionAt(Math.min(point, forwardEdges.latestAt(next)));
   }
 
   /** Whether the target's event of this position is in the past. LATE if the cone must say. */
@@ -126,7 +126,7 @@ public final class ClockEntries {
   boolean reaches(Cone past, long time, Timeline target, long least) {
     if (!target.isDirect()
         || time - least > MAX_SPAN
-        || !frontier.hearers(target.number()).isWholeFrom(least)) {
+        || !frontier.forwardEdges(target.number()).isWholeFrom(least)) {
       return past.reaches(target, least);
     }
     begin(time);
@@ -175,22 +175,22 @@ public final class ClockEntries {
   }
 
   private boolean expandIfCheaper(Cone past, long time) {
-    Hearers hearers = frontier.hearers(unexpanded.topTimeline());
+    ForwardEdges forwardEdges = frontier.forwardEdges(unexpanded.topTimeline());
     if (forwardEffort > backwardEffort) {
       return false;
     }
     // A late message is read long after those sent with it, so no entry can be left out.
-    long from = hearers.firstFrom(time);
-    long cost = TURN_EFFORT + (hearers.end() - from) / 2;
-    if (forwardEffort + cost > 2 * backwardEffort || !hearers.isWholeFrom(time, from)) {
+    long from = forwardEdges.firstFrom(time);
+    long cost = TURN_EFFORT + (forwardEdges.end() - from) / 2;
+    if (forwardEffort + cost > 2 * backwardEffort || !forwardEdges.isWholeFrom(time, from)) {
       return false;
     }
     unexpanded.removeTop();
     forwardEffort += cost;
     effort.spend(cost);
-    for (long next = from; next < hearers.end(); next++) {
-      if (hearers.receivedAt(next) <= point && hearers.sentAt(next) >= time) {
-        reach(past, hearers.receiver(next), hearers.receivedAt(next));
+    for (long next = from; next < forwardEdges.end(); next++) {
+      if (forwardEdges.receivedAt(next) <= point && forwardEdges.sentAt(next) >= time) {
+        reach(past, forwardEdges.receiver(next), forwardEdges.receivedAt(next));
       }
     }
     return true;

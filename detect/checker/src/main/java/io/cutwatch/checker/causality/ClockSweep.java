@@ -64,7 +64,7 @@ public final class ClockSweep {
   private final List<Timeline> members;
   private final int words;
   private final ClockTable table;
-  private final Messages messages;
+  private final InFlightMessages messages;
 
   /** Sends are odd keys and items, and receives even: at one time, the bits arrive first. */
   private final BackwardQueue queue = new BackwardQueue();
@@ -88,7 +88,7 @@ public final class ClockSweep {
     this.members = members;
     words = (members.size() + Long.SIZE - 1) / Long.SIZE;
     table = new ClockTable(members, words);
-    messages = new Messages(words);
+    messages = new InFlightMessages(words);
     whole = new long[words];
     news = new long[words];
     makeRoom();

@@ -42,7 +42,7 @@ public final class Cone {
   private final long[] witnesses = new long[MAX_WITNESSES];
   private final LongConsumer following = this::follow;
   private final LongConsumer noting = this::note;
-  private final Stretches unscanned = new Stretches();
+  private final ScanQueue unscanned = new ScanQueue();
 
   /** For each timeline, its latest time found in the cone, and the latest queued for scanning. */
   private long[] reached = {};

@@ -5,7 +5,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.Holding;
+import io.cutwatch.checker.match.KeptInterval;
 import io.cutwatch.checker.match.Proof;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -39,7 +39,7 @@ public final class CutInquiry extends Inquiry {
   /** Of a cut that is too wide to detail whole, unless more are asked for. */
   private static final int DETAILED_OF_A_WIDE_CUT = 3;
 
-  private record Member(CutEntry entry, Holding holding) {}
+  private record Member(CutEntry entry, KeptInterval holding) {}
 
   private final RunIndex run;
   private final Detection detection;
@@ -115,7 +115,7 @@ public final class CutInquiry extends Inquiry {
 
     boolean advance() {
       if (!entry.open() || part.terms().isEmpty()) {
-        return add(entry, entry.open() ? Holding.OPEN : timeline.timeAfter(entry.until() - 1));
+        return add(entry, entry.open() ? KeptInterval.OPEN : timeline.timeAfter(entry.until() - 1));
       }
       if (cursor == null) {
         cursor = new EventCursor(timeline, entry.until() - 1);
@@ -125,7 +125,8 @@ public final class CutInquiry extends Inquiry {
         if (!cursor.hasNext()) {
           long until = timeline.positionAt(timeline.known()) + 1;
           return add(
-              changed(until, true, timeline.hasEnded(), timeline.lastAliveWall()), Holding.OPEN);
+              changed(until, true, timeline.hasEnded(), timeline.lastAliveWall()),
+              KeptInterval.OPEN);
         }
         long time = cursor.time();
         if (part.isEndedBy(cursor, run.flagNames())) {
@@ -136,7 +137,7 @@ public final class CutInquiry extends Inquiry {
         }
         if (--eventsLeft <= 0) {
           long until = timeline.positionAt(time) + 1;
-          return add(changed(until, true, false, timeline.wallAt(time)), Holding.OPEN);
+          return add(changed(until, true, false, timeline.wallAt(time)), KeptInterval.OPEN);
         }
       }
       return true;
@@ -150,7 +151,7 @@ public final class CutInquiry extends Inquiry {
     }
 
     private boolean add(CutEntry latest, long end) {
-      var holding = new Holding(timeline, part.spelled(), timeOf(timeline, entry.from()), end);
+      var holding = new KeptInterval(timeline, part.spelled(), timeOf(timeline, entry.from()), end);
       members.add(new Member(latest, holding));
       entry.clock().forEach((process, position) -> join.merge(process, position, Math::max));
       return false;

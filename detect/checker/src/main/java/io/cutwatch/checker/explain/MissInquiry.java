@@ -3,7 +3,7 @@ package io.cutwatch.checker.explain;
 import io.cutwatch.checker.explain.Receives.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.match.Holding;
+import io.cutwatch.checker.match.KeptInterval;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.Insight;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 public final class MissInquiry extends Inquiry {
   private static final int MAX_PARTS = 1000;
 
-  private record Pair(Holding ended, Holding started, boolean tooFar) {}
+  private record Pair(KeptInterval ended, KeptInterval started, boolean tooFar) {}
 
   private final RunIndex run;
   private final Supplier<WatchChecker> nearest;
@@ -52,16 +52,18 @@ public final class MissInquiry extends Inquiry {
             .sorted(Comparator.comparingLong(Insight.PartCount::held))
             .limit(MAX_PARTS)
             .toList();
-    List<Holding> byStart =
-        watch.recentIntervals().stream().sorted(Comparator.comparingLong(Holding::start)).toList();
-    List<Holding> lastEnded =
+    List<KeptInterval> byStart =
+        watch.recentIntervals().stream()
+            .sorted(Comparator.comparingLong(KeptInterval::start))
+            .toList();
+    List<KeptInterval> lastEnded =
         byStart.stream()
-            .filter(holding -> holding.end() != Holding.OPEN)
-            .sorted(Comparator.comparingLong(Holding::end).reversed())
+            .filter(holding -> holding.end() != KeptInterval.OPEN)
+            .sorted(Comparator.comparingLong(KeptInterval::end).reversed())
             .toList();
     // Among many parts the latest few mostly overlap, so it goes back in growing strides.
     for (int i = 0; i < lastEnded.size(); i += 1 + i / 2) {
-      Holding ended = lastEnded.get(i);
+      KeptInterval ended = lastEnded.get(i);
       if (!watch.endedBeforeArming(ended)) {
         once(() -> pairUp(watch, ended, byStart));
       }
@@ -70,8 +72,8 @@ public final class MissInquiry extends Inquiry {
   }
 
   /** The first two to start after it come closest, and the last is the surest to follow it. */
-  private void pairUp(WatchChecker watch, Holding ended, List<Holding> byStart) {
-    List<Holding> later =
+  private void pairUp(WatchChecker watch, KeptInterval ended, List<KeptInterval> byStart) {
+    List<KeptInterval> later =
         byStart.stream()
             .filter(started -> started.timeline() != ended.timeline())
             .filter(started -> started.start() > ended.end() || watch.tooFar(ended, started))
@@ -89,8 +91,8 @@ public final class MissInquiry extends Inquiry {
       conclude(new Insight(null, parts, null));
       return;
     }
-    Holding ended = pair.ended();
-    Holding started = pair.started();
+    KeptInterval ended = pair.ended();
+    KeptInterval started = pair.started();
     boolean tooFar = pair.tooFar();
     var search =
         new ChainSearch(
@@ -114,7 +116,7 @@ public final class MissInquiry extends Inquiry {
         });
   }
 
-  private Excerpt draw(Holding ended, Holding started, List<Hop> chain) {
+  private Excerpt draw(KeptInterval ended, KeptInterval started, List<Hop> chain) {
     var sketch = new Sketch(run, effort());
     sketch.addInterval(ended, ended.timeline().process(), 0, true);
     sketch.addInterval(started, sketch.label(started.timeline()), 0, true);

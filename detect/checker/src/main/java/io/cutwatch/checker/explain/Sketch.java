@@ -4,7 +4,7 @@ import io.cutwatch.checker.explain.Receives.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.Holding;
+import io.cutwatch.checker.match.KeptInterval;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.Excerpt.Event;
 import io.cutwatch.model.Excerpt.Message;
@@ -59,7 +59,7 @@ final class Sketch {
   }
 
   /** The cut, if one is drawn, crosses the interval at {@code cut} or later. */
-  void addInterval(Holding holding, String label, long cut, boolean detailed) {
+  void addInterval(KeptInterval holding, String label, long cut, boolean detailed) {
     Timeline timeline = holding.timeline();
     var lane = new Lane(lanes.size(), label);
     lanes.put(timeline, lane);
@@ -68,7 +68,7 @@ final class Sketch {
         new Excerpt.Interval(
             holding.terms(),
             events.by(timeline, holding.start()),
-            holding.end() == Holding.OPEN ? null : events.ending(timeline, holding.end()));
+            holding.end() == KeptInterval.OPEN ? null : events.ending(timeline, holding.end()));
     if (detailed) {
       detail(timeline);
     }
@@ -116,7 +116,7 @@ final class Sketch {
   }
 
   /** Adds the message that came just before an interval, which is mostly what started it. */
-  void addCause(Holding holding) {
+  void addCause(KeptInterval holding) {
     Timeline timeline = holding.timeline();
     if (timeline.isDirect() && holding.start() > 0) {
       for (Hop hop : receives.near(timeline, holding.start(), false, 1, any -> true)) {
@@ -129,11 +129,11 @@ final class Sketch {
   }
 
   /** Adds the events next to an interval's ends, and the messages there between shown lanes. */
-  void addContext(Holding holding) {
+  void addContext(KeptInterval holding) {
     Timeline timeline = holding.timeline();
     Lane lane = detail(timeline);
     var ends = new TreeSet<>(List.of(holding.start(), holding.end()));
-    for (long time : ends.headSet(Holding.OPEN)) {
+    for (long time : ends.headSet(KeptInterval.OPEN)) {
       long position = timeline.positionAt(time);
       events
           .between(timeline, position - EVENTS_AROUND_AN_END, position + EVENTS_AROUND_AN_END)

@@ -12,7 +12,7 @@ public final class Frontier {
   private final WindowBudget budget;
   private long[] known = {};
   private boolean[] direct = {};
-  private Hearers[] hearers = {};
+  private ForwardEdges[] forwardEdges = {};
   private ReceiveWindow[] receives = {};
 
   /** No record before this time refers to the history's unread part. */
@@ -30,11 +30,11 @@ public final class Frontier {
       int length = 2 * timeline + 2;
       known = Arrays.copyOf(known, length);
       direct = Arrays.copyOf(direct, length);
-      hearers = Arrays.copyOf(hearers, length);
+      forwardEdges = Arrays.copyOf(forwardEdges, length);
       receives = Arrays.copyOf(receives, length);
       firstDangling = Arrays.copyOf(firstDangling, length);
     }
-    hearers[timeline] = new Hearers(budget);
+    forwardEdges[timeline] = new ForwardEdges(budget);
     setReceives(timeline, window);
   }
 
@@ -69,7 +69,7 @@ public final class Frontier {
     for (int i = 0; i < words; i += 2) {
       int sender = Heard.timeline(pairs[i + 1]);
       long sentAt = Heard.time(pairs[i + 1]);
-      hearers[sender].add(sentAt, pairs[i]);
+      forwardEdges[sender].add(sentAt, pairs[i]);
       if (sentAt > known[sender]
           && (firstDangling[sender] == NOT_BEHIND
               || Heard.time(pairs[i]) < firstDangling[sender])) {
@@ -111,18 +111,18 @@ public final class Frontier {
     return known;
   }
 
-  public Hearers hearers(int timeline) {
-    return hearers[timeline];
+  public ForwardEdges forwardEdges(int timeline) {
+    return forwardEdges[timeline];
   }
 
   /** The latest time of this history that any record read so far refers to. */
   public long lastHeard(int timeline) {
-    return hearers[timeline].lastHeard();
+    return forwardEdges[timeline].lastHeard();
   }
 
   /** A {@link Heard point} that has the {@link #lastHeard} time in its past. */
   public long lastHearer(int timeline) {
-    return hearers[timeline].lastHearer();
+    return forwardEdges[timeline].lastHearer();
   }
 
   public boolean isBehind(int timeline) {
@@ -155,7 +155,7 @@ public final class Frontier {
   }
 
   void load(Loader in, int timeline) {
-    hearers[timeline].restore(in.nextLong(), in.nextLong());
+    forwardEdges[timeline].restore(in.nextLong(), in.nextLong());
     long dangling = in.nextLong();
     if (dangling != NOT_BEHIND) {
       dangle(timeline, dangling);

@@ -35,9 +35,9 @@ final class Intake {
   private final RunIndex run;
   private long memoryBytes;
   private final Watermark watermark;
-  private final List<Skimmer> skimmers = new ArrayList<>();
-  private final List<Scatterer> scatterers = new ArrayList<>();
-  private final Queue<Skimmer.Page> pages = new ArrayDeque<>();
+  private final List<DecodeTask> decodeTasks = new ArrayList<>();
+  private final List<ForwardEdgeTask> edgeTasks = new ArrayList<>();
+  private final Queue<DecodeTask.Page> pages = new ArrayDeque<>();
   private final List<Timeline> backlog = new ArrayList<>();
   private final List<Timeline> newlyBehind = new ArrayList<>();
   private final BitSet fromStore = new BitSet();
@@ -91,7 +91,7 @@ final class Intake {
       }
     }
     if (kept) {
-      pages.add(new Skimmer.Page(pieces, numbers, bytes));
+      pages.add(new DecodeTask.Page(pieces, numbers, bytes));
       queuedBytes += bytes;
       queuedMemory += memoryOf(pieces);
     }
@@ -111,7 +111,7 @@ final class Intake {
 
   /**
    * Reads one step's bytes. Checking waits for its slowest shard, which matters less in a long
-   * step. But that is read in short passes, or the {@link Hearers} would be far out of order.
+   * step. But that is read in short passes, or the {@link ForwardEdges} would be far out of order.
    */
   void read(TaskRunner tasks) {
     long passBytes = Math.max(MIN_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
@@ -125,10 +125,10 @@ final class Intake {
   }
 
   private void readPass(TaskRunner tasks, long passBytes) {
-    List<Skimmer.Page> taken = new ArrayList<>();
+    List<DecodeTask.Page> taken = new ArrayList<>();
     long bytes = 0;
     while (!pages.isEmpty() && bytes < passBytes) {
-      Skimmer.Page page = pages.remove();
+      DecodeTask.Page page = pages.remove();
       taken.add(page);
       bytes += page.bytes();
       queuedMemory -= memoryOf(page.pieces());
@@ -147,16 +147,17 @@ final class Intake {
     int count = (int) Math.max(1, Math.min(tasks.parallelism(), planned / BYTES_PER_SKIMMER));
     long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
     var work =
-        new Skimmer.Work(
+        new DecodeTask.Work(
             taken, slightlyBehind, backlog, oldest + span, 4 * passBytes / count, ahead(), count);
-    List<Skimmer> chosen = skimmers(count);
-    chosen.forEach(skimmer -> skimmer.assign(work));
+    List<DecodeTask> chosen = decodeTasks(count);
+    chosen.forEach(decodeTask -> decodeTask.assign(work));
     tasks.runAll(chosen);
 
     slightlyBehind.forEach(timeline -> fromStore.clear(timeline.number()));
     backlog.removeIf(this::leaveIfLevel);
     publish(chosen, tasks);
-    adjustSpan(chosen.stream().mapToLong(skimmer -> skimmer.bytesRead).sum() - bytes, passBytes);
+    adjustSpan(
+        chosen.stream().mapToLong(decodeTask -> decodeTask.bytesRead).sum() - bytes, passBytes);
   }
 
   private int ahead() {
@@ -164,11 +165,11 @@ final class Intake {
     return (int) Math.max(SHORT_READ_BYTES, Math.min(MAX_READ_AHEAD_BYTES, fair));
   }
 
-  private List<Skimmer> skimmers(int count) {
-    while (skimmers.size() < count) {
-      skimmers.add(new Skimmer(run, skimmers.size()));
+  private List<DecodeTask> decodeTasks(int count) {
+    while (decodeTasks.size() < count) {
+      decodeTasks.add(new DecodeTask(run, decodeTasks.size()));
     }
-    return skimmers.subList(0, count);
+    return decodeTasks.subList(0, count);
   }
 
   private boolean leaveIfLevel(Timeline timeline) {
@@ -180,26 +181,28 @@ final class Intake {
     return level;
   }
 
-  private void publish(List<Skimmer> chosen, TaskRunner tasks) {
+  private void publish(List<DecodeTask> chosen, TaskRunner tasks) {
     long recordsBefore = records;
     long words = 0;
-    for (Skimmer skimmer : chosen) {
-      skimmer.publishProgress();
-      records += skimmer.receivesRead + skimmer.eventsRead;
-      words += (ReceiveWindow.WIDTH + Hearers.WIDTH) * skimmer.receivesRead;
-      words += EventWindow.WIDTH * skimmer.eventsRead;
-      skimmer.missed.stream().filter(t -> t.supply().unreadBytes() > 0).forEach(this::fetchLater);
+    for (DecodeTask decodeTask : chosen) {
+      decodeTask.publishProgress();
+      records += decodeTask.receivesRead + decodeTask.eventsRead;
+      words += (ReceiveWindow.WIDTH + ForwardEdges.WIDTH) * decodeTask.receivesRead;
+      words += EventWindow.WIDTH * decodeTask.eventsRead;
+      decodeTask.missed.stream()
+          .filter(t -> t.supply().unreadBytes() > 0)
+          .forEach(this::fetchLater);
     }
 
     int parts = chosen.size();
-    while (scatterers.size() < parts) {
-      scatterers.add(new Scatterer(run.frontier(), scatterers.size()));
+    while (edgeTasks.size() < parts) {
+      edgeTasks.add(new ForwardEdgeTask(run.frontier(), edgeTasks.size()));
     }
-    scatterers.forEach(scatterer -> scatterer.assign(chosen, run.all().size()));
+    edgeTasks.forEach(edgeTask -> edgeTask.assign(chosen, run.all().size()));
     long read = records - recordsBefore;
     long sample = chosen.get((int) (records % parts)).receives.sample(records);
-    List<Runnable> all = new ArrayList<>(scatterers.subList(0, parts));
-    all.add(1, () -> chosen.forEach(skimmer -> skimmer.changes.moveToLogs()));
+    List<Runnable> all = new ArrayList<>(edgeTasks.subList(0, parts));
+    all.add(1, () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs()));
     all.add(1, () -> run.landmarks().update(read, sample, run.liveCount(), run.all().size()));
     tasks.runAll(all);
     run.skimmed(words);

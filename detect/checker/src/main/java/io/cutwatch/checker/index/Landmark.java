@@ -91,7 +91,8 @@ final class Landmark {
   }
 
   /**
-   * Looks whether a timeline's latest receives put it in the future. Skimmers call this at once.
+   * Looks whether a timeline's latest receives put it in the future. Decode tasks call this at
+   * once.
    */
   void extendFuture(int timeline, ReceiveWindow receives) {
     if (timeline >= past.length || future.getOpaque(timeline) != NEVER) {

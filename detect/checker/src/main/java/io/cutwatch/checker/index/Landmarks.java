@@ -35,13 +35,13 @@ public final class Landmarks {
         || older.isBetween(target, least, from, time);
   }
 
-  /** A skimmer has added receives to a timeline with {@code direct} stamps. Thread-safe. */
+  /** A decode task has added receives to a timeline with {@code direct} stamps. Thread-safe. */
   void heard(int timeline, ReceiveWindow receives) {
     newest.extendFuture(timeline, receives);
   }
 
   /**
-   * Call while no skimmer runs, once they have read so many records.
+   * Call while no decode task runs, once they have read so many records.
    *
    * @param heard a {@link Heard} word of a recent receive, as a place for the next landmark; or 0
    */

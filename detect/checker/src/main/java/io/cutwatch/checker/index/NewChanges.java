@@ -5,7 +5,8 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * The events that one skimmer has read in a pass, until they can go into the {@link ChangeLog}s.
+ * The events that one decode task has read in a pass, until they can go into the {@link
+ * ChangeLog}s.
  */
 final class NewChanges {
   private final ChangeLogs logs;
@@ -42,7 +43,7 @@ final class NewChanges {
     }
   }
 
-  /** Call while no skimmer runs. */
+  /** Call while no decode task runs. */
   void moveToLogs() {
     for (int entry = 1; entry < size; ) {
       long kind = words[entry - 1];

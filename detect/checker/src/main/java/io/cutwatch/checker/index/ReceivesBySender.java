@@ -3,8 +3,8 @@ package io.cutwatch.checker.index;
 import java.util.Arrays;
 
 /**
- * One skimmer's receives of one pass, by groups of neighbouring senders. A group's windows fit the
- * processor's cache, where those of all senders may not. Each group keeps the order of reading.
+ * One decode task's receives of one pass, by groups of neighbouring senders. A group's windows fit
+ * the processor's cache, where those of all senders may not. Each group keeps the order of reading.
  */
 final class ReceivesBySender {
   static final int GROUP_BITS = 6;

@@ -48,7 +48,7 @@ public final class RunIndex {
 
   private final Long2LongHashMap numbers = new Long2LongHashMap(NO_NUMBER);
 
-  /** Timelines that are not yet in {@link #numbers}, which skimmers read with no lock. */
+  /** Timelines that are not yet in {@link #numbers}, which decode tasks read with no lock. */
   private final Long2ObjectHashMap<Timeline> fresh = new Long2ObjectHashMap<>();
 
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
@@ -114,7 +114,7 @@ public final class RunIndex {
     intake.read(tasks);
   }
 
-  /** Skimmers have added so many words to the windows. */
+  /** Decode tasks have added so many words to the windows. */
   void skimmed(long words) {
     budget.wrote(words);
     changed();

@@ -21,7 +21,7 @@ final class ChangeQueue {
   private final RunIndex run;
   private final Effort effort;
   private final MergedEvents events;
-  private final Allowance allowance = new Allowance();
+  private final OverdueBudget overdueBudget = new OverdueBudget();
   private final List<Change> batch = new ArrayList<>();
   private int next;
   private long passed;
@@ -35,7 +35,7 @@ final class ChangeQueue {
   /** Notices what has been read since the last call. */
   void poll(long nowNanos) {
     events.poll();
-    allowance.earn(nowNanos);
+    overdueBudget.earn(nowNanos);
   }
 
   boolean hasDrawn() {
@@ -46,7 +46,7 @@ final class ChangeQueue {
   boolean draw(Watermark watermark) {
     batch.clear();
     next = 0;
-    int early = watermark.isOverdue() && !run.facts().finished() ? allowance.eventsLeft() : 0;
+    int early = watermark.isOverdue() && !run.facts().finished() ? overdueBudget.eventsLeft() : 0;
     int drawn = 0;
     for (; drawn < BATCH && (events.hasReady() || (drawn < early && events.hasEarly())); drawn++) {
       Change change = events.take();
@@ -54,7 +54,7 @@ final class ChangeQueue {
         batch.add(change);
       }
     }
-    allowance.spend(drawn);
+    overdueBudget.spend(drawn);
     effort.spend((long) DRAW_EFFORT * drawn);
     passed += drawn - batch.size();
     return drawn > 0;

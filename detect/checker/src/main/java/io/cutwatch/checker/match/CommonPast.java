@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It notes at once how far the matcher has got, and searches in slices between later steps.
  */
-final class CommonPast implements Spare.Search {
+final class CommonPast implements TrimBounds.Search {
   private static final int MAX_TURNS = 256;
   private static final int MAX_EVENTS_PASSED = 10_000;
 
@@ -32,7 +32,7 @@ final class CommonPast implements Spare.Search {
   private final RunIndex run;
   private final Pattern pattern;
   private final BitSet flags;
-  private final Spare spare;
+  private final TrimBounds spare;
   private final Cone past;
   private final List<Timeline> parties;
 
@@ -52,14 +52,14 @@ final class CommonPast implements Spare.Search {
       Pattern pattern,
       BitSet flags,
       ToLongFunction<Timeline> seen,
-      Spare spare) {
+      TrimBounds spare) {
     this.watch = watch;
     this.pattern = pattern;
     this.flags = flags;
     this.spare = spare;
     run = watch.run();
     past = watch.handoffs().cones().create();
-    Roles roles = watch.origin().roles();
+    Participants roles = watch.origin().roles();
     parties = run.opened().stream().filter(roles::includes).toList();
     parties.forEach(party -> seenThrough.put(party, seen.applyAsLong(party)));
     parties.stream()

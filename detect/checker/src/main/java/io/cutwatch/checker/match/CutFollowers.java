@@ -27,14 +27,14 @@ final class CutFollowers {
   private final RunIndex run;
   private final Handoffs handoffs;
   private final Base base;
-  private final Roles roles;
+  private final Participants roles;
   private final List<Point> witnesses = new ArrayList<>();
   private int cutoffsRead;
 
   /** The cutoff that the last point lacked. The next most likely lacks it too. */
   private int lacked;
 
-  CutFollowers(RunIndex run, Handoffs handoffs, Base base, Roles roles) {
+  CutFollowers(RunIndex run, Handoffs handoffs, Base base, Participants roles) {
     this.run = run;
     this.handoffs = handoffs;
     this.base = base;

@@ -57,12 +57,12 @@ final class Deaths {
     if (death == null || death.deadByMicros() < needed) {
       return Answer.NO;
     }
-    Survival survival = Survival.of(head, death, parts, cones);
-    if (survival.aliveMicros() >= needed) {
+    KnownLifetime lifetime = KnownLifetime.of(head, death, parts, cones);
+    if (lifetime.aliveMicros() >= needed) {
       return Answer.YES;
     }
-    if (survival.mayBeLater() != Answer.NO) {
-      return survival.mayBeLater();
+    if (lifetime.mayBeLater() != Answer.NO) {
+      return lifetime.mayBeLater();
     }
     return death.isUncertain() || mayHaveHeardInBase(head, parts, needed) ? Answer.LOST : Answer.NO;
   }

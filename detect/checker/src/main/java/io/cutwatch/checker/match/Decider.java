@@ -28,8 +28,8 @@ final class Decider implements Decisions {
   private final Pattern pattern;
   private final KeyIndex index;
   private final ToLongFunction<Timeline> indexedThrough;
-  private final Prospects prospects;
-  private final Agenda agenda;
+  private final PendingInstances pendingInstances;
+  private final RetryQueues retries;
   private final Elimination elimination;
 
   Decider(
@@ -42,19 +42,19 @@ final class Decider implements Decisions {
     this.index = index;
     this.indexedThrough = indexedThrough;
     effort = watch.shard().effort();
-    prospects = new Prospects(watch.shard(), pattern);
-    agenda = new Agenda(watch.shard().scratch());
+    pendingInstances = new PendingInstances(watch.shard(), pattern);
+    retries = new RetryQueues(watch.shard().scratch());
     elimination = new Elimination(watch);
   }
 
   @Override
-  public Agenda agenda() {
-    return agenda;
+  public RetryQueues retries() {
+    return retries;
   }
 
   @Override
   public String waitingFor() {
-    Timeline awaited = agenda.isWaitingForHistory() ? elimination.awaited() : null;
+    Timeline awaited = retries.isWaitingForHistory() ? elimination.awaited() : null;
     return awaited == null ? "" : "more history from " + awaited.describe();
   }
 
@@ -64,48 +64,50 @@ final class Decider implements Decisions {
     if (watch.isDetected(instance)) {
       return true;
     }
-    long prospect = prospects.find(instance);
+    long pendingInstance = pendingInstances.find(instance);
     List<TrackedIntervals> parts = partsOf(instance);
     for (int i = 0; i < parts.size(); i++) {
       long from = parts.get(i).lastExcluded(index.newcomer());
-      boolean pending = prospects.isPending(prospect);
-      parts.get(i).moveTo(pending ? Math.min(from, prospects.place(prospect, i)) : from);
+      boolean pending = pendingInstances.isPending(pendingInstance);
+      parts
+          .get(i)
+          .moveTo(pending ? Math.min(from, pendingInstances.place(pendingInstance, i)) : from);
     }
-    agenda.renew(prospect);
-    decide(instance, binding, prospect, parts);
+    retries.renew(pendingInstance);
+    decide(instance, binding, pendingInstance, parts);
     return false;
   }
 
   @Override
   public boolean retry() {
     while (!effort.exhausted() && watch.hasRoom()) {
-      long prospect = agenda.next();
-      if (prospect == NULL) {
+      long pendingInstance = retries.next();
+      if (pendingInstance == NULL) {
         return false;
       }
       effort.spend(INSTANCE_EFFORT);
-      if (prospects.isPending(prospect)) {
-        Binding binding = prospects.binding(prospect);
+      if (pendingInstances.isPending(pendingInstance)) {
+        Binding binding = pendingInstances.binding(pendingInstance);
         Instance instance = new Instance(pattern, binding);
-        decide(instance, binding, prospect, resume(instance, prospect));
+        decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
       }
     }
     return effort.exhausted();
   }
 
   @Override
-  public @Nullable ToLongFunction<Timeline> need(Spare spare) {
+  public @Nullable ToLongFunction<Timeline> need(TrimBounds spare) {
     return keepHeads(spare) ? indexedThrough : null;
   }
 
   /** Keeps the heads of the instances that wait for history. False if there are too many to say. */
-  private boolean keepHeads(Spare spare) {
-    return agenda.allQueuedMatch(
-        prospect -> {
+  private boolean keepHeads(TrimBounds spare) {
+    return retries.allQueuedMatch(
+        pendingInstance -> {
           effort.spend(INSTANCE_EFFORT);
-          if (prospects.isPending(prospect)) {
-            Instance instance = new Instance(pattern, prospects.binding(prospect));
-            List<TrackedIntervals> parts = resume(instance, prospect);
+          if (pendingInstances.isPending(pendingInstance)) {
+            Instance instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
+            List<TrackedIntervals> parts = resume(instance, pendingInstance);
             Timeline awaited = elimination.awaited();
             if (!elimination.isUnprovable(parts)) {
               spare.keepHeads(parts, Intervals::findHead, watch, awaited);
@@ -117,13 +119,13 @@ final class Decider implements Decisions {
 
   @Override
   public boolean isIdle() {
-    return agenda.allQueuedMatch(prospect -> !prospects.isPending(prospect));
+    return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
   }
 
-  private List<TrackedIntervals> resume(Instance instance, long prospect) {
+  private List<TrackedIntervals> resume(Instance instance, long pendingInstance) {
     List<TrackedIntervals> parts = partsOf(instance);
     for (int i = 0; i < parts.size(); i++) {
-      parts.get(i).moveTo(prospects.place(prospect, i));
+      parts.get(i).moveTo(pendingInstances.place(pendingInstance, i));
     }
     return parts;
   }
@@ -148,27 +150,28 @@ final class Decider implements Decisions {
     if ((outcome == Outcome.STARVED && needsRise(parts))
         || watch.isDetected(instance)
         || watch.endedBefore(parts)) {
-      prospects.close(known);
+      pendingInstances.close(known);
       return;
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       Proof proof = watch.yieldsToRival(instance) ? null : watch.startProof(parts);
       if (proof == null || !proof.isPremature()) {
-        prospects.close(known);
+        pendingInstances.close(known);
         if (proof != null) {
           watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
         }
         return;
       }
     }
-    long prospect = known != NULL ? known : prospects.create(instance, binding, parts.size());
-    prospects.suspend(prospect, parts);
+    long pendingInstance =
+        known != NULL ? known : pendingInstances.create(instance, binding, parts.size());
+    pendingInstances.suspend(pendingInstance, parts);
     if (outcome == Outcome.INTERRUPTED) {
-      agenda.makeReady(prospect);
+      retries.makeReady(pendingInstance);
     } else if (elimination.starved() instanceof TrackedIntervals part && part.lack() == Lack.FALL) {
-      agenda.hang(prospect, part.blockingTrack());
+      retries.hang(pendingInstance, part.blockingTrack());
     } else {
-      agenda.park(prospect);
+      retries.park(pendingInstance);
     }
   }
 
@@ -178,13 +181,13 @@ final class Decider implements Decisions {
 
   @Override
   public void save(Saver out) {
-    prospects.save(out);
-    agenda.save(out);
+    pendingInstances.save(out);
+    retries.save(out);
   }
 
   @Override
   public void load(Loader in) {
-    prospects.load(in);
-    agenda.load(in);
+    pendingInstances.load(in);
+    retries.load(in);
   }
 }

@@ -11,13 +11,13 @@ interface Decisions {
   /** Returns whether the instance had been detected already. */
   boolean propose(Instance instance, Binding binding);
 
-  /** Tries the prospects that are due, and says whether the effort ran out first. */
+  /** Tries the pending instances that are due, and says whether the effort ran out first. */
   boolean retry();
 
   /** Drops any work in hand, which rests on where tracks lie and on the floor. */
   default void forgetUnfinished() {}
 
-  Agenda agenda();
+  RetryQueues retries();
 
   /** In plain words; empty if nothing in particular. */
   String waitingFor();
@@ -26,7 +26,7 @@ interface Decisions {
    * Keeps what the instances that wait need. Returns for each process the time up to which its
    * starts can bring no further match, or null if there are too many to say.
    */
-  @Nullable ToLongFunction<Timeline> need(Spare spare);
+  @Nullable ToLongFunction<Timeline> need(TrimBounds spare);
 
   /** Whether no instance waits for history, or for its turn. */
   boolean isIdle();

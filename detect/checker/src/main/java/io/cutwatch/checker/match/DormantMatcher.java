@@ -67,7 +67,7 @@ final class DormantMatcher implements Matcher {
   }
 
   @Override
-  public boolean need(Spare spare) {
+  public boolean need(TrimBounds spare) {
     if (!isWoken()) {
       var flags = new BitSet();
       pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
@@ -97,7 +97,7 @@ final class DormantMatcher implements Matcher {
   }
 
   @Override
-  public List<Holding> recentIntervals() {
+  public List<KeptInterval> recentIntervals() {
     return List.of();
   }
 

@@ -24,9 +24,9 @@ final class FixedMatcher implements Matcher {
   private final RunIndex run;
   private final Instance instance;
   private final List<StreamedIntervals> parts = new ArrayList<>();
-  private final Drops drops;
+  private final DroppedIntervals drops;
   private final Elimination elimination;
-  private final @Nullable Chase chase;
+  private final @Nullable SkipAhead skipAhead;
   private final KeepUp keepUp;
   private @Nullable Intervals starved;
   private @Nullable Proof proof;
@@ -41,12 +41,12 @@ final class FixedMatcher implements Matcher {
     run = watch.run();
     instance = new Instance(pattern, new Binding(pattern));
     List<List<Literal>> literals = instance.parts();
-    drops = new Drops(literals.size());
+    drops = new DroppedIntervals(literals.size());
     for (List<Literal> part : literals) {
       parts.add(new StreamedIntervals(part, watch, drops, parts.size()));
     }
     elimination = new Elimination(watch);
-    chase = Chase.suits(parts) ? new Chase(watch.shard(), parts, elimination) : null;
+    skipAhead = SkipAhead.suits(parts) ? new SkipAhead(watch.shard(), parts, elimination) : null;
     keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
@@ -97,8 +97,8 @@ final class FixedMatcher implements Matcher {
       elimination.findHead(starved);
       starved = null;
     }
-    if (starved == null && chase != null) {
-      starved = chase.run();
+    if (starved == null && skipAhead != null) {
+      starved = skipAhead.run();
     }
     return starved;
   }
@@ -117,8 +117,8 @@ final class FixedMatcher implements Matcher {
       restNanos = Math.min(MAX_REST_NANOS, REST_NANOS_PER_EFFORT * spent);
     }
     starved = elimination.starved();
-    if (chase != null) {
-      chase.lostTrack();
+    if (skipAhead != null) {
+      skipAhead.lostTrack();
     }
     if (reached != Outcome.INTERRUPTED || starved == null) {
       keepUp.done();
@@ -136,13 +136,13 @@ final class FixedMatcher implements Matcher {
   }
 
   @Override
-  public boolean need(Spare spare) {
+  public boolean need(TrimBounds spare) {
     if (!done) {
       // Dropping is put off while a part has no interval. The next step looks at the outcome.
       elimination.resume(parts, Long.MAX_VALUE, true);
       starved = elimination.starved();
-      if (chase != null) {
-        chase.lostTrack();
+      if (skipAhead != null) {
+        skipAhead.lostTrack();
       }
       checkedVersion = -1;
       proof = null;
@@ -189,8 +189,8 @@ final class FixedMatcher implements Matcher {
   }
 
   @Override
-  public List<Holding> recentIntervals() {
-    List<Holding> recent = new ArrayList<>();
+  public List<KeptInterval> recentIntervals() {
+    List<KeptInterval> recent = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
       recent.addAll(drops.of(i, parts.get(i)));
     }

@@ -60,8 +60,8 @@ final class Join {
   private final Binding binding;
   private final Proposals proposals;
 
-  private final DoneWith doneWith = new DoneWith();
-  private final Exhausted exhausted = new Exhausted();
+  private final SettledPairs settledPairs = new SettledPairs();
+  private final SettledTracks settledTracks = new SettledTracks();
   private final Deque<Level> levels = new ArrayDeque<>();
 
   /** The newcomer's track, as the trigger that is being tried. */
@@ -98,7 +98,7 @@ final class Join {
     binding.undo(0);
     if (plan.standsForItsPeers(trigger) && binding.bind(trigger, process, key)) {
       order = plan.after(trigger);
-      if (exhausted.isStill(newcomerKey, order)) {
+      if (settledTracks.isStill(newcomerKey, order)) {
         return;
       }
       if (gate == null) {
@@ -125,15 +125,15 @@ final class Join {
         levels.pop();
       }
     }
-    if (allDone && doneCount >= Exhausted.MIN_PROPOSALS && newcomerKey >>> TERM_BITS != NULL) {
-      exhausted.add(newcomerKey, order);
+    if (allDone && doneCount >= SettledTracks.MIN_PROPOSALS && newcomerKey >>> TERM_BITS != NULL) {
+      settledTracks.add(newcomerKey, order);
     }
     return true;
   }
 
   /** Call for every rise, proposed or not. */
   void countRise(int flag) {
-    exhausted.countRise(flag);
+    settledTracks.countRise(flag);
   }
 
   private void push(Choice choice, int next) {
@@ -192,13 +192,15 @@ final class Join {
       push(
           new KeyChoice(index, binding, atom, run.opened().stream().filter(admitted).toList()), at);
     } else {
-      var rivals = Rivals.ofKey(context, atom.flag(), key, t -> admitted.test(tracks.timeline(t)));
-      push(holderSets(atom, rivals, List.of(), pattern.count(atom)), at + 1);
+      var overlapCollector =
+          OverlapCollector.ofKey(context, atom.flag(), key, t -> admitted.test(tracks.timeline(t)));
+      push(holderSets(atom, overlapCollector, List.of(), pattern.count(atom)), at + 1);
     }
   }
 
-  private Choice holderSets(Atom atom, Rivals rivals, List<Symmetry.Role> roles, int size) {
-    return new HolderSets(context, binding, rivals, roles, size, plan.isWholePart(atom));
+  private Choice holderSets(
+      Atom atom, OverlapCollector overlapCollector, List<Symmetry.Role> roles, int size) {
+    return new HolderSets(context, binding, overlapCollector, roles, size, plan.isWholePart(atom));
   }
 
   /** Binds what the atom lacks together with its peers, and returns true, if several are free. */
@@ -232,12 +234,12 @@ final class Join {
           binding.undo(mark);
           return bound;
         };
-    Rivals rivals =
+    OverlapCollector overlapCollector =
         key != null
-            ? Rivals.ofKey(context, atom.flag(), key, fits)
-            : Rivals.on(
+            ? OverlapCollector.ofKey(context, atom.flag(), key, fits)
+            : OverlapCollector.on(
                 context, atom.flag(), process == null ? run.opened() : List.of(process), fits);
-    push(holderSets(atom, rivals, free, free.size()), at + 1);
+    push(holderSets(atom, overlapCollector, free, free.size()), at + 1);
     return true;
   }
 
@@ -277,32 +279,32 @@ final class Join {
     private final Atom atom;
     private final String key;
     private final boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
-    private final BitSet done = isPair ? doneWith.of(newcomerKey) : NOBODY;
-    private final LongArrayList rivals = new LongArrayList();
+    private final BitSet done = isPair ? settledPairs.of(newcomerKey) : NOBODY;
+    private final LongArrayList overlapCollector = new LongArrayList();
     private int next;
     private @Nullable Timeline chosen;
 
     RivalChoice(Atom atom, String key) {
       this.atom = atom;
       this.key = key;
-      index.forEachRival(atom.flag(), key, done, rivals::addLong);
+      index.forEachRival(atom.flag(), key, done, overlapCollector::addLong);
     }
 
     @Override
     public Step next() {
       if (chosen != null && isPair && lastWasDone) {
-        doneWith.add(newcomerKey, chosen.number());
+        settledPairs.add(newcomerKey, chosen.number());
       }
       chosen = null;
-      if (next == rivals.size()) {
+      if (next == overlapCollector.size()) {
         return Step.FINISHED;
       }
       effort.spend(LOOKUP_EFFORT);
-      long track = rivals.getLong(next++);
+      long track = overlapCollector.getLong(next++);
       Timeline holder = tracks.timeline(track);
       if (!binding.bind(atom, holder, key)) {
         if (!done.isEmpty()) {
-          doneWith.add(newcomerKey, holder.number());
+          settledPairs.add(newcomerKey, holder.number());
         }
       } else if (newcomer.mayOverlap(track)) {
         chosen = holder;

@@ -13,7 +13,7 @@ final class KeyChoice implements Choice {
   private final KeyIndex index;
   private final Binding binding;
   private final Atom atom;
-  private final Shelves shelves;
+  private final TrackCursor trackCursor;
 
   /** Null for a single process, which has each key once. */
   private final @Nullable Set<String> tried;
@@ -22,16 +22,16 @@ final class KeyChoice implements Choice {
     this.index = index;
     this.binding = binding;
     this.atom = atom;
-    shelves = new Shelves(index, atom.flag(), processes);
+    trackCursor = new TrackCursor(index, atom.flag(), processes);
     tried = processes.size() > 1 ? new HashSet<>() : null;
   }
 
   @Override
   public Step next() {
-    if (!shelves.hasNext()) {
+    if (!trackCursor.hasNext()) {
       return Step.FINISHED;
     }
-    long track = shelves.next();
+    long track = trackCursor.next();
     if (track == NULL) {
       return Step.BUSY;
     }

@@ -66,8 +66,8 @@ final class LastMiss {
   }
 
   /** A few intervals of each part around the miss. */
-  List<Holding> intervals(KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
-    List<Holding> found = new ArrayList<>();
+  List<KeptInterval> intervals(KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
+    List<KeptInterval> found = new ArrayList<>();
     if (group != NULL && riseTime <= index.floor(run.numbered(riser))) {
       return found;
     }
@@ -77,7 +77,7 @@ final class LastMiss {
       intervals.moveTo(
           part.stream().mapToLong(literal -> shortlyBefore(index, literal)).max().orElseThrow());
       for (int left = INTERVALS_PER_PART; left > 0 && intervals.findHead(); left--) {
-        found.add(Holding.ofHead(intervals, Literal.spell(part)));
+        found.add(KeptInterval.ofHead(intervals, Literal.spell(part)));
         if (intervals.isOpen()) {
           break;
         }

@@ -17,7 +17,7 @@ interface Matcher {
   boolean isSettled();
 
   /** Says which history it still needs, or returns false if it cannot say just now. */
-  boolean need(Spare spare);
+  boolean need(TrimBounds spare);
 
   /** The watch has a later base, and so what ended in its cut can be freed. */
   default void rebased() {}
@@ -34,7 +34,7 @@ interface Matcher {
   String waitingFor();
 
   /** A few intervals around its latest near miss. */
-  List<Holding> recentIntervals();
+  List<KeptInterval> recentIntervals();
 
   /** Empty if the pattern has variables, and so no fixed parts. */
   default List<Insight.PartCount> partCounts() {

@@ -3,7 +3,7 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.Needs;
-import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayDeque;
@@ -36,7 +36,7 @@ public final class NeedsSurvey {
   private final long goneBeforeMicros;
   private final Queue<WatchChecker> unasked;
   private final Map<Long, Long> through = new HashMap<>();
-  private final Map<String, Standing> standings = new LinkedHashMap<>();
+  private final Map<String, WatchCoverage> coverages = new LinkedHashMap<>();
 
   /** The watches of which some share could not say. */
   private final Set<String> unsure = new HashSet<>();
@@ -46,7 +46,7 @@ public final class NeedsSurvey {
   private final Set<Base> bases = new HashSet<>();
 
   /** Of the watch at the head of the queue, while its searches go on. */
-  private @Nullable Spare searching;
+  private @Nullable TrimBounds searching;
 
   private int tries;
 
@@ -58,15 +58,15 @@ public final class NeedsSurvey {
     run.opened().forEach(timeline -> through.put(timeline.history(), timeline.known()));
   }
 
-  /** Null until all have been asked. A watch that could not say has no standing in the answer. */
+  /** Null until all have been asked. A watch that could not say has no coverage in the answer. */
   public @Nullable Needs step() {
     WatchChecker watch = unasked.peek();
     if (watch == null) {
-      standings.keySet().removeAll(unsure);
+      coverages.keySet().removeAll(unsure);
       return new Needs(
-          through, timeCut(), List.copyOf(standings.values()), holds.stream().distinct().toList());
+          through, timeCut(), List.copyOf(coverages.values()), holds.stream().distinct().toList());
     }
-    Spare spare = searching;
+    TrimBounds spare = searching;
     if (spare == null) {
       searching = ask(watch);
     } else if (!watch.search(spare, SLICE_EFFORT)) {
@@ -76,14 +76,16 @@ public final class NeedsSurvey {
   }
 
   /** Null if it is to be asked again. */
-  private @Nullable Spare ask(WatchChecker watch) {
+  private @Nullable TrimBounds ask(WatchChecker watch) {
     var spare =
-        new Spare(run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros, pivots);
+        new TrimBounds(
+            run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros, pivots);
     Base base = watch.origin().base();
     boolean ready = bases.contains(base) || hasRead(base);
-    Standing standing = ready ? watch.need(spare, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
-    if (standing != null) {
-      standings.merge(watch.assignment().key(), standing, Standing::and);
+    WatchCoverage coverage =
+        ready ? watch.need(spare, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
+    if (coverage != null) {
+      coverages.merge(watch.assignment().key(), coverage, WatchCoverage::and);
       bases.add(base);
     } else if (++tries < TRIES_PER_WATCH) {
       return null;
@@ -95,7 +97,7 @@ public final class NeedsSurvey {
     return spare;
   }
 
-  private void conclude(WatchChecker watch, Spare spare) {
+  private void conclude(WatchChecker watch, TrimBounds spare) {
     through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, spare, history)));
     if (spare.oldestHold() != null) {
       holds.add(spare.oldestHold());
@@ -105,7 +107,7 @@ public final class NeedsSurvey {
   }
 
   /** No watch needs what is in its base's cut, even if its cursors have yet to leave that. */
-  private long sparedBy(WatchChecker watch, Spare spare, long history) {
+  private long sparedBy(WatchChecker watch, TrimBounds spare, long history) {
     Timeline timeline = run.timeline(history);
     return Math.max(watch.origin().floor(timeline), spare.through(timeline));
   }

@@ -1,10 +1,10 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.base.Amender;
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Ground;
+import io.cutwatch.checker.base.DetectionAdjuster;
+import io.cutwatch.checker.base.GroundTerm;
 import io.cutwatch.checker.base.IntervalNumbers;
-import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
@@ -41,9 +41,9 @@ final class Origin {
   private final Handoffs handoffs;
   private final Arming arming;
   private final Condition condition;
-  private final Roles roles;
+  private final Participants roles;
   private Base base;
-  private Standing standing;
+  private WatchCoverage coverage;
   private Strangers strangers;
   private IntervalNumbers numbers;
 
@@ -55,14 +55,14 @@ final class Origin {
     this.handoffs = handoffs;
     this.arming = arming;
     this.condition = condition;
-    roles = new Roles(run, condition);
+    roles = new Participants(run, condition);
     moveTo(base);
   }
 
   /** Goes by this base from now on. Its cut must have all of the last one's. */
   void moveTo(Base later) {
     base = later;
-    standing = base.standing(arming);
+    coverage = base.coverage(arming);
     strangers = new Strangers(run, handoffs, base, arming, roles);
     numbers = new IntervalNumbers(base, condition);
     floors = new long[0];
@@ -72,7 +72,7 @@ final class Origin {
     return base;
   }
 
-  Roles roles() {
+  Participants roles() {
     return roles;
   }
 
@@ -96,7 +96,7 @@ final class Origin {
    * trimmed, and by as much as FOR asks.
    */
   @Nullable Long since(@Nullable Long given) {
-    Long blind = standing.blindMicros();
+    Long blind = coverage.blindMicros();
     if (blind == null
         || condition.wallKeyword() == null
         || condition.terms().stream().noneMatch(term -> term.negated() && term.key() != null)) {
@@ -116,7 +116,7 @@ final class Origin {
   }
 
   boolean hadSkipped() {
-    return standing.skipped();
+    return coverage.skipped();
   }
 
   /** Trimmed history in which the watch may have a match that it never reported. */
@@ -137,12 +137,12 @@ final class Origin {
 
   /** Whether the watch was added after a trim, so that its counts may be too low. */
   boolean isBlind() {
-    return standing.blindMicros() != null;
+    return coverage.blindMicros() != null;
   }
 
-  private static Set<Ground> ground(List<Literal> part) {
+  private static Set<GroundTerm> ground(List<Literal> part) {
     return part.stream()
-        .map(t -> new Ground(t.negated(), t.flagName(), FlagNames.isKeyed(t.flag()), t.key()))
+        .map(t -> new GroundTerm(t.negated(), t.flagName(), FlagNames.isKeyed(t.flag()), t.key()))
         .collect(Collectors.toSet());
   }
 
@@ -152,21 +152,21 @@ final class Origin {
     if (base.isEmpty() && !(fromFloor && fromStart)) {
       return found;
     }
-    var amender = new Amender(run.base(), standing);
-    Map<String, Set<Ground>> parts = new HashMap<>();
+    var adjuster = new DetectionAdjuster(run.base(), coverage);
+    Map<String, Set<GroundTerm>> parts = new HashMap<>();
     for (List<Literal> part : instance.parts()) {
       parts.put(HistoryIds.format(part.get(0).process().history()), ground(part));
     }
     Map<String, Long> join = found.join() == null ? null : new LinkedHashMap<>(found.join());
     if (join != null) {
-      amender.raise(join, found.cut());
+      adjuster.raise(join, found.cut());
     }
     List<CutEntry> cut = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
-      Set<Ground> part = parts.getOrDefault(entry.history(), Set.of());
+      Set<GroundTerm> part = parts.getOrDefault(entry.history(), Set.of());
       long history = HistoryIds.parse(entry.history());
       long before = fromFloor ? numbers.startedInCut(history, part, found.bindings()) : 0;
-      cut.add(amender.amend(entry, part, before + entry.interval(), found.cut(), join != null));
+      cut.add(adjuster.amend(entry, part, before + entry.interval(), found.cut(), join != null));
     }
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
     // What was trimmed before the watch was added may hold no match, and still lowers the numbers.
@@ -209,15 +209,15 @@ final class Origin {
   }
 
   /** What the next base is to remember; null while that cannot be said. */
-  @Nullable Standing standing(Spare spare, boolean skipped, List<Gap> unseenDeaths) {
+  @Nullable WatchCoverage coverage(TrimBounds spare, boolean skipped, List<Gap> unseenDeaths) {
     if (strangers.isUndecided()) {
       return null;
     }
-    return new Standing(
+    return new WatchCoverage(
         arming.key(),
-        standing.condition(),
+        coverage.condition(),
         Stream.concat(strangers.missed().stream(), unseenDeaths.stream()).distinct().toList(),
-        standing.blindMicros(),
+        coverage.blindMicros(),
         skipped,
         strangers.vouched(spare));
   }

@@ -187,7 +187,9 @@ public final class Proof {
 
   private long endWall(Intervals head) {
     Death death = head.death();
-    return death == null ? head.aliveWall() : Survival.of(head, death, heads, cones).aliveMicros();
+    return death == null
+        ? head.aliveWall()
+        : KnownLifetime.of(head, death, heads, cones).aliveMicros();
   }
 
   private static boolean hadExited(Intervals head) {

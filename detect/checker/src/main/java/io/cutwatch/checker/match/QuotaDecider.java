@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the instances of a pattern with quotas, each by a {@link Sweep}. Every start that could
- * complete a match proposes its instance, so a prospect need only say where the next sweep begins.
+ * complete a match proposes its instance, so a pending instance need only say where the next sweep
+ * begins.
  */
 final class QuotaDecider implements Decisions {
   private static final int INSTANCE_EFFORT = 40;
 
-  // The words of a prospect: a moment, and whether a match waits for the other processes.
+  // The words of a entry: a moment, and whether a match waits for the other processes.
   private static final int WALL = 0;
   private static final int TIME = 1;
   private static final int HAS_MATCH = 2;
@@ -31,14 +32,14 @@ final class QuotaDecider implements Decisions {
   private final WatchContext watch;
   private final Effort effort;
   private final Pattern pattern;
-  private final Prospects prospects;
-  private final Agenda agenda;
+  private final PendingInstances pendingInstances;
+  private final RetryQueues retries;
   private final Demands demands;
-  private final Trial.Tools tools;
+  private final LastStartSearch.Tools tools;
   private final boolean counts;
   private final boolean positive;
 
-  /** The prospect that was left when the effort ran out, with its work so far. */
+  /** The pending instance that was left when the effort ran out, with its work so far. */
   private long unfinished = NULL;
 
   private @Nullable Sweep sweep;
@@ -50,10 +51,10 @@ final class QuotaDecider implements Decisions {
     watch = context.watch();
     pattern = context.pattern();
     effort = watch.shard().effort();
-    prospects = new Prospects(watch.shard(), pattern);
-    agenda = new Agenda(watch.shard().scratch());
+    pendingInstances = new PendingInstances(watch.shard(), pattern);
+    retries = new RetryQueues(watch.shard().scratch());
     demands = new Demands(watch.run());
-    tools = new Trial.Tools(context);
+    tools = new LastStartSearch.Tools(context);
     counts =
         pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof AtLeast);
     positive = pattern.allAtoms().noneMatch(Atom::negated);
@@ -66,19 +67,22 @@ final class QuotaDecider implements Decisions {
       return true;
     }
     Newcomer newcomer = context.index().newcomer();
-    Moment start = Moment.of(newcomer.process(), newcomer.start());
-    long prospect = prospects.find(instance);
-    boolean pending = prospects.isPending(prospect);
+    SweepPosition start = SweepPosition.of(newcomer.process(), newcomer.start());
+    long pendingInstance = pendingInstances.find(instance);
+    boolean pending = pendingInstances.isPending(pendingInstance);
     unfinished = NULL;
-    if (!pending || start.isBefore(placeOf(prospect))) {
+    if (!pending || start.isBefore(placeOf(pendingInstance))) {
       if (isShort(demands.of(instance), newcomer)) {
         return false;
       }
-      prospect = prospect == NULL ? prospects.create(instance, binding, WORDS) : prospect;
-      suspend(prospect, start, pending && hasMatch(prospect));
+      pendingInstance =
+          pendingInstance == NULL
+              ? pendingInstances.create(instance, binding, WORDS)
+              : pendingInstance;
+      suspend(pendingInstance, start, pending && hasMatch(pendingInstance));
     }
-    agenda.renew(prospect);
-    agenda.makeReady(prospect);
+    retries.renew(pendingInstance);
+    retries.makeReady(pendingInstance);
     return false;
   }
 
@@ -111,37 +115,37 @@ final class QuotaDecider implements Decisions {
   @Override
   public boolean retry() {
     while (!effort.exhausted() && watch.hasRoom()) {
-      long prospect = agenda.next();
-      if (prospect == NULL) {
+      long pendingInstance = retries.next();
+      if (pendingInstance == NULL) {
         return false;
       }
       effort.spend(INSTANCE_EFFORT);
-      if (prospects.isPending(prospect)) {
-        decide(prospect);
+      if (pendingInstances.isPending(pendingInstance)) {
+        decide(pendingInstance);
       }
     }
     return effort.exhausted();
   }
 
-  private void decide(long prospect) {
-    Binding binding = prospects.binding(prospect);
+  private void decide(long pendingInstance) {
+    Binding binding = pendingInstances.binding(pendingInstance);
     var instance = new Instance(pattern, binding);
-    Sweep own = prospect == unfinished ? sweep : begin(prospect, instance);
+    Sweep own = pendingInstance == unfinished ? sweep : begin(pendingInstance, instance);
     unfinished = NULL;
     if (own == null) {
       return;
     }
     boolean done = own.advance() && report(own, instance, binding);
-    Moment rest = own.rest();
+    SweepPosition rest = own.rest();
     if (!done) {
-      suspend(prospect, Objects.requireNonNullElse(rest, placeOf(prospect)), false);
-      agenda.makeReady(prospect);
-      unfinished = prospect;
+      suspend(pendingInstance, Objects.requireNonNullElse(rest, placeOf(pendingInstance)), false);
+      retries.makeReady(pendingInstance);
+      unfinished = pendingInstance;
     } else if (rest == null || watch.isDetected(instance)) {
-      prospects.close(prospect);
+      pendingInstances.close(pendingInstance);
     } else {
-      suspend(prospect, rest, own.awaitsOthers());
-      agenda.park(prospect);
+      suspend(pendingInstance, rest, own.awaitsOthers());
+      retries.park(pendingInstance);
       Timeline awaited = own.awaited();
       waitingFor =
           own.awaitsOthers()
@@ -152,28 +156,28 @@ final class QuotaDecider implements Decisions {
   }
 
   /** Null if there is nothing to do now. */
-  private @Nullable Sweep begin(long prospect, Instance instance) {
+  private @Nullable Sweep begin(long pendingInstance, Instance instance) {
     proof = null;
     if (watch.yieldsToRival(instance)) {
-      prospects.close(prospect);
+      pendingInstances.close(pendingInstance);
       return null;
     }
-    var supplies = new Supplies(context, demands.of(instance));
-    Moment from = placeOf(prospect);
-    if (hasMatch(prospect) && !supplies.isKnownThrough(from.wall())) {
-      agenda.park(prospect);
+    var candidateSources = new CandidateSources(context, demands.of(instance));
+    SweepPosition from = placeOf(pendingInstance);
+    if (hasMatch(pendingInstance) && !candidateSources.isKnownThrough(from.wall())) {
+      retries.park(pendingInstance);
       return null;
     }
-    return new Sweep(tools, supplies, from, counts, positive);
+    return new Sweep(tools, candidateSources, from, counts, positive);
   }
 
   /** Reports the sweep's match, if it is time to. Returns false if the effort ran out first. */
   private boolean report(Sweep done, Instance instance, Binding binding) {
-    Trial.Match match = done.best();
+    LastStartSearch.Match match = done.best();
     if (match == null || (proof == null && watch.shouldAwaitEnds(match.parts()))) {
       return true;
     }
-    List<Literal> literals = done.supplies().literalsOf(match.chosen());
+    List<Literal> literals = done.candidateSources().literalsOf(match.chosen());
     // While few processes shared names, each combination of them was an instance.
     if (!counts && watch.isDetected(new Instance(literals))) {
       watch.markDetected(instance);
@@ -192,16 +196,19 @@ final class QuotaDecider implements Decisions {
     return true;
   }
 
-  private void suspend(long prospect, Moment from, boolean hasMatch) {
-    prospects.suspend(prospect, new long[] {from.wall(), from.time(), hasMatch ? 1 : 0});
+  private void suspend(long pendingInstance, SweepPosition from, boolean hasMatch) {
+    pendingInstances.suspend(
+        pendingInstance, new long[] {from.wall(), from.time(), hasMatch ? 1 : 0});
   }
 
-  private Moment placeOf(long prospect) {
-    return new Moment(prospects.place(prospect, WALL), prospects.place(prospect, TIME));
+  private SweepPosition placeOf(long pendingInstance) {
+    return new SweepPosition(
+        pendingInstances.place(pendingInstance, WALL),
+        pendingInstances.place(pendingInstance, TIME));
   }
 
-  private boolean hasMatch(long prospect) {
-    return prospects.place(prospect, HAS_MATCH) != 0;
+  private boolean hasMatch(long pendingInstance) {
+    return pendingInstances.place(pendingInstance, HAS_MATCH) != 0;
   }
 
   @Override
@@ -210,24 +217,24 @@ final class QuotaDecider implements Decisions {
   }
 
   @Override
-  public Agenda agenda() {
-    return agenda;
+  public RetryQueues retries() {
+    return retries;
   }
 
   @Override
   public String waitingFor() {
-    return agenda.isWaitingForHistory() ? waitingFor : "";
+    return retries.isWaitingForHistory() ? waitingFor : "";
   }
 
   @Override
-  public @Nullable ToLongFunction<Timeline> need(Spare spare) {
+  public @Nullable ToLongFunction<Timeline> need(TrimBounds spare) {
     Map<Timeline, Long> untried = new HashMap<>();
     boolean said =
-        agenda.allQueuedMatch(
-            prospect -> {
+        retries.allQueuedMatch(
+            pendingInstance -> {
               effort.spend(INSTANCE_EFFORT);
-              if (prospects.isPending(prospect)) {
-                noteUntried(prospect, untried);
+              if (pendingInstances.isPending(pendingInstance)) {
+                noteUntried(pendingInstance, untried);
               }
               return !effort.exhausted();
             });
@@ -235,12 +242,15 @@ final class QuotaDecider implements Decisions {
     return said ? process -> untried.getOrDefault(process, indexed.applyAsLong(process)) : null;
   }
 
-  /** Lowers each process's time to just before the first start that the prospect has yet to try. */
-  private void noteUntried(long prospect, Map<Timeline, Long> untried) {
-    var instance = new Instance(pattern, prospects.binding(prospect));
-    var supplies = new Supplies(context, demands.of(instance));
-    for (Supplies.Source source : supplies.all().toList()) {
-      TrackedIntervals part = supplies.from(placeOf(prospect), source);
+  /**
+   * Lowers each process's time to just before the first start that the pending instance has yet to
+   * try.
+   */
+  private void noteUntried(long pendingInstance, Map<Timeline, Long> untried) {
+    var instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
+    var candidateSources = new CandidateSources(context, demands.of(instance));
+    for (CandidateSources.Source source : candidateSources.all().toList()) {
+      TrackedIntervals part = candidateSources.from(placeOf(pendingInstance), source);
       if (part.findHead()) {
         untried.merge(source.process(), Math.max(0, part.start() - 1), Math::min);
       }
@@ -249,18 +259,18 @@ final class QuotaDecider implements Decisions {
 
   @Override
   public boolean isIdle() {
-    return agenda.allQueuedMatch(prospect -> !prospects.isPending(prospect));
+    return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
   }
 
   @Override
   public void save(Saver out) {
-    prospects.save(out);
-    agenda.save(out);
+    pendingInstances.save(out);
+    retries.save(out);
   }
 
   @Override
   public void load(Loader in) {
-    prospects.load(in);
-    agenda.load(in);
+    pendingInstances.load(in);
+    retries.load(in);
   }
 }

@@ -1,7 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.EventCursor;
@@ -37,8 +37,8 @@ final class Strangers {
   private final CutFollowers followers;
   private final Base base;
   private final Arming arming;
-  private final Standing standing;
-  private final Roles roles;
+  private final WatchCoverage coverage;
+  private final Participants roles;
   private final BitSet cleared = new BitSet();
   private final BitSet reported = new BitSet();
   private final Set<Gap> missed = new LinkedHashSet<>();
@@ -52,11 +52,11 @@ final class Strangers {
   private boolean undecided;
   private long lookedVersion = -1;
 
-  Strangers(RunIndex run, Handoffs handoffs, Base base, Arming arming, Roles roles) {
+  Strangers(RunIndex run, Handoffs handoffs, Base base, Arming arming, Participants roles) {
     this.run = run;
     followers = new CutFollowers(run, handoffs, base, roles);
     this.arming = arming;
-    standing = base.standing(arming);
+    coverage = base.coverage(arming);
     this.roles = roles;
     this.base = base;
   }
@@ -67,7 +67,7 @@ final class Strangers {
    */
   List<Gap> missed() {
     if (isMoot()) {
-      return standing.missed();
+      return coverage.missed();
     }
     if (lookedVersion != run.version()) {
       lookedVersion = run.version();
@@ -82,7 +82,7 @@ final class Strangers {
     }
 
     List<Gap> all =
-        Stream.of(standing.missed(), certain, missed)
+        Stream.of(coverage.missed(), certain, missed)
             .flatMap(Collection::stream)
             .distinct()
             .toList();
@@ -114,7 +114,7 @@ final class Strangers {
     return base.isEmpty()
         || roles.isSolo()
         || !base.trimmedUnwatched().concerns(arming.spec())
-        || standing.missed().contains(base.trimmedUnwatched());
+        || coverage.missed().contains(base.trimmedUnwatched());
   }
 
   /** Whether history that is yet to arrive could take a gap away. */
@@ -122,8 +122,8 @@ final class Strangers {
     return !missed().isEmpty() && undecided;
   }
 
-  /** For the next base: {@link Standing#vouched}, if the watch spares no more than it must. */
-  Map<Long, Long> vouched(Spare spare) {
+  /** For the next base: {@link WatchCoverage#vouched}, if the watch spares no more than it must. */
+  Map<Long, Long> vouched(TrimBounds spare) {
     boolean moot = isMoot();
     Map<Long, Long> vouched = new HashMap<>();
     for (Timeline process : run.opened().stream().filter(roles::includes).toList()) {
@@ -131,8 +131,9 @@ final class Strangers {
           || !isStranger(process)
           || reported.get(process.number())
           || isPastTrimmed(process)) {
-        vouched.put(process.history(), spare.isGone(process) ? process.known() : Standing.FOR_GOOD);
-      } else if (standing.vouched().containsKey(process.history())) {
+        vouched.put(
+            process.history(), spare.isGone(process) ? process.known() : WatchCoverage.FOR_GOOD);
+      } else if (coverage.vouched().containsKey(process.history())) {
         vouched.put(process.history(), vouchedThrough(process));
       }
     }
@@ -145,12 +146,12 @@ final class Strangers {
 
   private boolean isStranger(Timeline process) {
     return !cleared.get(process.number())
-        && vouchedThrough(process) != Standing.FOR_GOOD
+        && vouchedThrough(process) != WatchCoverage.FOR_GOOD
         && roles.includes(process);
   }
 
   private long vouchedThrough(Timeline process) {
-    return standing.vouched().getOrDefault(process.history(), NO_START);
+    return coverage.vouched().getOrDefault(process.history(), NO_START);
   }
 
   private void examine(Timeline process) {

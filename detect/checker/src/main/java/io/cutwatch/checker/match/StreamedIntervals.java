@@ -24,7 +24,7 @@ final class StreamedIntervals implements Intervals {
   private final EventCursor cursor;
   private final WatchContext watch;
   private final Effort effort;
-  private final Drops drops;
+  private final DroppedIntervals drops;
   private final int index;
 
   private final boolean[] raised;
@@ -46,7 +46,7 @@ final class StreamedIntervals implements Intervals {
   private long searchedPosition = NONE;
   private long changesSearched = NONE;
 
-  StreamedIntervals(List<Literal> part, WatchContext watch, Drops drops, int index) {
+  StreamedIntervals(List<Literal> part, WatchContext watch, DroppedIntervals drops, int index) {
     this.drops = drops;
     this.index = index;
     this.watch = watch;

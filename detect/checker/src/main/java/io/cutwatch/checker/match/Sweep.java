@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the match to report for one instance with quotas. It takes the starts of all intervals that
- * could have a part in one order, and gives each a {@link Trial} as the last start of a match.
+ * could have a part in one order, and gives each a {@link LastStartSearch} as the last start of a
+ * match.
  *
  * <p>The order is by the wall clock, since only on that can an idle process be known to have passed
  * a point. So all checkers find the same first match. Where clocks disagree with causality, one
@@ -17,14 +18,14 @@ import org.jspecify.annotations.Nullable;
  * <p>It can be left at any point, and goes on if no change has been taken meanwhile.
  */
 final class Sweep {
-  record Start(Moment moment, Supplies.Source source) implements Comparable<Start> {
+  record Start(SweepPosition moment, CandidateSources.Source source) implements Comparable<Start> {
     private static final Comparator<Start> ORDER =
         Comparator.comparing(Start::moment)
             .thenComparing(start -> start.source.process(), LeastBinding.BY_NAME)
             .thenComparingInt(start -> start.source.demand());
 
-    static Start of(Supplies.Source source, Intervals head) {
-      return new Start(Moment.of(source.process(), head.start()), source);
+    static Start of(CandidateSources.Source source, Intervals head) {
+      return new Start(SweepPosition.of(source.process(), head.start()), source);
     }
 
     @Override
@@ -35,19 +36,19 @@ final class Sweep {
 
   private record Cursor(Start start, TrackedIntervals part) {}
 
-  private final Trial.Tools tools;
+  private final LastStartSearch.Tools tools;
   private final WatchContext watch;
-  private final Supplies supplies;
-  private final Moment from;
+  private final CandidateSources candidateSources;
+  private final SweepPosition from;
   private final boolean canonical;
   private final boolean awaitsResumes;
-  private final Iterator<Supplies.Source> unqueued;
+  private final Iterator<CandidateSources.Source> unqueued;
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparing(Cursor::start));
 
-  private @Nullable Trial trial;
-  private Trial.@Nullable Match best;
-  private @Nullable Moment retryFrom;
+  private @Nullable LastStartSearch lastStartSearch;
+  private LastStartSearch.@Nullable Match best;
+  private @Nullable SweepPosition retryFrom;
   private @Nullable Timeline awaited;
   private boolean awaitsOthers;
   private boolean passedOver;
@@ -58,14 +59,18 @@ final class Sweep {
    * @param awaitsResumes nothing will propose the instance when a gap ends
    */
   Sweep(
-      Trial.Tools tools, Supplies supplies, Moment from, boolean canonical, boolean awaitsResumes) {
+      LastStartSearch.Tools tools,
+      CandidateSources candidateSources,
+      SweepPosition from,
+      boolean canonical,
+      boolean awaitsResumes) {
     this.tools = tools;
     watch = tools.watch;
-    this.supplies = supplies;
+    this.candidateSources = candidateSources;
     this.from = from;
     this.canonical = canonical;
     this.awaitsResumes = awaitsResumes;
-    unqueued = supplies.all().toList().iterator();
+    unqueued = candidateSources.all().toList().iterator();
   }
 
   /** Returns false if the effort ran out before it was done. */
@@ -73,24 +78,25 @@ final class Sweep {
     while (!finished && !watch.shard().effort().exhausted()) {
       Cursor next = cursors.peek();
       if (unqueued.hasNext()) {
-        Supplies.Source source = unqueued.next();
-        queue(source, supplies.from(from, source));
+        CandidateSources.Source source = unqueued.next();
+        queue(source, candidateSources.from(from, source));
       } else if (next == null) {
         finished = true;
-      } else if (trial == null) {
+      } else if (lastStartSearch == null) {
         begin(next);
-      } else if (trial.advance()) {
-        conclude(trial, next);
+      } else if (lastStartSearch.advance()) {
+        conclude(lastStartSearch, next);
       }
     }
     return finished;
   }
 
-  private void queue(Supplies.Source source, TrackedIntervals part) {
+  private void queue(CandidateSources.Source source, TrackedIntervals part) {
     if (part.findHead()) {
       cursors.add(new Cursor(Start.of(source, part), part));
     } else if (awaitsResumes && part.lack() == TrackedIntervals.Lack.KNOWLEDGE) {
-      retryFrom = Moment.earlier(retryFrom, Moment.of(source.process(), source.through()));
+      retryFrom =
+          SweepPosition.earlier(retryFrom, SweepPosition.of(source.process(), source.through()));
     }
   }
 
@@ -101,21 +107,24 @@ final class Sweep {
         best != null
             && best.parts().stream()
                 .noneMatch(own -> own.timeline() == part.timeline() && part.start() <= own.start())
-            && (part.isOpen() || !Trial.precedes(part.timeline(), part.end(), best, watch.shard()));
+            && (part.isOpen()
+                || !LastStartSearch.precedes(part.timeline(), part.end(), best, watch.shard()));
     if (tooLate || watch.endedBefore(part.timeline(), part.start())) {
       cursors.remove();
     } else {
-      trial = new Trial(tools, supplies, next.start, supplies.span(0, part), best);
+      lastStartSearch =
+          new LastStartSearch(
+              tools, candidateSources, next.start, candidateSources.span(0, part), best);
     }
   }
 
-  private void conclude(Trial done, Cursor current) {
-    trial = null;
-    Trial.Match match = done.match();
-    Moment moment = current.start.moment;
+  private void conclude(LastStartSearch done, Cursor current) {
+    lastStartSearch = null;
+    LastStartSearch.Match match = done.match();
+    SweepPosition moment = current.start.moment;
     passedOver |= done.passedOver();
     if (match != null || done.awaited() != null || done.passedOver()) {
-      retryFrom = Moment.earlier(retryFrom, moment);
+      retryFrom = SweepPosition.earlier(retryFrom, moment);
     }
     if (done.awaited() != null) {
       awaited = done.awaited();
@@ -123,7 +132,7 @@ final class Sweep {
       finished = true;
     } else if (match == null) {
       cursors.remove();
-      Supplies.pass(current.part);
+      CandidateSources.pass(current.part);
       queue(current.start.source, current.part);
     } else if (canonical && !isSafe(match, moment)) {
       best = null;
@@ -135,27 +144,30 @@ final class Sweep {
     }
   }
 
-  private boolean isSafe(Trial.Match match, Moment last) {
+  private boolean isSafe(LastStartSearch.Match match, SweepPosition last) {
     return best != null
-        || (supplies.isKnownThrough(last.wall()) && supplies.hasPastOf(match.parts()));
+        || (candidateSources.isKnownThrough(last.wall())
+            && candidateSources.hasPastOf(match.parts()));
   }
 
   /** Once it is done: the match to report, if it is time to. */
-  Trial.@Nullable Match best() {
+  LastStartSearch.@Nullable Match best() {
     return best;
   }
 
   /** Where a later sweep must begin, or null if only a further start can bring a match. */
-  @Nullable Moment rest() {
+  @Nullable SweepPosition rest() {
     Cursor next = cursors.peek();
     if (unqueued.hasNext()) {
       return from;
     }
-    return finished || next == null ? retryFrom : Moment.earlier(retryFrom, next.start.moment);
+    return finished || next == null
+        ? retryFrom
+        : SweepPosition.earlier(retryFrom, next.start.moment);
   }
 
-  Supplies supplies() {
-    return supplies;
+  CandidateSources candidateSources() {
+    return candidateSources;
   }
 
   @Nullable Timeline awaited() {
@@ -167,7 +179,7 @@ final class Sweep {
     return awaitsOthers;
   }
 
-  /** See {@link Trial#passedOver}. */
+  /** See {@link LastStartSearch#passedOver}. */
   boolean passedOver() {
     return passedOver;
   }

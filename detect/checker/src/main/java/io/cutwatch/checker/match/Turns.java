@@ -72,11 +72,12 @@ final class Turns {
   /**
    * Notes the newcomer, and returns true, if it follows the end of every earlier holder.
    *
-   * @param rivals whether an overlap with one of them could have been a match
+   * @param overlapCollector whether an overlap with one of them could have been a match
    */
-  boolean begin(long group, int holder, long time, boolean rivals) {
+  boolean begin(long group, int holder, long time, boolean overlapCollector) {
     long count = scratch.get(group + COUNT);
-    boolean follows = count == 0 ? succession.followsAll(group) : followsLatest(group, rivals);
+    boolean follows =
+        count == 0 ? succession.followsAll(group) : followsLatest(group, overlapCollector);
     if (!follows || open.size() == MAX_OPEN) {
       return false;
     }
@@ -115,11 +116,11 @@ final class Turns {
     return Heard.timeline(scratch.get(group + LATEST)) == process || followsLatest(group, true);
   }
 
-  private boolean followsLatest(long group, boolean rivals) {
+  private boolean followsLatest(long group, boolean overlapCollector) {
     int holder = Heard.timeline(scratch.get(group + LATEST));
     long end = scratch.get(group + LATEST_END);
     boolean follows = end != 0 && newcomer.follows(holder, end);
-    if (follows && rivals) {
+    if (follows && overlapCollector) {
       newcomer.missed(group, holder, end);
     }
     return follows;

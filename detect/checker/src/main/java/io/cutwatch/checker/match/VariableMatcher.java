@@ -81,7 +81,7 @@ final class VariableMatcher implements Matcher {
         pattern.hasQuotas()
             ? new QuotaDecider(context)
             : new Decider(watch, pattern, index, changes::through);
-    fell = decider.agenda()::fell;
+    fell = decider.retries()::fell;
     proposer = new Proposer(context, plan, gated, this::propose);
   }
 
@@ -106,7 +106,7 @@ final class VariableMatcher implements Matcher {
     boolean finished = run.facts().finished();
     boolean allSeen = watermark.isAllReady() && changes.isDrained();
     if (!finished || allSeen) {
-      decider.agenda().startRounds(version(), finished);
+      decider.retries().startRounds(version(), finished);
     }
     return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
   }
@@ -246,11 +246,11 @@ final class VariableMatcher implements Matcher {
   @Override
   public boolean isSettled() {
     return isDormant()
-        || (changes.isDrained() && hasProposedAll() && decider.agenda().isSettled(version()));
+        || (changes.isDrained() && hasProposedAll() && decider.retries().isSettled(version()));
   }
 
   @Override
-  public boolean need(Spare spare) {
+  public boolean need(TrimBounds spare) {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(spare) : null;
     if (decidedThrough != null) {
       spare.searchLater(new CommonPast(watch, pattern, flags, decidedThrough, spare));
@@ -282,7 +282,7 @@ final class VariableMatcher implements Matcher {
   }
 
   @Override
-  public List<Holding> recentIntervals() {
+  public List<KeptInterval> recentIntervals() {
     return index.lastMiss().intervals(index, changes::through);
   }
 

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Standing;
+import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -49,7 +49,7 @@ public final class WatchChecker {
   private final WatchContext context;
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
-  private @Nullable Casting casting;
+  private @Nullable HistoryChoices historyChoices;
   private long steppedVersion = -1;
   private boolean counting;
   private boolean closed;
@@ -165,23 +165,23 @@ public final class WatchChecker {
     return context.shard().scratch();
   }
 
-  /** Frees its state. Whatever is still asking it questions finds no interval, and no standing. */
+  /** Frees its state. Whatever is still asking it questions finds no interval, and no coverage. */
   public void close() {
     closed = true;
     matchers.clear();
     scratch().close();
   }
 
-  private Casting recast() {
-    if (casting == null || casting.isOutdated()) {
-      casting = new Casting(run, condition);
-      if (!casting.casts().isEmpty() && !closed) {
+  private HistoryChoices recast() {
+    if (historyChoices == null || historyChoices.isOutdated()) {
+      historyChoices = new HistoryChoices(run, condition);
+      if (!historyChoices.casts().isEmpty() && !closed) {
         // Past the limit, one matcher takes over from those of the combinations.
-        matchers.keySet().retainAll(casting.casts());
-        casting.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
+        matchers.keySet().retainAll(historyChoices.casts());
+        historyChoices.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
       }
     }
-    return casting;
+    return historyChoices;
   }
 
   private Pattern patternOf(List<Timeline> cast) {
@@ -226,7 +226,7 @@ public final class WatchChecker {
   }
 
   /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
-  @Nullable Standing need(Spare spare, long allowedEffort) {
+  @Nullable WatchCoverage need(TrimBounds spare, long allowedEffort) {
     if (closed) {
       return null;
     }
@@ -237,13 +237,13 @@ public final class WatchChecker {
     } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(spare))) {
       return null;
     }
-    return origin.standing(spare, context.hasSkipped(), context.deaths().gaps());
+    return origin.coverage(spare, context.hasSkipped(), context.deaths().gaps());
   }
 
   /**
    * Goes on with the searches that {@link #need} has left, and returns whether any is left still.
    */
-  boolean search(Spare spare, long allowedEffort) {
+  boolean search(TrimBounds spare, long allowedEffort) {
     effort.allow(allowedEffort);
     boolean more = true;
     while (more && !effort.exhausted()) {
@@ -254,7 +254,7 @@ public final class WatchChecker {
   }
 
   /** A few intervals around the latest near miss. */
-  public List<Holding> recentIntervals() {
+  public List<KeptInterval> recentIntervals() {
     return matchers.values().stream()
         .map(Matcher::recentIntervals)
         .max(Comparator.comparingInt(List::size))
@@ -269,14 +269,14 @@ public final class WatchChecker {
   }
 
   /** Whether the watch's {@code since} rules out an interval that has ended. */
-  public boolean endedBeforeArming(Holding ended) {
+  public boolean endedBeforeArming(KeptInterval ended) {
     return context.limits().excludesSeenEnd(ended.timeline(), ended.end(), HistoryFormat.NO_WALL);
   }
 
   /**
    * Whether the wall clock keeps apart an interval that has ended since the arming, and another.
    */
-  public boolean tooFar(Holding ended, Holding started) {
+  public boolean tooFar(KeptInterval ended, KeptInterval started) {
     WallLimits limits = context.limits();
     long startWall = limits.wallAt(started.timeline(), started.start());
     return (limits.hasSlack() || limits.whileAlive())

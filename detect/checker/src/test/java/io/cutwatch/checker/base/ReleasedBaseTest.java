@@ -49,10 +49,10 @@ class ReleasedBaseTest {
     Base base = new MemoryBase(1, Map.of(), bytes).base();
 
     List<Gap> missed = List.of(Gap.trimmed("c", "it took part", 70L));
-    assertThat(base.standing(new Arming(1, new WatchSpec("gapped", "up@a", null), null)))
-        .isEqualTo(new Standing("gapped", "up@a", missed, null, false, Map.of(5L, 9L)));
-    assertThat(base.standing(new Arming(2, new WatchSpec("whole", "up@b", null), null)))
-        .isEqualTo(new Standing("whole", "up@b", List.of(), 60L, true, Map.of()));
+    assertThat(base.coverage(new Arming(1, new WatchSpec("gapped", "up@a", null), null)))
+        .isEqualTo(new WatchCoverage("gapped", "up@a", missed, null, false, Map.of(5L, 9L)));
+    assertThat(base.coverage(new Arming(2, new WatchSpec("whole", "up@b", null), null)))
+        .isEqualTo(new WatchCoverage("whole", "up@b", List.of(), 60L, true, Map.of()));
     assertThat(base.uncounted("whole", "up@b", 0)).isEqualTo(4);
   }
 }

@@ -1,0 +1,58 @@
+package io.cutwatch.node.checking;
+
+import io.cutwatch.node.checking.JobPlacement.NodeState;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.wire.Address;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How other nodes are doing, in one round. Each is asked once at most, and only if it matters. */
+final class HealthRound {
+  private final Function<Collection<Address>, Map<Address, NodeHealth>> ask;
+  private final Map<Address, NodeHealth> answers = new HashMap<>();
+  private final Set<Address> asked = new HashSet<>();
+  private final Set<Address> expected = new HashSet<>();
+
+  /** {@code ask} leaves out the nodes that do not answer. */
+  HealthRound(Function<Collection<Address>, Map<Address, NodeHealth>> ask) {
+    this.ask = ask;
+  }
+
+  /** These are asked along with the next, so that the waits for silent nodes do not add up. */
+  void expect(Collection<Address> nodes) {
+    expected.addAll(nodes);
+  }
+
+  List<NodeState> states(Job job, List<Address> nodes) {
+    expect(nodes);
+    expected.removeAll(asked);
+    if (!expected.isEmpty()) {
+      answers.putAll(ask.apply(Set.copyOf(expected)));
+      asked.addAll(expected);
+    }
+    return nodes.stream().map(node -> state(answers.get(node), job)).toList();
+  }
+
+  static NodeState state(@Nullable NodeHealth node, Job job) {
+    if (node == null || !node.quorum().inTouch() || node.store().problem() != null) {
+      return NodeState.DOWN;
+    }
+    NodeHealth.Checking checking = node.checking(job);
+    if (checking != null && checking.problem() != null) {
+      // One that has just stepped in waits for its mirror. So would the next, and so on to the
+      // last.
+      return checking.failures() == 0 ? NodeState.BEHIND : NodeState.DOWN;
+    }
+    boolean supplied = node.store().missingCopies() == 0;
+    return checking != null && !checking.behind() && supplied
+        ? NodeState.KEEPING_UP
+        : NodeState.BEHIND;
+  }
+}

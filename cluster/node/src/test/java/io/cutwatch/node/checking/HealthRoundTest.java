@@ -1,0 +1,42 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HealthRoundTest {
+  private static final Job JOB = Job.whole("run");
+
+  /** As after a wipe: the checker is through all that its store has, which is not all. */
+  @Test
+  void aCheckerWhoseStoreIsBeingRepairedDoesNotKeepUp() {
+    assertThat(HealthRound.state(node(false, 0), JOB)).isEqualTo(JobPlacement.NodeState.KEEPING_UP);
+    assertThat(HealthRound.state(node(false, 40), JOB)).isEqualTo(JobPlacement.NodeState.BEHIND);
+  }
+
+  /** Or each node that stepped in, and waited for its mirror, would call in the next. */
+  @Test
+  void aCheckerThatWaitsForItsStoreIsBehindAndNotDown() {
+    assertThat(HealthRound.state(troubled(0), JOB)).isEqualTo(JobPlacement.NodeState.BEHIND);
+    assertThat(HealthRound.state(troubled(1), JOB)).isEqualTo(JobPlacement.NodeState.DOWN);
+  }
+
+  private static NodeHealth troubled(int failures) {
+    NodeHealth well = node(true, 0);
+    var checking = new NodeHealth.Checking(JOB, true, "some problem", failures);
+    return new NodeHealth(well.quorum(), 1, 0, 0, well.store(), List.of(checking));
+  }
+
+  private static NodeHealth node(boolean behind, int missingCopies) {
+    return new NodeHealth(
+        new NodeHealth.Quorum(true, false, ""),
+        1,
+        0,
+        0,
+        new NodeHealth.Store(0, missingCopies, null),
+        List.of(new NodeHealth.Checking(JOB, behind, null, 0)));
+  }
+}

@@ -1,0 +1,245 @@
+package io.cutwatch.node.checking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The nodes' decisions, on a made-up clock and made-up health. */
+class JobPlacementTest {
+  private static final Job WHOLE = Job.whole("r");
+  private static final WatchSpec KEYED = new WatchSpec("w", "f[$k]@$x AND f[$k]@$y", null);
+
+  private final LocalLedger ledger = LocalLedger.inMemory();
+  private final List<Address> members = new ArrayList<>();
+  private final Map<Address, Standby> standbys = new HashMap<>();
+  private final Set<Address> down = new HashSet<>();
+  private BiPredicate<Address, Job> behind = (node, job) -> false;
+  private List<Address> ranked;
+  private int questions;
+  private long nowNanos;
+
+  @BeforeEach
+  void startRun() {
+    ledger.submit(new Command.StartRun("r", null, List.of(), List.of(KEYED), 0)).join();
+    join(5);
+    ranked = plan().ranking(WHOLE);
+  }
+
+  @Test
+  void twoNodesCheckAHealthyRun() {
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @Test
+  void theNextNodeCoversUntilARacerHasCaughtUpAgain() {
+    down.add(ranked.get(0));
+    assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
+    down.clear();
+    behind = (node, job) -> node.equals(ranked.get(0));
+    assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
+    behind = (node, job) -> false;
+    assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @Test
+  void theSecondRacerReportsAtOnceWhileTheFirstIsDownOrBehind() {
+    Standby second = standbys.get(ranked.get(1));
+    checkersAfter(2);
+    assertThat(second.isFirst(WHOLE)).isFalse();
+    down.add(ranked.get(0));
+    checkersAfter(3);
+    assertThat(second.isFirst(WHOLE)).isTrue();
+    assertThat(standbys.get(ranked.get(2)).isFirst(WHOLE)).isFalse();
+    down.clear();
+    behind = (node, job) -> node.equals(ranked.get(0));
+    checkersAfter(1);
+    assertThat(second.isFirst(WHOLE)).isTrue();
+    behind = (node, job) -> false;
+    checkersAfter(1);
+    assertThat(second.isFirst(WHOLE)).isFalse();
+  }
+
+  @Test
+  void racersThatStartSlowlyAreGivenTime() {
+    behind = (node, job) -> true;
+    assertThat(checkersAfter(10)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRunTooHeavyForAnyNodeIsNotTakenUpByAll() {
+    behind = (node, job) -> true;
+    assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void theLastNodeStepsInWhenAllOthersAreDown() {
+    down.addAll(ranked.subList(0, 4));
+    assertThat(checkersAfter(8)).contains(4);
+  }
+
+  @Test
+  void sharesAreDealtEvenly() {
+    raise(30);
+    join(15);
+    for (Address node : members) {
+      assertThat(jobs(node)).hasSize(3);
+    }
+  }
+
+  @Test
+  void noNodeIsIdleWhileAnotherHasTwoShares() {
+    for (int spread = 3; spread <= 20; spread++) {
+      raise(spread);
+      Plan plan = plan();
+      assertThat(plan.split().jobs().stream().flatMap(job -> plan.racers(job).stream()))
+          .as("%d shares", spread)
+          .containsAll(members);
+      join(2);
+    }
+  }
+
+  @Test
+  void aWatchWithAKeyVariableIsInEveryShareAndAnyOtherInOne() {
+    var all = new WatchSpec("all", "ALL f@*", null);
+    ledger.submit(new Command.AddWatches("r", List.of(all))).join();
+    raise(4);
+
+    assertThat(new Split(run()).jobsOf(KEYED.name())).hasSize(4);
+    assertThat(new Split(run()).jobsOf("all")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "600, 12, 2, 1",
+    "10030, 3, 2, 1",
+    "10030, 3, 8, 1",
+    "10030, 12, 2, 6",
+    "10030, 12, 8, 5",
+    "10030, 100, 2, 17",
+    "100000, 5, 2, 2"
+  })
+  void aRunGetsTheSharesThatItsSizeCallsForAndThatHaveNodes(
+      int processes, int nodes, int cores, int shares) {
+    assertThat(Split.spreadFor(processes, nodes, () -> cores)).isEqualTo(shares);
+  }
+
+  @Test
+  void aLargeClusterAsksAboutEachShareOnlyAFewTimesASecond() {
+    raise(10);
+    join(95);
+    pass(2);
+    questions = 0;
+    pass(10);
+    assertThat(questions).isBetween(100, 100 * 8);
+  }
+
+  @Test
+  void aShareStaysWhereItWasUntilItsNewRacersAreLevel() {
+    raise(10);
+    pass(1);
+    Map<Address, Set<Job>> before = new HashMap<>();
+    members.forEach(node -> before.put(node, jobs(node)));
+    join(15);
+    behind = (node, job) -> !before.getOrDefault(node, Set.of()).contains(job);
+    pass(60);
+    before.forEach((node, shares) -> assertThat(jobs(node)).containsAll(shares));
+    behind = (node, job) -> false;
+    pass(20);
+    members.forEach(node -> assertThat(jobs(node)).hasSize(1));
+  }
+
+  @Test
+  void aShareGetsNoThirdRacerUnlessOneIsDown() {
+    raise(2);
+    Job share = plan().split().jobs().get(0);
+    List<Address> ranking = plan().ranking(share);
+    behind = (node, job) -> node.equals(ranking.get(0));
+    pass(60);
+    assertThat(jobs(ranking.get(2))).doesNotContain(share);
+    down.add(ranking.get(0));
+    pass(2);
+    assertThat(jobs(ranking.get(2))).contains(share);
+  }
+
+  private void join(int count) {
+    for (int i = 0; i < count; i++) {
+      var node = new Address(Address.LOOPBACK, 7000 + 3 * members.size());
+      members.add(node);
+      var plans = new Plans(node, ledger.view(), () -> List.copyOf(members));
+      standbys.put(node, new Standby(ledger.view(), plans));
+    }
+  }
+
+  private void raise(int spread) {
+    ledger.submit(new Command.RaiseSpread("r", spread)).join();
+  }
+
+  private Run run() {
+    return ledger.view().run("r");
+  }
+
+  private Plan plan() {
+    return new Plan(run(), members);
+  }
+
+  private Set<Job> jobs(Address node) {
+    return standbys.get(node).jobs(run());
+  }
+
+  private void pass(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      Map<Address, NodeHealth> health = new HashMap<>();
+      members.stream().filter(n -> !down.contains(n)).forEach(n -> health.put(n, health(n)));
+      for (Address node : members) {
+        var survey =
+            new HealthRound(
+                asked -> {
+                  questions += asked.size();
+                  return health;
+                });
+        standbys.get(node).review(survey, nowNanos);
+      }
+    }
+  }
+
+  private List<Integer> checkersAfter(int seconds) {
+    pass(seconds);
+    return members.stream()
+        .filter(node -> jobs(node).contains(WHOLE))
+        .map(ranked::indexOf)
+        .sorted()
+        .toList();
+  }
+
+  private NodeHealth health(Address node) {
+    return new NodeHealth(
+        new NodeHealth.Quorum(true, false, ""),
+        1,
+        0,
+        0,
+        new NodeHealth.Store(0, 0, null),
+        jobs(node).stream()
+            .map(job -> new NodeHealth.Checking(job, behind.test(node, job), null, 0))
+            .toList());
+  }
+}

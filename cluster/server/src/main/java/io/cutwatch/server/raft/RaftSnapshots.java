@@ -1,0 +1,192 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's snapshots: directories named {@code TERM_INDEX}, each of which appears whole. */
+final class RaftSnapshots implements StateMachineStorage {
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})_(\\d{1,18})");
+  private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** The one before the latest stays, since another node may be copying it. */
+  private static final int KEPT = 2;
+
+  /** After this long, nobody should still be copying the one before the latest. */
+  static final Duration COPYING_TIME = Duration.ofSeconds(60);
+
+  private final Path root;
+  private volatile @Nullable Long supersededNanos;
+  private volatile @Nullable SnapshotInfo latest;
+
+  /** A snapshot's files, with their sizes. */
+  record Listing(Position position, Map<String, Long> files) {}
+
+  RaftSnapshots(Path root) {
+    this.root = root;
+  }
+
+  /** Where Ratis gathers a leader's snapshot. */
+  Path incoming() {
+    return root.resolveSibling(RaftStorageDirectory.TMP_DIR_NAME);
+  }
+
+  /** Deletes what an earlier server left of a transfer, and of the snapshots that it replaced. */
+  void deleteLeftovers() throws IOException {
+    Directories.deleteTree(incoming());
+    for (Path sibling : Directories.list(root.resolve("..").normalize())) {
+      if (sibling.toFile().getName().startsWith(root.getFileName() + ".tmp")) {
+        Directories.deleteTree(sibling);
+      }
+    }
+  }
+
+  /** Looks at the disk, and loads the latest snapshot into the replica. */
+  Position load(Replica replica) throws IOException {
+    List<Position> all = positions();
+    if (all.isEmpty()) {
+      return Position.NONE;
+    }
+    Position position = all.get(all.size() - 1);
+    // First, since Ratis cannot stop unless it moves on to a snapshot that it has received.
+    publish(position);
+    // Ratis does not sync a snapshot that it has received.
+    for (Path file : Directories.list(directory(position))) {
+      Directories.sync(file);
+    }
+    Directories.sync(directory(position));
+    Directories.sync(root);
+    Directories.sync(root.resolve(".."));
+    replica.restore(position.index(), directory(position));
+    return position;
+  }
+
+  /** Returns false if the replica is not at this position, or a snapshot has reached it. */
+  synchronized boolean take(Position position, Replica replica) throws IOException {
+    if (positions().stream().anyMatch(held -> held.index() >= position.index())) {
+      return false;
+    }
+    Path draft = root.resolve("draft");
+    Directories.deleteTree(draft);
+    Directories.deleteTree(root.resolve("draft.tmp"));
+    if (!replica.save(position.index(), draft)) {
+      return false;
+    }
+    Files.move(draft, directory(position), StandardCopyOption.ATOMIC_MOVE);
+    Directories.sync(root);
+    publish(position);
+    return true;
+  }
+
+  private void publish(Position position) throws IOException {
+    List<FileInfo> files = new ArrayList<>();
+    for (Path file : Directories.list(directory(position))) {
+      // Ratis puts a digest beside each file that it receives.
+      if (Files.size(file) > 0 && !file.toString().endsWith(".md5")) {
+        files.add(new FileInfo(file, null));
+      }
+    }
+    latest = new FileListSnapshotInfo(files, position.term(), position.index());
+    supersededNanos = System.nanoTime();
+  }
+
+  /** Call now and then. The snapshot before the latest may hold the files of a deleted run. */
+  void dropSuperseded(long nowNanos) throws IOException {
+    Long sinceNanos = supersededNanos;
+    if (sinceNanos != null && nowNanos - sinceNanos >= COPYING_TIME.toNanos()) {
+      supersededNanos = null;
+      deleteOlder(0);
+    }
+  }
+
+  @Nullable Listing listLatest() {
+    SnapshotInfo snapshot = latest;
+    if (snapshot == null) {
+      return null;
+    }
+    Map<String, Long> files = new TreeMap<>();
+    snapshot.getFiles().forEach(f -> files.put(f.getPath().toFile().getName(), f.getFileSize()));
+    return new Listing(Position.of(snapshot.getTermIndex()), files);
+  }
+
+  byte[] read(Request.ReadSnapshot request) throws IOException {
+    try (InputStream in =
+        Files.newInputStream(file(directory(request.snapshot()), request.file()))) {
+      in.skipNBytes(request.offset());
+      return in.readNBytes(CHUNK_BYTES);
+    }
+  }
+
+  /** The path of a file that another node has named. */
+  static Path file(Path directory, String name) throws IOException {
+    if (!FILE_NAME.matcher(name).matches()) {
+      throw new IOException("not the name of a snapshot's file: " + name);
+    }
+    return directory.resolve(name);
+  }
+
+  private Path directory(Position position) {
+    return root.resolve(position.term() + "_" + position.index());
+  }
+
+  private List<Position> positions() throws IOException {
+    return Directories.list(root).stream()
+        .map(path -> NAME.matcher(path.toFile().getName()))
+        .filter(Matcher::matches)
+        .map(name -> new Position(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
+
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+    deleteOlder(KEPT - 1);
+  }
+
+  /** Deletes the snapshots before the one that is published, but for so many. */
+  private synchronized void deleteOlder(int kept) throws IOException {
+    SnapshotInfo published = latest;
+    try {
+      List<Position> older =
+          positions().stream()
+              .filter(held -> published != null && held.index() < published.getIndex())
+              .toList();
+      for (Position old : older.subList(0, Math.max(0, older.size() - kept))) {
+        Directories.deleteTree(directory(old));
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause(); // Ratis survives only this kind.
+    }
+  }
+
+  @Override
+  public void init(RaftStorage storage) {}
+
+  @Override
+  public void format() {}
+}

@@ -1,4 +1,0 @@
-package io.cutwatch.checker.base;
-
-/** A term of an instance, without its process. The key is empty for a flag without one. */
-public record Ground(boolean negated, String flag, boolean keyed, String key) {}

@@ -1,0 +1,183 @@
+package io.cutwatch.checker.base;
+
+import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
+
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Turns the start of each history into a prelude, and counts its intervals and changes. */
+final class PreludeMaker {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final Base parent;
+  private final HistorySource source;
+  private final List<Condition> conditions;
+  private final List<Condition> countedBefore;
+  private final Prelude.Wanted wanted;
+  private final Cut cut;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final CountsWriter counts;
+  private final Map<Term, long[]> uncounted = new HashMap<>();
+
+  /** {@code source} has the parent's preludes. */
+  PreludeMaker(
+      Base parent, HistorySource source, List<Condition> conditions, Cut cut, CountsWriter counts) {
+    this.cut = cut;
+    this.counts = counts;
+    this.parent = parent;
+    this.source = source;
+    this.conditions = conditions;
+    countedBefore = conditions.stream().filter(parent::hasCounted).toList();
+    List<Term> terms = conditions.stream().flatMap(each -> each.terms().stream()).toList();
+    terms.stream().filter(t -> t.key() instanceof Name).forEach(t -> uncounted.put(t, new long[1]));
+    wanted =
+        new Prelude.Wanted(
+            flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), cut.silent());
+  }
+
+  private static Set<FlagKind> flagsOf(Stream<Term> terms) {
+    return terms.map(FlagKind::of).collect(Collectors.toSet());
+  }
+
+  /** For a term with a literal key: how many more of its changes are now in no prelude. */
+  long uncounted(Term term) {
+    return uncounted.getOrDefault(term, new long[1])[0];
+  }
+
+  /** Condenses the history's part of the cut into {@code out}. */
+  Contents.HistoryEntry condense(long history, Output out) {
+    var replay = new Replay(source, history, cut.bytes(history), buffer);
+    replay.limit(parent.length(history, 0), cut.lastTime(history));
+    var prelude = new Prelude(replay, wanted, cut.newsOfSuspects(history));
+    prelude.take(replay.next());
+
+    var tables = new Tables(history, prelude.process(), replay);
+    var intervals = new IntervalCounter(tables.shapes.values(), tables);
+    var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
+    for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
+      intervals.take(type, replay);
+      omitted.take(replay, 1);
+      prelude.take(type);
+      prelude.skipReceives();
+    }
+    byte[] condensed = prelude.finish();
+    for (Replay kept = Replay.of(condensed); kept.next() != INCOMPLETE; ) {
+      omitted.take(kept, -1);
+    }
+    long offset = out.offset();
+    out.write(condensed);
+    HistoryDecoder last = replay.record;
+    var cutoff =
+        new Cutoff(
+            history,
+            prelude.process(),
+            parent.cutoff(history).offset() + replay.offset() - parent.length(history, 0),
+            last.time(),
+            last.position(),
+            last.wall(),
+            Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
+    return new Contents.HistoryEntry(
+        cutoff, offset, condensed.length, tables.numbers, omitted.changes);
+  }
+
+  /** One history's tables of {@link Counts}. A shape gets its table with its first count. */
+  private final class Tables implements IntervalCounter.Totals {
+    final long history;
+    final Map<String, PartShape> shapes = new LinkedHashMap<>();
+    final Map<String, Long> numbers;
+    final IdentityHashMap<PartShape, Long> byShape = new IdentityHashMap<>();
+
+    final Replay replay;
+    final long preludeBytes;
+
+    /** The shapes for which the parent has counted its prelude's intervals too. */
+    final Set<String> whole;
+
+    Tables(long history, String process, Replay replay) {
+      this.history = history;
+      this.replay = replay;
+      preludeBytes = parent.length(history, 0);
+      whole = new HashSet<>(parent.hasWholeCounts() ? parent.tables(history).keySet() : Set.of());
+      countedBefore.forEach(each -> PartShape.of(each, process).forEach(s -> whole.add(s.text())));
+      for (Condition condition : conditions) {
+        PartShape.of(condition, process).forEach(shape -> shapes.putIfAbsent(shape.text(), shape));
+      }
+      numbers = new HashMap<>(parent.tables(history));
+      numbers.keySet().retainAll(shapes.keySet());
+      numbers.values().forEach(table -> counts.keep(history, table));
+    }
+
+    @Override
+    public void add(PartShape shape, List<String> binding, long more) {
+      if (isNew(shape)) {
+        counts.add(history, tableOf(shape), PartShape.spell(binding), more);
+      }
+    }
+
+    @Override
+    public void addOne(PartShape shape, long key) {
+      if (isNew(shape)) {
+        counts.addOne(history, tableOf(shape), key);
+      }
+    }
+
+    private boolean isNew(PartShape shape) {
+      return replay.offset() > preludeBytes || !whole.contains(shape.text());
+    }
+
+    private long tableOf(PartShape shape) {
+      return byShape.computeIfAbsent(
+          shape, first -> numbers.computeIfAbsent(shape.text(), absent -> counts.newTable()));
+    }
+  }
+
+  /** Counts one history's changes up, and those of its new prelude down. */
+  private final class Omitted {
+    final Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
+    final ByKind<List<Map.Entry<Term, long[]>>> termsByKind =
+        new ByKind<>(flag -> terms.getOrDefault(flag, List.of()));
+    long[] changes;
+
+    Omitted(String process, long[] before) {
+      changes = before.clone();
+      for (Map.Entry<Term, long[]> term : uncounted.entrySet()) {
+        if (term.getKey().appliesTo(process)) {
+          terms.computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>()).add(term);
+        }
+      }
+    }
+
+    void take(Replay replay, int sign) {
+      if (!replay.isChange()) {
+        return;
+      }
+      FlagKind flag = replay.flag();
+      int index =
+          Base.indexOfChanges((int) replay.record.argument(), flag.keyed(), replay.raises());
+      changes = index < changes.length ? changes : Arrays.copyOf(changes, index + 1);
+      changes[index] += sign;
+      for (Map.Entry<Term, long[]> term : termsByKind.of(replay)) {
+        term.getValue()[0] += comesToHold(term.getKey(), replay.key(), replay.raises()) ? sign : 0;
+      }
+    }
+  }
+
+  private static boolean comesToHold(Term term, String key, boolean raised) {
+    return term.negated() != raised
+        && !(term.key() instanceof Name name && !name.text().equals(key));
+  }
+}

@@ -1,0 +1,297 @@
+package io.cutwatch.checker.index;
+
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.Pieces;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Decodes one pass's new bytes of some histories into their windows. No two decode tasks have the
+ * same history, so they can run at once. What concerns the senders waits for the {@link
+ * ForwardEdgeTask}s.
+ */
+final class DecodeTask implements Runnable {
+  /** Between two looks at the time and the block's size. */
+  private static final int RECEIVES_AT_ONCE = 64;
+
+  private static final int TOUCHED_TOGETHER = 16;
+
+  /** Pieces with the number of each one's timeline. */
+  record Page(Pieces pieces, int[] numbers, long bytes) {}
+
+  /**
+   * What all decode tasks are to do in one pass.
+   *
+   * @param slightlyBehind histories to read to their ends from the store
+   * @param backlog histories to read from the store as far as {@code untilTime}
+   * @param backlogBytes how much of the backlog one decode task may read
+   */
+  record Work(
+      List<Page> pages,
+      List<Timeline> slightlyBehind,
+      List<Timeline> backlog,
+      long untilTime,
+      long backlogBytes,
+      int readAheadBytes,
+      int decodeTasks) {
+    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 0, 0, 1);
+  }
+
+  private final RunIndex run;
+  private final int number;
+  private final HistoryDecoder record = new HistoryDecoder();
+  private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
+  private Work work = Work.NONE;
+
+  // The latest receives, which are unresolved: they have their history's own numbers for senders.
+  private int[] peers = new int[2 * RECEIVES_AT_ONCE];
+  private long[] pairs = new long[2 * peers.length];
+  private int count;
+
+  /** The receives of this pass, once they are resolved. */
+  final ReceivesBySender receives = new ReceivesBySender();
+
+  /** For each history that has grown, a {@link Heard} word with the time that it has reached. */
+  private final LongArrayList reached = new LongArrayList();
+
+  private final List<Timeline> opened = new ArrayList<>();
+
+  /** The histories that the unresolved receives are of, and where those of each end. */
+  private final Timeline[] unresolvedOf = new Timeline[TOUCHED_TOGETHER];
+
+  private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
+  private int unresolvedRuns;
+
+  final NewChanges changes;
+
+  /** Those for which a piece came before the bytes that it follows. */
+  final List<Timeline> missed = new ArrayList<>();
+
+  long bytesRead;
+  long receivesRead;
+  long eventsRead;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
+  DecodeTask(RunIndex run, int number) {
+    this.run = run;
+    this.number = number;
+    changes = new NewChanges(run.changes());
+  }
+
+  void assign(Work next) {
+    work = next;
+    receivesRead = 0;
+    bytesRead = 0;
+    eventsRead = 0;
+    missed.clear();
+  }
+
+  @Override
+  public void run() {
+    receives.clear();
+    work.pages().forEach(this::readPage);
+    for (Timeline timeline : work.slightlyBehind()) {
+      if (isOwn(timeline.number()) && timeline.supply().unreadBytes() > 0) {
+        readShort(timeline);
+      }
+    }
+    long mostBytes = bytesRead + work.backlogBytes();
+    for (Timeline timeline : work.backlog()) {
+      while (isOwn(timeline.number()) && isDue(timeline) && bytesRead < mostBytes) {
+        readBacklog(timeline);
+      }
+    }
+    resolve();
+    work = Work.NONE;
+  }
+
+  private boolean isOwn(int timeline) {
+    return work.decodeTasks() == 1 || timeline / TOUCHED_TOGETHER % work.decodeTasks() == number;
+  }
+
+  private boolean isDue(Timeline timeline) {
+    return timeline.known() < work.untilTime() && timeline.supply().unreadBytes() > 0;
+  }
+
+  private void readPage(Page page) {
+    int[] numbers = page.numbers();
+    for (int piece = 0; piece < numbers.length; piece++) {
+      if (isOwn(numbers[piece])) {
+        readPiece(run.numbered(numbers[piece]), page.pieces(), piece);
+      }
+    }
+    resolve();
+  }
+
+  private void readPiece(Timeline timeline, Pieces pieces, int index) {
+    Supply supply = timeline.supply();
+    long place = supply.place(pieces.offsets()[index]);
+    int length = pieces.lengths()[index];
+    if (place + length <= supply.triedBytes() || supply.unreadBytes() == 0) {
+      return;
+    }
+    if (supply.canTakeFrom(place)) {
+      int start = pieces.starts()[index];
+      int from = start + (int) (supply.readBytes() - place);
+      read(timeline, pieces.bytes(), from, start + length, Long.MAX_VALUE);
+    } else if (supply.unreadBytes() <= Intake.SHORT_READ_BYTES) {
+      readShort(timeline);
+    } else {
+      missed.add(timeline);
+    }
+  }
+
+  private void readShort(Timeline timeline) {
+    shortRead.fetch(run.source(), timeline);
+    read(timeline, shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
+  }
+
+  private void readBacklog(Timeline timeline) {
+    Supply supply = timeline.supply();
+    ReadAhead ahead = supply.readAhead;
+    if (ahead == null) {
+      ahead = new ReadAhead(work.readAheadBytes());
+      supply.readAhead = ahead;
+    }
+    int from = ahead.fill(run.source(), timeline);
+    read(timeline, ahead.bytes, from, ahead.length(), work.untilTime());
+  }
+
+  /** Reads the history's next records from some bytes, until they or the time run out. */
+  private void read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
+    Supply supply = timeline.supply();
+    long offsetOfIndex0 = supply.readBytes() - from;
+    boolean wasOpened = timeline.isOpened();
+    timeline.resume(record);
+    record.feed(bytes, from, to);
+    int accepted = from;
+    int tried = to;
+    try {
+      while (true) {
+        makeRoom();
+        int peerCount = timeline.declared.peerCount;
+        int most = count + RECEIVES_AT_ONCE;
+        count = record.nextReceives(peerCount, peers, pairs, count, most, untilTime);
+        timeline.reached(record);
+        accepted = record.offset();
+        if (timeline.isBlockDue(offsetOfIndex0 + accepted)) {
+          endRun(timeline);
+          resolve();
+          timeline.startBlockIfWhole(offsetOfIndex0 + accepted, record);
+        }
+        if (record.time() >= untilTime) {
+          tried = accepted;
+          break;
+        }
+        if (accepted == to || !readOne(timeline, offsetOfIndex0)) {
+          break;
+        }
+      }
+    } catch (CorruptHistoryException e) {
+      supply.corrupt(String.valueOf(e.getMessage()));
+    }
+    endRun(timeline);
+    supply.advance(accepted - from, tried - from);
+    bytesRead += accepted - from;
+    reached.addLong(Heard.of(timeline.number(), timeline.known()));
+    if (!wasOpened) {
+      opened.add(timeline);
+    }
+  }
+
+  /** Returns false if the bytes end within the record. */
+  private boolean readOne(Timeline timeline, long offsetOfIndex0) {
+    int type = record.next();
+    if (type == HistoryDecoder.HEARD) {
+      peers[count] = timeline.declared.peer(record.argument());
+      pairs[2 * count] = record.heardAt();
+      pairs[2 * count++ + 1] = record.sentAt();
+    } else if (type >= RAISE && type <= LOWER_KEY) {
+      int flag = timeline.declared.flag(type, record.argument());
+      Key key = Key.ofChange(flag, record);
+      timeline.change(type, flag, key, record);
+      log(timeline, type == RAISE || type == RAISE_KEY ? RAISE : LOWER, flag, key);
+    } else if (type != HistoryDecoder.INCOMPLETE) {
+      timeline.take(type, record, offsetOfIndex0 + record.offset());
+      if (record.position() > timeline.position() && type != SKIP) {
+        log(timeline, type, FlagNames.NONE, Key.NONE);
+      }
+    }
+    return type != HistoryDecoder.INCOMPLETE;
+  }
+
+  private void makeRoom() {
+    if (count + RECEIVES_AT_ONCE >= peers.length) {
+      peers = Arrays.copyOf(peers, 2 * peers.length);
+      pairs = Arrays.copyOf(pairs, 2 * peers.length);
+    }
+  }
+
+  private void log(Timeline timeline, int type, int flag, Key key) {
+    int unresolved = count - (unresolvedRuns == 0 ? 0 : unresolvedEnds[unresolvedRuns - 1]);
+    long lastReceive = timeline.recentReceives().end() + unresolved - 1;
+    changes.add(timeline.number(), type, flag, key, record, lastReceive);
+    eventsRead++;
+  }
+
+  /** The receives since the last call are this history's. */
+  private void endRun(Timeline timeline) {
+    unresolvedOf[unresolvedRuns] = timeline;
+    unresolvedEnds[unresolvedRuns++] = count;
+    if (unresolvedRuns == TOUCHED_TOGETHER) {
+      resolve();
+    }
+  }
+
+  /** Finds the senders of the latest receives: of several histories, so that the misses overlap. */
+  private void resolve() {
+    for (int i = 0, from = 0; i < unresolvedRuns; from = unresolvedEnds[i++]) {
+      touched += unresolvedOf[i].declared.touch(peers, from, unresolvedEnds[i]);
+    }
+    for (int i = 0, from = 0; i < unresolvedRuns; from = unresolvedEnds[i++]) {
+      if (from < unresolvedEnds[i]) {
+        resolve(unresolvedOf[i], from, unresolvedEnds[i]);
+      }
+    }
+    receivesRead += count;
+    count = 0;
+    unresolvedRuns = 0;
+  }
+
+  private void resolve(Timeline timeline, int from, int to) {
+    Declarations declared = timeline.declared;
+    ReceiveWindow window = timeline.recentReceives();
+    window.reserve(to - from);
+    long receiver = Heard.of(timeline.number(), 0);
+    for (int i = from; i < to; i++) {
+      long heard = declared.hear(peers[i], pairs[2 * i + 1]);
+      window.add(pairs[2 * i], heard);
+      receives.add(receiver | pairs[2 * i], heard);
+    }
+    if (timeline.isDirect()) {
+      run.landmarks().heard(timeline.number(), window);
+    }
+  }
+
+  /** Call for every decode task, on one thread, before any {@link ForwardEdgeTask} runs. */
+  void publishProgress() {
+    Frontier frontier = run.frontier();
+    for (int i = 0; i < reached.size(); i++) {
+      frontier.readThrough(Heard.timeline(reached.getLong(i)), Heard.time(reached.getLong(i)));
+    }
+    reached.clear();
+    opened.forEach(frontier::noteStamps);
+    opened.clear();
+  }
+}

@@ -1,0 +1,156 @@
+package io.cutwatch.checker.match;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.RunFacts;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The intervals that could meet the demands of one instance, as the index has them now. */
+final class CandidateSources {
+  /** One demand's part on one process. */
+  record Source(int demand, Timeline process, List<Literal> part, long through) {}
+
+  private final WatchContext watch;
+  private final KeyIndex index;
+  private final List<Demand> demands;
+  private final List<List<Source>> sources = new ArrayList<>();
+
+  /** The processes that several demands could choose. */
+  private final BitSet shared = new BitSet();
+
+  CandidateSources(Join.Context context, List<Demand> demands) {
+    watch = context.watch();
+    index = context.index();
+    this.demands = demands;
+    BitSet seen = new BitSet();
+    for (Demand demand : demands) {
+      List<Source> own = new ArrayList<>();
+      for (Timeline process : demand.processes()) {
+        long through = context.indexedThrough().applyAsLong(process);
+        own.add(new Source(sources.size(), process, demand.partOn(process), through));
+        shared.set(process.number(), seen.get(process.number()));
+        seen.set(process.number());
+      }
+      sources.add(own);
+      watch.shard().effort().spend((long) Join.LOOKUP_EFFORT * own.size());
+    }
+  }
+
+  List<Demand> demands() {
+    return demands;
+  }
+
+  List<Source> of(int demand) {
+    return sources.get(demand);
+  }
+
+  Stream<Source> all() {
+    return sources.stream().flatMap(List::stream);
+  }
+
+  TrackedIntervals intervals(Source source) {
+    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
+    return new TrackedIntervals(source.part, index, source.through);
+  }
+
+  /** With its head, if it has one, at the first interval that starts at this moment or later. */
+  TrackedIntervals from(SweepPosition moment, Source source) {
+    TrackedIntervals part = intervals(source);
+    part.moveTo(part.lastChange(time -> SweepPosition.of(source.process, time).isBefore(moment)));
+    boolean more = part.findHead();
+    while (more && SweepPosition.of(source.process, part.start()).isBefore(moment)) {
+      more = pass(part);
+    }
+    return part;
+  }
+
+  /** Moves past the head, even an open one, and returns whether there is another. */
+  static boolean pass(TrackedIntervals part) {
+    if (part.isOpen()) {
+      part.passOpen();
+    } else {
+      part.drop();
+    }
+    return part.findHead();
+  }
+
+  Span span(int number, Intervals head) {
+    Timeline process = head.timeline();
+    WallLimits limits = watch.limits();
+    long end = head.isOpen() ? Span.OPEN : head.end();
+    long deadline = limits.deadline(process, end, head.through(), !shared.get(process.number()));
+    return new Span(
+        number, NULL, process, head.start(), end, limits.wallAt(process, head.start()), deadline);
+  }
+
+  /** The local parts that these intervals make, each with its head. */
+  List<TrackedIntervals> partsOf(List<Selection.Candidate> chosen) {
+    Map<Timeline, Long> starts = new HashMap<>();
+    chosen.forEach(each -> starts.merge(each.span().timeline, each.span().start, Math::max));
+    Map<Timeline, Long> through = new HashMap<>();
+    all().forEach(source -> through.put(source.process, source.through));
+    List<TrackedIntervals> parts = new ArrayList<>();
+    for (List<Literal> part : Instance.partsOf(literalsOf(chosen))) {
+      Timeline process = part.get(0).process();
+      var intervals = new TrackedIntervals(part, index, requireNonNull(through.get(process)));
+      intervals.moveTo(requireNonNull(starts.get(process)));
+      intervals.findHead();
+      parts.add(intervals);
+    }
+    return parts;
+  }
+
+  List<Literal> literalsOf(List<Selection.Candidate> chosen) {
+    return chosen.stream()
+        .flatMap(each -> demands.get(each.demand()).partOn(each.span().timeline).stream())
+        .toList();
+  }
+
+  /** Whether no process that has appeared can yet show a start at this wall time or before. */
+  boolean isKnownThrough(long wall) {
+    return isAllRead()
+        || (watch.run().all().stream().allMatch(t -> t.isOpened() || t.supply().unreadBytes() == 0)
+            && all().allMatch(source -> isKnownThrough(wall, source)));
+  }
+
+  /** A trace's processes appear in no order, but the trace soon ends. */
+  private static boolean isKnownThrough(long wall, Source source) {
+    Timeline process = source.process;
+    if (process.isScripted()) {
+      return false;
+    }
+    if (source.through < process.known()) {
+      return process.wallAt(source.through) > wall;
+    }
+    return process.lastAliveWall() > wall
+        || process.isSpent()
+        || (process.hasEnded() && process.supply().unreadBytes() == 0);
+  }
+
+  /** Whether the run has finished, and all that its hosts have is in the index. */
+  boolean isAllRead() {
+    RunFacts facts = watch.run().facts();
+    return facts.finished()
+        && facts.unconfirmedHosts().isEmpty()
+        && watch.run().all().stream().noneMatch(t -> t.isAwaited() || t.supply().unreadBytes() > 0)
+        && all().allMatch(source -> source.through == source.process.known());
+  }
+
+  /** Whether the index has all of these processes' changes that precede one of the starts. */
+  boolean hasPastOf(List<? extends Intervals> heads) {
+    Cone past = watch.handoffs().cones().create();
+    heads.forEach(head -> past.add(head.timeline(), head.start()));
+    return isAllRead()
+        || all()
+            .filter(source -> source.through < source.process.known() || !source.process.isSpent())
+            .noneMatch(source -> past.reaches(source.process, source.through + 1));
+  }
+}

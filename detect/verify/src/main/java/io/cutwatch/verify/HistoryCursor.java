@@ -1,0 +1,128 @@
+package io.cutwatch.verify;
+
+import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
+import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.PEER;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.HistoryIds;
+import org.jspecify.annotations.Nullable;
+
+/** Walks forward over one stored history. */
+final class HistoryCursor {
+  /** All that a cursor needs to go on after some record. */
+  record Place(
+      long offset,
+      boolean direct,
+      long time,
+      long position,
+      long wall,
+      int peers,
+      int flags,
+      boolean ended) {}
+
+  final HistoryDecoder record = new HistoryDecoder();
+  private final HistoryBytes tape;
+  private long windowOffset;
+  private long windowEnd;
+  private int peers;
+  private int flags;
+  private long timeBefore;
+  private int type;
+  private boolean ended;
+
+  /** Starts on the record after this place, or with none, on the first. */
+  HistoryCursor(HistoryBytes tape, @Nullable Place place) {
+    this.tape = tape;
+    if (place != null) {
+      record.resume(place.direct, place.time, place.position, place.wall);
+      windowOffset = place.offset;
+      windowEnd = place.offset;
+      peers = place.peers;
+      flags = place.flags;
+      ended = place.ended;
+    }
+    next();
+  }
+
+  /** Just after the present record. */
+  long offset() {
+    return windowOffset + record.offset();
+  }
+
+  Place place() {
+    return new Place(
+        offset(),
+        record.direct(),
+        record.time(),
+        record.position(),
+        record.wall(),
+        peers,
+        flags,
+        ended);
+  }
+
+  /** False once the stored records are used up. The decoder then keeps its last numbers. */
+  boolean hasRecord() {
+    return type != INCOMPLETE;
+  }
+
+  int type() {
+    return type;
+  }
+
+  /** The Lamport time as of the record before this one. */
+  long timeBefore() {
+    return timeBefore;
+  }
+
+  void next() {
+    timeBefore = record.time();
+    type = record.next();
+    if (type == INCOMPLETE && windowEnd < tape.length) {
+      refill();
+      type = record.next();
+    }
+    if (type == PEER && ++peers > tape.peerPlaces.size()) {
+      tape.addPeer(record.id());
+    } else if (type == FLAG && ++flags > tape.flags.size()) {
+      tape.flags.add(record.text());
+    }
+    if (hasRecord()) {
+      ended = type == MARK && record.argument() != MARK_ALIVE;
+    }
+  }
+
+  private void refill() {
+    long offset = offset();
+    HistoryBytes.Window window = tape.windowAt(offset);
+    windowOffset = window.offset();
+    windowEnd = window.end();
+    record.feed(window.bytes(), (int) (offset - windowOffset), window.bytes().length);
+  }
+
+  /** Whether the records are used up, and there will never be more. */
+  boolean isFinal() {
+    return !hasRecord() && ended && tape.finished;
+  }
+
+  /** The sender's place in {@link HistoryBytes#peers}. */
+  int peer() {
+    return tape.peerPlaces.getInt(declared(peers));
+  }
+
+  String flag() {
+    return tape.flags.get(declared(flags));
+  }
+
+  private int declared(int count) {
+    if (record.argument() >= count) {
+      throw new CorruptHistoryException(
+          "history " + HistoryIds.format(tape.history) + " uses a number that it never gave out");
+    }
+    return (int) record.argument();
+  }
+}

@@ -1,0 +1,181 @@
+package io.cutwatch.verify;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.verify.ClockCheck.Step;
+import io.cutwatch.verify.Parts.Need;
+import io.cutwatch.verify.Verification.Outcome;
+import io.cutwatch.watch.Condition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The verification of one detection, in stages that it goes through together with others. */
+final class StagedVerification {
+  private record Role(int entry, Set<Need> part) {}
+
+  private final WatchSpec watch;
+  private final Condition condition;
+  private final Detection detection;
+  private final Trimmed trimmed;
+  private final Map<Role, StoredInterval> intervals = new HashMap<>();
+  private final List<TermAssignment> readings = new ArrayList<>();
+  private String confirmed = "";
+  private @Nullable Objection objection;
+  private int objectionRank;
+
+  StagedVerification(WatchSpec watch, Condition condition, Detection detection, StoredRun run) {
+    this.watch = watch;
+    this.condition = condition;
+    this.detection = detection;
+    trimmed = new Trimmed(run);
+    attempt(
+        0,
+        () -> {
+          trimmed.requireKept(detection);
+          listReadings(run.roster());
+        });
+  }
+
+  private void listReadings(@Nullable List<String> roster) {
+    List<CutEntry> entries = detection.cut();
+    if (entries.isEmpty()
+        || entries.stream().map(CutEntry::history).distinct().count() < entries.size()) {
+      throw Objection.refuted("a cut has one interval for each of its histories");
+    }
+    for (List<Set<Need>> parts : Parts.readings(condition, detection, roster)) {
+      var reading =
+          new TermAssignment(
+              entries,
+              parts,
+              Parts.counted(condition, detection),
+              (i, part) ->
+                  intervals.computeIfAbsent(
+                      new Role(i, part), role -> new StoredInterval(entries.get(i), part)));
+      if (reading.choose(any -> true).isPresent()) {
+        readings.add(reading);
+      }
+    }
+    if (readings.isEmpty()) {
+      throw Objection.refuted("the cut's processes are not those of the watch and its bindings");
+    }
+  }
+
+  /** The first stage: these must be read from the histories. */
+  Collection<StoredInterval> intervals() {
+    return intervals.values();
+  }
+
+  /** Once they have been read: the intervals of the first reading that the histories bear out. */
+  List<StoredInterval> cut() {
+    if (objection != null) {
+      throw objection;
+    }
+    return choose(interval -> interval.objection() == null).orElseThrow(this::objectionToAll);
+  }
+
+  private Optional<List<StoredInterval>> choose(Predicate<StoredInterval> usable) {
+    return readings.stream().flatMap(reading -> reading.choose(usable).stream()).findFirst();
+  }
+
+  /** A reading that is only unproven may yet be the true one. */
+  private Objection objectionToAll() {
+    return choose(interval -> interval.objection() == null || !interval.objection().refutes())
+        .or(() -> choose(any -> true))
+        .orElseThrow()
+        .stream()
+        .map(StoredInterval::objection)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * As {@link #cut}, but if the readings differ in that, one whose intervals lasted long enough.
+   */
+  private List<StoredInterval> lastingCut(LongFunction<Moments> histories) {
+    List<StoredInterval> first = cut();
+    var walls = new WallTimes(histories, first);
+    Function<StoredInterval, Optional<Objection>> judge =
+        walls.judge(condition, watch.sinceMicros());
+    return choose(interval -> interval.objection() == null && judge.apply(interval).isEmpty())
+        .orElseThrow(
+            () ->
+                first.stream()
+                    .flatMap(each -> judge.apply(each).stream())
+                    .findFirst()
+                    .orElseThrow());
+  }
+
+  /** The second stage: these must be run. They keep their objections here. */
+  List<Step> steps(LongFunction<Moments> histories) {
+    List<Step> steps = new ArrayList<>();
+    attempt(
+        0,
+        () -> {
+          List<StoredInterval> cut = lastingCut(histories);
+          ClockCheck clocks = new ClockCheck(histories, cut);
+          int singly = clocks.singly(detection.join());
+          confirmed =
+              singly == cut.size()
+                  ? "every clock was recomputed"
+                  : "recomputed " + singly + " of " + cut.size() + " clocks, and the join of all";
+          for (Step step : clocks.steps(detection.join())) {
+            steps.add(new Step(step.time(), step.rank(), () -> attempt(step.rank(), step.check())));
+          }
+        });
+    return steps;
+  }
+
+  /** In place of the second stage: see {@link WallTimes#settle}. */
+  Detection settled(LongFunction<Moments> histories) {
+    try {
+      return new WallTimes(histories, cut()).settle(detection);
+    } catch (Objection | CorruptHistoryException unreadable) {
+      return detection;
+    }
+  }
+
+  Verification result() {
+    return trimmed.qualify(detection, finding());
+  }
+
+  private Verification finding() {
+    return objection != null
+        ? objection.verification()
+        : new Verification(
+            Outcome.VERIFIED,
+            "the stored histories give the same intervals, and no end precedes a start; "
+                + confirmed);
+  }
+
+  private void attempt(int rank, Runnable check) {
+    try {
+      check.run();
+    } catch (Objection e) {
+      object(rank, e);
+    } catch (CorruptHistoryException e) {
+      object(rank, Objection.unreadable(e));
+    }
+  }
+
+  /** A refutation outweighs a doubt. */
+  private void object(int rank, Objection raised) {
+    if (objection == null
+        || (raised.refutes() == objection.refutes() ? rank < objectionRank : raised.refutes())) {
+      objection = raised;
+      objectionRank = rank;
+    }
+  }
+}
