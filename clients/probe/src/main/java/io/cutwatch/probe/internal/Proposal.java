@@ -34,7 +34,8 @@ public final class Proposal {
   /** The call must have the probe to itself. */
   boolean refused;
 
-  boolean attempted;
+  /** 0 before the first, 1 after it, and 2 once the call has given way to others. */
+  int attempts;
 
   /** It has the turn, and its owner has not carried it out. */
   boolean pending;

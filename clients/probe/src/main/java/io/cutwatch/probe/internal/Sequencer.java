@@ -31,15 +31,20 @@ final class Sequencer {
   /** A running owner finishes within these, and helping it would only steal its cache lines. */
   private static final int LOOKS_BEFORE_HELPING = 16;
 
-  /** Longer lets a winner keep its cache lines, but starves the losers. */
-  private static final int SPINS_AFTER_LOSING = 8;
+  private static final int SPINS_BETWEEN_LOOKS = 8;
+
+  /** A few microseconds, in which one thread makes many calls with all the cache lines its own. */
+  private static final int SPINS_GIVING_WAY = 100;
 
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  /** In the middle, so that it shares its cache line with nothing. */
+  /** Two words that share their cache lines with nothing. */
   private static final int TURN = 8;
 
-  private final AtomicLongArray padded = new AtomicLongArray(2 * TURN);
+  /** Not 0 while a call that has given way is still losing. It is only a hint. */
+  private static final int URGENT = 3 * TURN;
+
+  private final AtomicLongArray padded = new AtomicLongArray(4 * TURN);
   private final AtomicReferenceArray<Proposal> proposals;
   private final SharedSink sink;
 
@@ -73,7 +78,7 @@ final class Sequencer {
         }
       } else if (proposal.users.compareAndSet(0, 1)) {
         proposal.refused = false;
-        proposal.attempted = false;
+        proposal.attempts = 0;
         return proposal;
       } else if (tried >= PROPOSALS) {
         Backoff.pause(tried);
@@ -83,6 +88,9 @@ final class Sequencer {
 
   /** One that an error such as a stack overflow cut short is left to helpers, and never reused. */
   void release(Proposal proposal) {
+    if (proposal.attempts > 1 && padded.get(URGENT) != 0) {
+      padded.set(URGENT, 0);
+    }
     if (!proposal.pending) {
       proposal.users.decrementAndGet();
     }
@@ -96,10 +104,7 @@ final class Sequencer {
     if (proposal.refused) {
       return false;
     }
-    if (proposal.attempted) {
-      standBack();
-    }
-    proposal.attempted = true;
+    takeTurns(proposal);
     proposal.turn = freeTurn();
     proposal.record.clear();
     proposal.table = null;
@@ -141,13 +146,30 @@ final class Sequencer {
     padded.set(TURN, following(turn()));
   }
 
+  /**
+   * A call gives way once, for a fixed time: after its first loss, or to an urgent call. If it
+   * loses after that, it is urgent itself. So a winner cannot starve the others.
+   */
+  private void takeTurns(Proposal proposal) {
+    if (proposal.attempts > 1) {
+      if (padded.get(URGENT) == 0) {
+        padded.set(URGENT, 1);
+      }
+    } else if (proposal.attempts == 1 || padded.get(URGENT) != 0) {
+      spin(SPINS_GIVING_WAY);
+      proposal.attempts = 2;
+    } else {
+      proposal.attempts = 1;
+    }
+  }
+
   private long freeTurn() {
     long seen = turn();
     for (int looks = 0; (seen & HOLDER_MASK) != FREE; looks++) {
       if ((seen & HOLDER_MASK) == LOCKED) {
         Backoff.pause(looks);
       } else if (looks < LOOKS_BEFORE_HELPING) {
-        standBack();
+        spin(SPINS_BETWEEN_LOOKS);
       } else {
         help(seen);
       }
@@ -184,8 +206,8 @@ final class Sequencer {
     padded.compareAndSet(TURN, taken, following(taken));
   }
 
-  private static void standBack() {
-    for (int spins = 0; spins < SPINS_AFTER_LOSING; spins++) {
+  private static void spin(int times) {
+    for (int spins = 0; spins < times; spins++) {
       Thread.onSpinWait();
     }
   }
