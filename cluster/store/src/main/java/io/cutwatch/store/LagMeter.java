@@ -13,13 +13,13 @@ final class LagMeter {
   private long toldMicros;
   private int frames;
 
-  /** Returns what to tell the shipper, if that has changed. */
-  Message.@Nullable Lag note(Page.Transit transit) {
+  /** Returns what to tell the shipper, so that its pages come this early, if that has changed. */
+  Message.@Nullable Lag note(Page.Transit transit, long earlyMicros) {
     leastMicros = Math.min(leastMicros, transit.receivedMicros() - transit.sentMicros());
     if (++frames < FRAMES_PER_ESTIMATE) {
       return null;
     }
-    long lagMicros = leastMicros;
+    long lagMicros = leastMicros + earlyMicros;
     leastMicros = Long.MAX_VALUE;
     frames = 0;
     if (Math.abs(lagMicros - toldMicros) <= TOLERANCE_MICROS) {

@@ -10,6 +10,7 @@ import io.cutwatch.wire.Stretch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A store's end of a shipper's link. */
@@ -23,6 +24,10 @@ final class ShipperSession implements Link.Handler {
   private final Store store;
   private final Link link;
   private final String host;
+
+  /** Spreads hosts over turns, in the same way on every store. */
+  private final int share;
+
   private final LagMeter lagMeter = new LagMeter();
 
   /** The streams of which this link has brought pages that the shipper does not know to be safe. */
@@ -39,6 +44,7 @@ final class ShipperSession implements Link.Handler {
     this.store = store;
     this.link = link;
     this.host = host;
+    share = new SplittableRandom(host.hashCode()).nextInt(Integer.MAX_VALUE);
   }
 
   @Override
@@ -69,18 +75,18 @@ final class ShipperSession implements Link.Handler {
       }
     }
     store.shippers.pagesCame();
-    Message.Lag lag = lagMeter.note(transit);
+    Message.Lag lag = lagMeter.note(transit, store.shippers.earlyMicros(share));
     if (lag != null) {
       link.send(lag);
     }
   }
 
   /**
-   * Acknowledges once in so many turns. The host's name says in which, so that all its stores
-   * choose the same, and it wakes once for them.
+   * Acknowledges once in so many turns. All of a host's stores choose the same, so that it wakes
+   * once for them.
    */
   void acknowledgeInTurn(long turn, long turns) {
-    if (++turnsWaited >= turns || Math.floorMod(turn + host.hashCode(), turns) == 0) {
+    if (++turnsWaited >= turns || Math.floorMod(turn + share, turns) == 0) {
       turnsWaited = 0;
       acknowledge();
     }

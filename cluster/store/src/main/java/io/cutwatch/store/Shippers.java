@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class Shippers {
 
   /** Each host's tick has a fixed cost, there and here, so each bound passed doubles the tick. */
-  private static final int[] HOSTS_PER_TICK = {4, 192};
+  private static final int[] HOSTS_PER_TICK = {16, 192};
 
-  /** A sync waits at most one part in so many of a tick for the other hosts. */
-  private static final int PATIENCE_PER_TICK = 5;
+  /** From this tick on, hosts are so many that their frames would queue if they came together. */
+  private static final int STAGGERED_TICK_MILLIS = 40;
+
+  private static final int MAX_SYNC_PATIENCE_MILLIS = 4;
 
   private final Store store;
   private final List<ShipperSession> sessions = new ArrayList<>();
@@ -28,7 +30,7 @@ final class Shippers {
   private boolean reading = true;
   private long roundAtMillis;
   private int frames;
-  private int framesOfLastRound;
+  private int framesExpected = Integer.MAX_VALUE;
 
   Shippers(Store store) {
     this.store = store;
@@ -41,6 +43,10 @@ final class Shippers {
     shown &= session.show(Objects.requireNonNull(views), hints);
     session.setReading(reading);
     return session;
+  }
+
+  int count() {
+    return sessions.size();
   }
 
   void closed(ShipperSession session) {
@@ -83,7 +89,7 @@ final class Shippers {
   }
 
   /**
-   * Starts the sync once as many frames have come as at the last tick, or the rest have had a
+   * Starts the sync once as many frames have come as at the last ticks, or the rest have had a
    * moment to. Going by the number of shippers would always wait for those that have nothing to
    * send.
    */
@@ -91,10 +97,22 @@ final class Shippers {
     long now = store.clock.millis();
     if (now >= roundAtMillis) {
       roundAtMillis = now + hints.tickMillis() / 2;
-      framesOfLastRound = frames == 0 ? sessions.size() : frames;
+      // One round that was split by a delay says little of the next.
+      framesExpected = Math.min(sessions.size(), Math.max(frames, framesExpected - 1));
       frames = 0;
     }
-    store.flushAfter(++frames >= framesOfLastRound ? 0 : hints.tickMillis() / PATIENCE_PER_TICK);
+    boolean complete = ++frames >= framesExpected && hints.tickMillis() < STAGGERED_TICK_MILLIS;
+    store.flushAfter(complete ? 0 : Math.min(MAX_SYNC_PATIENCE_MILLIS, hints.tickMillis() / 5));
+  }
+
+  /**
+   * How long before the round times of its tick a host's pages should come, given any number of its
+   * own.
+   */
+  long earlyMicros(int share) {
+    int tickMillis = hints.tickMillis();
+    int phases = tickMillis < STAGGERED_TICK_MILLIS ? 1 : tickMillis / SHORTEST_TICK_MILLIS;
+    return share % phases * SHORTEST_TICK_MILLIS * 1_000L;
   }
 
   void synced() {

@@ -242,19 +242,25 @@ public final class Store {
 
   /** Shippers tick together, so waiting a moment after the first lets one sync serve them all. */
   void flushAfter(long millis) {
-    if (millis == 0) {
+    if (millis == 0 && shippers.count() == 1) {
       gathering = false;
-    } else if (!gathering && log.canFlush()) {
+    } else if (millis == 0 || (!gathering && log.canFlush())) {
+      long number = gathering ? gatherings : ++gatherings;
       gathering = true;
-      long number = ++gatherings;
-      thread.after(millis, () -> endGathering(number));
+      // Even with no wait, the other frames that have come are read first.
+      if (millis == 0) {
+        thread.execute(() -> endGathering(number));
+      } else {
+        thread.after(millis, () -> endGathering(number));
+      }
     }
     flush();
   }
 
   private void endGathering(long number) {
     if (gathering && number == gatherings) {
-      flushAfter(0);
+      gathering = false;
+      flush();
     }
   }
 

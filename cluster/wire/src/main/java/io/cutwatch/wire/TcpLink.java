@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A link on a Netty channel. An empty frame is a pulse. */
+/**
+ * A link on a Netty channel. An empty frame is a pulse. Netty calls it on its {@link LinkThread},
+ * and everybody else on the transport's.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in Handler.closed.
 final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
@@ -20,15 +23,19 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
   private static final int MAX_SILENT_CHECKS = 5;
 
   private final FrameCodec codec;
+  private final LinkThread thread;
   private final List<Message> unsent = new ArrayList<>();
   private @Nullable Channel channel;
   private @Nullable Handler handler;
-  private boolean closed;
+  private volatile boolean closed;
   private boolean sentSinceCheck;
+  private volatile boolean heardSinceCheck;
   private int silentChecks;
 
-  TcpLink(FrameCodec codec) {
+  /** The codec, with which it writes, is that of the transport's thread. */
+  TcpLink(FrameCodec codec, LinkThread thread) {
     this.codec = codec;
+    this.thread = thread;
   }
 
   void attach(Channel channel, Handler handler) {
@@ -41,7 +48,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
               closed = true;
               // Later, since the close may come from inside a call that the handler is making.
               if (!channel.eventLoop().isShuttingDown()) {
-                channel.eventLoop().execute(handler::closed);
+                channel.eventLoop().execute(() -> thread.toOwner(handler::closed));
               }
             });
     sendUnsent();
@@ -65,8 +72,9 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
     if (channel == null || !channel.isActive()) {
       return;
     }
-    silentChecks = channel.config().isAutoRead() ? silentChecks + 1 : 0;
-    if (silentChecks > MAX_SILENT_CHECKS) {
+    silentChecks = heardSinceCheck || !channel.config().isAutoRead() ? 0 : silentChecks + 1;
+    heardSinceCheck = false;
+    if (silentChecks >= MAX_SILENT_CHECKS) {
       close();
     } else if (!sentSinceCheck) {
       channel.writeAndFlush(
@@ -101,7 +109,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    sendUnsent();
+    thread.toOwner(this::sendUnsent);
   }
 
   private void sendUnsent() {
@@ -111,20 +119,39 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object read) {
+  public void channelRead(ChannelHandlerContext context, Object read) throws InterruptedException {
     ByteBuf frame = (ByteBuf) read;
     try {
-      if (frame.isReadable() && !closed && handler != null) {
-        handler.received(codec.read(frame));
+      int bytes = frame.readableBytes();
+      if (bytes > 0 && !closed) {
+        Message message = thread.codec.read(frame);
+        if (!thread.toOwner(() -> deliver(context, message), bytes)) {
+          close(context);
+        }
       }
     } finally {
       frame.release();
     }
   }
 
+  private void deliver(ChannelHandlerContext context, Message message) {
+    try {
+      if (!closed && handler != null) {
+        handler.received(message);
+      }
+    } catch (RuntimeException e) {
+      exceptionCaught(context, e);
+    }
+  }
+
+  private void close(ChannelHandlerContext context) {
+    closed = true;
+    context.close();
+  }
+
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    silentChecks = 0; // Part of a frame counts too.
+    heardSinceCheck = true; // Part of a frame counts too.
   }
 
   @Override
@@ -137,6 +164,6 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
     } else {
       LOG.error("Closing the link with {}", peer, cause);
     }
-    close();
+    close(context);
   }
 }

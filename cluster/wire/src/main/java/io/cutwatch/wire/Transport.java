@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
@@ -21,21 +22,29 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Links over TCP, with TLS if there is a credential, and the one thread that handles them all. */
+/**
+ * Links over TCP, with TLS if there is a credential, and the one thread that handles them all. When
+ * many have been accepted, further threads may read, decrypt and decode for it.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in Handler.closed, or are logged.
 public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 8 << 20;
@@ -54,27 +63,55 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   /** Netty's default allocator keeps freeing and allocating memory for frames of a page's size. */
   private static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
 
+  /** Up to so many links, reading them costs the transport's thread less than hand-offs would. */
+  static final int MAX_OWN_LINKS = 64;
+
+  /** Gives each accepted link a thread. Netty asks on the transport's own. */
+  private final class Threads extends MultiThreadIoEventLoopGroup {
+    Threads(int count, String name) {
+      super(count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+
+    @Override
+    public IoEventLoop next() {
+      if (links.size() < MAX_OWN_LINKS || executorCount() == 1) {
+        return (IoEventLoop) loop;
+      }
+      IoEventLoop next = super.next();
+      return next.equals(loop) ? super.next() : next;
+    }
+  }
+
   private final @Nullable Credential credential;
   private final EventLoopGroup group;
   private final EventLoop loop;
-  private final FrameCodec codec = new FrameCodec();
-  private final ReadBuffers reads = new ReadBuffers();
+  private final Map<EventExecutor, LinkThread> threads = new LinkedHashMap<>();
+  private final LinkThread own;
   private final List<TcpLink> links = new ArrayList<>();
   private final ExecutorService lookups;
   private final ExecutorService handshakeWork;
   private final Set<InetSocketAddress> refused = new HashSet<>();
-  private int handshakes;
+  private final AtomicInteger handshakes = new AtomicInteger();
 
   public Transport(String threadName, @Nullable Credential credential) {
+    this(threadName, credential, 0);
+  }
+
+  /** Each of the further threads starts only when it is given a link. */
+  public Transport(String threadName, @Nullable Credential credential, int furtherThreads) {
     this.credential = credential;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
-    loop = group.next();
+    group = new Threads(1 + furtherThreads, threadName);
+    loop = (EventLoop) group.iterator().next();
+    group.forEach(each -> threads.put(each, new LinkThread(this, each.equals(loop))));
+    own = threadOf(loop);
     lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-lookup", true));
     handshakeWork =
         Executors.newSingleThreadExecutor(new DefaultThreadFactory(threadName + "-tls", true));
     after(LIVENESS_MILLIS, this::checkLiveness);
+  }
+
+  private LinkThread threadOf(EventLoop eventLoop) {
+    return Objects.requireNonNull(threads.get(eventLoop));
   }
 
   /**
@@ -91,21 +128,22 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     Credential.requireBeyondLoopback(address, credential);
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(group)
+            .group(loop, group)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (handshakes >= MAX_HANDSHAKES) {
+                    if (handshakes.get() >= MAX_HANDSHAKES) {
                       // Turning a caller away costs next to nothing, and it will dial again.
                       channel.close();
                       return;
                     }
-                    TcpLink link = new TcpLink(codec);
+                    LinkThread thread = threadOf(channel.eventLoop());
+                    TcpLink link = new TcpLink(own.codec, thread);
                     configure(channel, link, false);
-                    link.attach(channel, accept.apply(link));
+                    thread.toOwner(() -> attach(link, channel, accept.apply(link)));
                   }
                 })
             .bind(address.resolve())
@@ -120,7 +158,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   /** Call it on the transport's thread. */
   @Override
   public Link dial(Address address, Link.Handler handler) {
-    TcpLink link = new TcpLink(codec);
+    TcpLink link = new TcpLink(own.codec, own);
     // A slow name lookup for one dead node must not hold up the links to the others.
     lookups.execute(
         () -> {
@@ -140,7 +178,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     if (allowed && !link.isClosed()) {
       Channel channel =
           new Bootstrap()
-              .group(group)
+              .group(loop)
               .channel(NioSocketChannel.class)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
               .handler(
@@ -153,7 +191,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
               .connect(address)
               .channel();
       if (channel.isRegistered()) {
-        link.attach(channel, handler);
+        attach(link, channel, handler);
         return;
       }
     }
@@ -161,11 +199,16 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     handler.closed();
   }
 
+  private void attach(TcpLink link, Channel channel, Link.Handler handler) {
+    links.add(link);
+    link.attach(channel, handler);
+  }
+
   private void configure(Channel channel, TcpLink link, boolean client) {
     channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
-    channel.config().setRecvByteBufAllocator(reads);
+    channel.config().setRecvByteBufAllocator(threadOf(channel.eventLoop()).reads);
     channel.config().setAllocator(BUFFERS);
-    links.add(link);
+
     if (credential != null) {
       SSLEngine engine = credential.sslContext().createSSLEngine();
       engine.setUseClientMode(client);
@@ -173,8 +216,8 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
       // A handshake takes milliseconds of arithmetic, for which open links must not wait.
       SslHandler tls = new SslHandler(engine, handshakeWork);
       if (!client) {
-        handshakes++;
-        tls.handshakeFuture().addListener(done -> handshakes--);
+        handshakes.incrementAndGet();
+        tls.handshakeFuture().addListener(done -> handshakes.decrementAndGet());
       }
       channel.pipeline().addLast(tls);
     }
@@ -217,8 +260,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     boolean first = !group.isShuttingDown();
     group.shutdownGracefully(0, CLOSE_MILLIS, MILLISECONDS).awaitUninterruptibly();
     if (first) {
-      codec.close();
-      reads.close();
+      threads.values().forEach(LinkThread::close);
     }
     lookups.shutdown();
     handshakeWork.shutdownNow();

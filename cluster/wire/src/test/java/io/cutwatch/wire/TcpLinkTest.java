@@ -8,7 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TcpLinkTest implements Link.Handler {
-  private final TcpLink link = new TcpLink(new FrameCodec());
+  private final TcpLink link = new TcpLink(new FrameCodec(), new LinkThread(Runnable::run, true));
   private final EmbeddedChannel channel = new EmbeddedChannel(link);
 
   @BeforeEach
@@ -28,7 +28,7 @@ class TcpLinkTest implements Link.Handler {
 
   @Test
   void silenceClosesALinkAndAPulsePutsThatOff() {
-    seconds(5);
+    seconds(4);
     channel.writeInbound(Unpooled.EMPTY_BUFFER);
     seconds(5);
     assertThat(channel.isOpen()).isTrue();

@@ -12,7 +12,14 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +100,53 @@ class TransportTest {
   }
 
   @Test
+  void linksThatFurtherThreadsReadAreHandledOnOneThreadAndInOrder() throws Exception {
+    int count = Transport.MAX_OWN_LINKS + 10;
+    List<Message> script = LongStream.range(0, 200).<Message>mapToObj(Message.Lag::new).toList();
+    Set<Thread> handlers = ConcurrentHashMap.newKeySet();
+    CountDownLatch closes = new CountDownLatch(count);
+    try (Transport server = new Transport("crowded", null, 2);
+        Transport client = new Transport("client", null)) {
+      Address address =
+          server.listen(
+              ANY_PORT,
+              link ->
+                  handler(
+                      message -> {
+                        handlers.add(Thread.currentThread());
+                        if (message instanceof Message.Ship) {
+                          throw new MalformedException("the end");
+                        }
+                        link.send(message);
+                      },
+                      () -> {
+                        handlers.add(Thread.currentThread());
+                        closes.countDown();
+                      }));
+      List<Link> links = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        BlockingQueue<Message> echoed = new LinkedBlockingQueue<>();
+        client.execute(
+            () -> {
+              links.add(client.dial(address, handler(echoed::add, () -> {})));
+              script.forEach(links.get(links.size() - 1)::send);
+            });
+        for (Message message : script) {
+          assertThat(echoed.poll(60, SECONDS)).isEqualTo(message);
+        }
+      }
+      assertThat(Thread.getAllStackTraces().keySet())
+          .filteredOn(thread -> thread.getName().startsWith("crowded-"))
+          .hasSize(3);
+
+      client.execute(() -> links.forEach(link -> link.send(new Message.Ship("host"))));
+
+      assertThat(closes.await(60, SECONDS)).isTrue();
+      assertThat(handlers).hasSize(1);
+    }
+  }
+
+  @Test
   void aDialThatIsRefusedEndsInAClose() throws Exception {
     Address address;
     try (Transport server = new Transport("server", null)) {
@@ -132,14 +186,20 @@ class TransportTest {
   }
 
   private static Link.Handler echo(Link link) {
+    return handler(link::send, () -> {});
+  }
+
+  private static Link.Handler handler(Consumer<Message> received, Runnable closed) {
     return new Link.Handler() {
       @Override
       public void received(Message message) {
-        link.send(message);
+        received.accept(message);
       }
 
       @Override
-      public void closed() {}
+      public void closed() {
+        closed.run();
+      }
     };
   }
 }
