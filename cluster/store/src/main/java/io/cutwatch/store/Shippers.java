@@ -112,7 +112,7 @@ final class Shippers {
   long earlyMicros(int share) {
     int tickMillis = hints.tickMillis();
     int phases = tickMillis < STAGGERED_TICK_MILLIS ? 1 : tickMillis / SHORTEST_TICK_MILLIS;
-    return share % phases * SHORTEST_TICK_MILLIS * 1_000L;
+    return 1_000L * SHORTEST_TICK_MILLIS * (share % phases);
   }
 
   void synced() {
