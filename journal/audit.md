@@ -41,6 +41,20 @@ noticed and handed over. The leader now collects its followers' entries over its
 
 On separate machines, `soak --series` died when all nodes lost power, because it asked them for their disk use.
 
+## Power loss and wrong clocks, on separate machines
+
+These runs are of the engine before `135e037`.
+`soak --cluster --agents` ran 120 processes at 300,000 messages a second, with a credential, on five virtual
+machines: three nodes of 2 cores and two hosts of 4.
+
+| run | faults, one after another | plants | missed, false, retracted or wrong verdicts |
+| --- | --- | --- | --- |
+| 300 s | a partition; one each way; power loss of one node; a disk at 20 operations a second; nodes' clocks an hour ahead and behind; power loss of all for 10 s; a machine destroyed and replaced | 3,002 | 0 |
+| 100 s | a host's clock 10 minutes ahead, then behind; that host cut off; each node cut off from the others | 1,202 | 0 |
+
+In the first run the longest delay was 1.2 s, except while all nodes were down. Speeds vary between such
+machines, and a delay includes the difference between their clocks.
+
 ## Spread runs, retention and upgrades
 
 The old scripts are replayed on other shapes of cluster and run, so one judge holds all of them to one oracle. It

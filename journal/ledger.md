@@ -26,7 +26,7 @@ on an old address would answer the lost member's appends, and be counted twice.
 - A returning node reads Ratis's files itself, and starts Ratis only once admitted. If a quorum commits
   without it, nothing that it forgot matters. Otherwise voters come in best log first, and only until they
   are a quorum, which then cannot elect a worse log. So with all voters present, even a rollback that no
-  witness saw loses nothing (`AdmissionTest`).
+  witness saw loses nothing (`VoteAdmissionTest`).
 - The hard case: C is down, A and B commit, B is rolled back, and only B and C start. C has seen nothing,
   so no protocol can tell this from an honest restart. The file system can: the identity records the inode
   and change time of an empty file, which no copy reproduces. A copy waits for all voters.
@@ -163,6 +163,21 @@ configuration for each join. Observers instead poll any voter for committed entr
 its log is purged. With 5 voters and 95 observers (these in one JVM), observer to observer took p50 14 ms.
 Every node still applies every detection, and each voter serves a fifth of the observers. Nothing larger
 was run.
+
+## Figures as of `82dc4aa`
+
+[The ledger](../docs/ledger.md#measuring) has the commands. On loopback, on 32 cores, from a follower that has found a detection to a subscriber. Three nodes shared one JVM, and cores are
+those of all their threads. Ranges span three runs.
+
+| load | delay | cores |
+| --- | --- | --- |
+| idle, with one run and one subscriber | | 0.05 |
+| 12 detections a second | p50 3 ms, p99 6 to 7 ms | 0.11 to 0.12 |
+| 1,000 a second | p50 13 to 17 ms, p99 18 to 26 ms | 0.34 to 0.47 |
+| a detection over 600 processes | p50 59 to 65 ms, at most 94 ms | |
+
+While nodes were killed, paused and wiped in `cutwatch soak --transport memory --scale 0.2 --faults nodes --seconds 40`, the p99 of a detection's
+whole delay was 77 to 103 ms, and the worst 175 ms. At a load average of 150, the first commit after the leader was paused or killed took 0.15 to 0.16 s at p50, and at most 0.34 s in 30 trials.
 
 ## Where detections are kept
 
