@@ -29,7 +29,7 @@ public interface LedgerView {
   /** The version of the run's facts, which costs less than the run; 0 if there is no such run. */
   long factsVersion(String run);
 
-  /** It costs less than the run. Throws a {@link BadInputException} if there is no such run. */
+  /** Cheaper than {@link #run}. Throws a {@link BadInputException} if there is no such run. */
   DetectionExtent extent(String run);
 
   /** The names of the runs that were deleted. They are never used again. */

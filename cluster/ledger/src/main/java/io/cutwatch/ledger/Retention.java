@@ -1,7 +1,6 @@
 package io.cutwatch.ledger;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How much history a run keeps, and where checking can start.
@@ -34,11 +33,6 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
 
   public StoredBase newest() {
     return bases.get(bases.size() - 1);
-  }
-
-  /** Null if it is not kept. */
-  public @Nullable StoredBase find(long number) {
-    return bases.stream().filter(base -> base.number() == number).findAny().orElse(null);
   }
 
   /** Whether a watch was added since the newest base, and so needs all the history there is. */

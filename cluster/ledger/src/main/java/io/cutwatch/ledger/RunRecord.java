@@ -48,7 +48,7 @@ final class RunRecord {
   final String name;
   long detections;
 
-  /** It is 0 in a catalog from before version 5, whatever the run has. */
+  /** The size is 0 in a catalog from before version 5, whatever the run has. */
   private int largestDetectionBytes;
 
   @Nullable RetentionRecord retention;

@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedNode extends LocalDebugger {
   private static final String HOST = "embedded";
 
-  /** It has no HTTP address, but status shows one for each node. */
+  /** The embedded node has no HTTP address, but status shows one for each node. */
   private static final Address SELF = new Address(HOST, 0);
 
   private final Resources resources;

@@ -11,7 +11,7 @@ final class DirectoryWatch {
    */
   private static final long[] SETTLING_MILLIS = {15, 1_100};
 
-  /** It does not show changes inside subdirectories either. */
+  /** A modification time also misses changes in subdirectories, so list at least this often. */
   private static final long MAX_SPACING_MILLIS = 5_000;
 
   /** Keeps listing to a few percent of a core. */

@@ -12,7 +12,7 @@ public abstract class OneRunSpools implements Spools, Spools.Run {
     this.run = run;
   }
 
-  /** Whether it has never had a history, or has been deleted. */
+  /** Whether the run has never had a history, or has been deleted. */
   protected abstract boolean isEmpty();
 
   @Override

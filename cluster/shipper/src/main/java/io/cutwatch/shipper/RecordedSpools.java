@@ -46,7 +46,7 @@ final class RecordedSpools extends OneRunSpools {
     ids = List.of();
   }
 
-  /** It releases nothing, so a second shipper can send it all again. */
+  /** The history releases nothing, so a second shipper can send it all again. */
   private final class Replayed implements History {
     private final RecordedHistory history;
     private long length;

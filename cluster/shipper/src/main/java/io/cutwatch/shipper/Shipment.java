@@ -138,7 +138,7 @@ final class Shipment {
     return released;
   }
 
-  /** Whether its bytes can be trusted and sent. */
+  /** Whether the history's bytes can be trusted and sent. */
   boolean isShippable() {
     return state != State.EARLIER_BOOT;
   }
@@ -152,17 +152,20 @@ final class Shipment {
     return state == State.ENDED || state == State.EMPTY || state == State.EARLIER_BOOT;
   }
 
-  /** Whether it is over and nothing is left to send. */
+  /** Whether the history is over and nothing is left to send. */
   boolean isDelivered() {
     return isOver() && confirmed >= length;
   }
 
-  /** Whether its spool may be put away until its process restarts. */
+  /** Whether the history's spool may be put away until its process restarts. */
   boolean isArchivable() {
     return state == State.ENDED && released >= length && spool.isArchivable();
   }
 
-  /** Whether its process seems to have ended, so that it will be archived once it is shipped. */
+  /**
+   * Whether the history's process seems to have ended, so that it will be archived once it is
+   * shipped.
+   */
   boolean awaitsArchive() {
     return foundEnded && spool.isArchivable();
   }

@@ -24,7 +24,7 @@ final class StreamWriter {
   static final class Delivery {
     final StoreLink link;
 
-    /** Whether it is sent at every tick. */
+    /** Whether the copy is sent at every tick. */
     boolean prompt;
 
     long sent;
@@ -86,7 +86,7 @@ final class StreamWriter {
     scan = null;
   }
 
-  /** Whether it has no history, and nothing left to send. */
+  /** Whether the stream has no history, and nothing left to send. */
   boolean isDone() {
     return shipments.isEmpty() && pages.isEmpty();
   }
@@ -186,7 +186,7 @@ final class StreamWriter {
     confirmed = Math.max(confirmed, upTo);
   }
 
-  /** It waits for a tick, when the shipments are in the cache anyway. */
+  /** The release waits for a tick, when the shipments are in the cache anyway. */
   private void releaseConfirmed() {
     if (released < confirmed) {
       for (; released < confirmed; released++) {

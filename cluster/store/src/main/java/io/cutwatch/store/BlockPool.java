@@ -12,7 +12,7 @@ final class BlockPool {
   private final long maxFree;
   private final Deque<byte[]> free = new ArrayDeque<>();
 
-  /** Its blocks have the largest size up to this that is a power of two. */
+  /** The pool's blocks have the largest size up to this that is a power of two. */
   BlockPool(int maxBlockBytes, long maxFreeBytes) {
     blockBytes = Integer.highestOneBit(maxBlockBytes);
     maxFree = maxFreeBytes / blockBytes;
@@ -23,7 +23,7 @@ final class BlockPool {
     return (int) (address >>> Integer.numberOfTrailingZeros(blockBytes));
   }
 
-  /** Where it is in that block. */
+  /** Where the address is in that block. */
   int within(long address) {
     return (int) address & (blockBytes - 1);
   }

@@ -69,10 +69,6 @@ final class HistorySlots {
     return sorted;
   }
 
-  int size() {
-    return size;
-  }
-
   /** How often it has guessed wrong. */
   long searches() {
     return searches;

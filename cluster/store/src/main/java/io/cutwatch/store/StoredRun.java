@@ -58,7 +58,7 @@ final class StoredRun {
     return all.isEmpty() ? 0 : all.getOrDefault(history, 0L);
   }
 
-  /** Its starts, with those that these offsets raise. */
+  /** The run's starts, with those that these offsets raise. */
   Map<Long, Long> startsAfter(Map<Long, Long> offsets) {
     Map<Long, Long> next = new HashMap<>(starts);
     offsets.forEach(

@@ -155,7 +155,7 @@ final class Stream {
     return new Stretch(id, confirmed, start, taken);
   }
 
-  /** Its part of {@link Catalog#unconfirmedBytes}. */
+  /** The stream's part of {@link Catalog#unconfirmedBytes}. */
   long countedBytes() {
     return countedBytes;
   }

@@ -47,7 +47,9 @@ public record Page(byte[] bytes, int length, Transit transit) {
     }
   }
 
-  /** Its pieces, which share its bytes. Throws {@link MalformedException} if it is no page. */
+  /**
+   * The page's pieces, which share its bytes. Throws {@link MalformedException} if it is no page.
+   */
   public Pieces pieces() {
     PageCursor piece = new PageCursor(this);
     int count = piece.count();

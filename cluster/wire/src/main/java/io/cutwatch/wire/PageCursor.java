@@ -98,7 +98,7 @@ public final class PageCursor {
     return word(row + offsetAt) & offsetMask;
   }
 
-  /** Where its bytes are in the page. */
+  /** Where the piece's bytes are in the page. */
   public int start() {
     return start;
   }

@@ -249,7 +249,7 @@ public final class Checker {
     return busy || run.hasBacklog();
   }
 
-  /** Whether it has been through all the history that it has been told of. */
+  /** Whether the checker has been through all the history that it has been told of. */
   public boolean isLevel() {
     return !busy && !run.hasBacklog();
   }

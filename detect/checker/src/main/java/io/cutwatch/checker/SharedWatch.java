@@ -46,7 +46,7 @@ final class SharedWatch {
     }
   }
 
-  /** Whether it is settled, and has yet to conclude on this version of the index. */
+  /** Whether the watch is settled, and has yet to conclude on this version of the index. */
   boolean isDue(long version) {
     return concludedVersion != version && shares.stream().allMatch(WatchChecker::isSettled);
   }
@@ -55,7 +55,7 @@ final class SharedWatch {
     return conclusion != null;
   }
 
-  /** Call when it is due, and all that a finished run has was read. */
+  /** Call when the watch is due, and all that a finished run has was read. */
   void conclude(long version, List<Gap> runGaps, Findings findings) {
     concludedVersion = version;
     Conclusion all = Conclusion.merge(shares.stream().map(s -> s.conclusion(runGaps)).toList());

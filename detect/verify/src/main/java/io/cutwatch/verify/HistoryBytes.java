@@ -62,7 +62,7 @@ final class HistoryBytes {
   Window windowAt(long offset) {
     if (offset < window.offset
         || window.end() < Math.min(length, offset + HistoryDecoder.MAX_RECORD_BYTES)) {
-      // It starts early, as the next question is often about a slightly earlier time.
+      // The window starts early, as the next question is often about a slightly earlier time.
       long from = Math.max(0, offset - windowBytes / 8);
       int count = (int) Math.min(windowBytes, length - from);
       window = new Window(from, reader.read(history, from, count));

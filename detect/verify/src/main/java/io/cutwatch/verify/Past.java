@@ -26,7 +26,8 @@ final class Past {
   private long hiddenUpTo;
 
   /**
-   * It has only the points, a Lamport time for each of some histories, until it is told to read.
+   * The past has only the points, a Lamport time for each of some histories, until it is told to
+   * read.
    */
   Past(LongFunction<Moments> histories, Map<Long, Long> points) {
     this.histories = histories;

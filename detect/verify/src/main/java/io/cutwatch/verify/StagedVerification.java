@@ -77,7 +77,9 @@ final class StagedVerification {
     return intervals.values();
   }
 
-  /** Once they have been read: the intervals of the first reading that the histories bear out. */
+  /**
+   * After reading: the intervals of the first {@link TermAssignment} that the histories bear out.
+   */
   List<StoredInterval> cut() {
     if (objection != null) {
       throw objection;

@@ -8,9 +8,9 @@ package io.cutwatch.verify;
 public record Verification(Outcome outcome, String reason) {
   /** What the stored histories say of a detection. */
   public enum Outcome {
-    /** They prove it. */
+    /** The histories prove the detection. */
     VERIFIED,
-    /** They contradict it. */
+    /** The histories contradict the detection. */
     REFUTED,
     /** Something that the proof needs is missing from them. */
     UNPROVEN

@@ -179,7 +179,7 @@ final class CheckSession {
     return run != null && !outbox.isFlooded() && checker.isLevel();
   }
 
-  /** Whether it would do nothing more unless input came. */
+  /** Whether the session would do nothing more unless input came. */
   boolean isIdle() {
     return admission.problem() == null
         && outbox.isEmpty()

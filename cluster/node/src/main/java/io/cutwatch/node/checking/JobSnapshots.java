@@ -21,7 +21,7 @@ public final class JobSnapshots implements Resumption.Keeper {
   private static final System.Logger LOG = System.getLogger(JobSnapshots.class.getName());
 
   /**
-   * What they all need.
+   * What the jobs all need.
    *
    * @param background for what waits for the disk or another node. No task may wait for another
    * @param saves false on a node that never restarts

@@ -52,7 +52,7 @@ final class LossSurvey {
     }
   }
 
-  /** Whether it may have to ask again, so that its checker must not rest. */
+  /** Whether the survey may have to ask again, so that its checker must not rest. */
   boolean isOpen() {
     return open;
   }

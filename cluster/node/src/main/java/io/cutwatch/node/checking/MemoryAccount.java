@@ -84,7 +84,7 @@ public final class MemoryAccount {
       this.changed = changed;
     }
 
-    /** For its caches. It is 0 unless the checker is admitted. */
+    /** For the checker's caches. It is 0 unless the checker is admitted. */
     long bytes() {
       return bytes;
     }
@@ -114,7 +114,7 @@ public final class MemoryAccount {
       }
     }
 
-    /** Whether it lacks terms, and another checker has given some back. */
+    /** Whether the checker lacks terms, and another checker has given some back. */
     boolean couldHaveMoreTerms() {
       synchronized (MemoryAccount.this) {
         return lacksTerms && termsLeft > 0;

@@ -72,7 +72,7 @@ public final class Outbox implements Findings, AutoCloseable {
   /** Something that the checker waits for has been committed since the last {@link #pump}. */
   private boolean relieved;
 
-  /** It has either a detection or a conclusion. */
+  /** The finding has either a detection or a conclusion. */
   private record Finding(
       @Nullable Encoded detection, @Nullable Conclusion conclusion, @Nullable Runnable committed) {
     int bytes() {
@@ -284,7 +284,7 @@ public final class Outbox implements Findings, AutoCloseable {
       return done > doneBefore;
     }
 
-    /** It needs no lock. */
+    /** The call needs no lock. */
     boolean isSettled(String instance) {
       boolean settled = ledger.view().isSettled(run, watchId, instance);
       if (settled) {

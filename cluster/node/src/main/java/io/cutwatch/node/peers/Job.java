@@ -38,7 +38,7 @@ public record Job(String run, int shares, int share) {
     return isWhole() ? of : part() + " of " + of;
   }
 
-  /** Where its checker keeps its files. */
+  /** Where the job's checker keeps its files. */
   public Path directory(Path root) {
     return isWhole()
         ? root.resolve(UUID.nameUUIDFromBytes(run.getBytes(UTF_8)).toString())

@@ -14,7 +14,7 @@ public record NodeHealth(
     List<Checking> checkers) {
 
   /**
-   * Its part in the ledger.
+   * The node's part in the ledger.
    *
    * @param inTouch it has caught up since it started, and knows a leader
    * @param waitingFor in plain words; empty if all is well

@@ -31,7 +31,7 @@ public interface Peer {
     public static final Duration PATIENCE = Duration.ofSeconds(60);
   }
 
-  /** What it has of a job's checker, from the most to the least ready for a question. */
+  /** What the node has of a job's checker, from the most to the least ready for a question. */
   enum Index {
     OPEN,
     BEHIND,

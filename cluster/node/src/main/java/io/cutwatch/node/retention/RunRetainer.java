@@ -98,7 +98,7 @@ final class RunRetainer {
   /** Only the few nodes that check the lead job try, since each try reads the history. */
   private void beginBase(Run run, Retention retention, Job lead, long nowMicros) {
     if (!run.watches().isEmpty() && parts.peers().local().health().checking(lead) == null) {
-      // It makes no more tries, so what held back its last would be shown for ever.
+      // The retainer makes no more tries, so what held back its last would be shown for ever.
       held = Held.NOTHING;
       return;
     }

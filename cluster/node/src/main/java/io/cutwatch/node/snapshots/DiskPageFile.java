@@ -169,9 +169,4 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     channels.clear();
     unsynced.clear();
   }
-
-  public void delete() throws IOException {
-    close();
-    Directories.deleteTree(directory);
-  }
 }

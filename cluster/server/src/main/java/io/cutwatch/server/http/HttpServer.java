@@ -48,7 +48,9 @@ public final class HttpServer implements AutoCloseable {
     return new HttpServer(listen, tls, List.of(guard), routes);
   }
 
-  /** It has threads of its own, so viewers cannot use up those that serve the other nodes. */
+  /**
+   * The server has threads of its own, so viewers cannot use up those that serve the other nodes.
+   */
   public static HttpServer forViewers(String host, ViewerAccess access, List<Routes> routes) {
     var tls = new SslContextFactory.Server();
     tls.setSslContext(access.tls());

@@ -16,7 +16,10 @@ public final class RequestMemory {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final long SMALL_BYTES = 1 << 20;
 
-  /** Its block, its copy, and 12 bytes for an entry of a clock, which is stored in 3 to 6. */
+  /**
+   * The detection's block, its copy, and 12 bytes for an entry of a clock, which is stored in 3 to
+   * 6.
+   */
   private static final int HEAP_PER_STORED_BYTE = 5;
 
   private static final int HEAP_PER_DETECTION = 1 << 10;
@@ -25,7 +28,7 @@ public final class RequestMemory {
   private final Duration patience;
   private long grantedBytes;
 
-  /** It has a quarter of this JVM's heap. */
+  /** The pool has a quarter of this JVM's heap. */
   public RequestMemory() {
     this(Runtime.getRuntime().maxMemory() / 4, PATIENCE);
   }

@@ -111,7 +111,7 @@ final class Leadership {
       return CompletableFuture.completedFuture(false);
     }
     if (address.equals(voter.identity().seat().address())) {
-      // Its successor does it, which spares the cluster an election timeout.
+      // The leader's successor makes the change, which spares the cluster an election timeout.
       voter.handOver(bestFollower().orElseThrow(() -> new IOException("no successor")).seat());
       throw new IOException("the leader is handing over");
     }

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * Sends entries toward the leader until this node has applied them. Only that completes a request,
  * so no answer is waited for: when the leader changes, all that is open is sent again at once.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Its callbacks handle every outcome.
+@SuppressWarnings("FutureReturnValueIgnored") // The timer's callbacks handle every outcome.
 final class Submitter implements AutoCloseable {
   private static final long FIRST_RETRY_MILLIS = 2;
   private static final long LAST_RETRY_MILLIS = 100;
@@ -75,7 +75,7 @@ final class Submitter implements AutoCloseable {
     this.late = late;
   }
 
-  /** Its tasks share the submitter's thread, so that what they submit wakes no other. */
+  /** The timer's tasks share the submitter's thread, so that what they submit wakes no other. */
   DetectionBatches.Timer timer() {
     return new DetectionBatches.Timer() {
       @Override

@@ -93,7 +93,7 @@ final class Supervisor implements Runnable {
     return office().map(Office::voter);
   }
 
-  /** As its own Raft server has them if that has a seat, and otherwise as it last heard. */
+  /** As the node's own Raft server has them if that has a seat, and otherwise as it last heard. */
   Voters voters() {
     return voter().filter(Voter::isSeated).map(Voter::voters).orElseGet(knownPeers::voters);
   }

@@ -155,7 +155,8 @@ final class Voter implements AutoCloseable {
   }
 
   /**
-   * It counts in every majority. While a new seat is being agreed, the old voters are still needed.
+   * The voter counts in every majority. While a new seat is being agreed, the old voters are still
+   * needed.
    */
   boolean hasFullVote() {
     Voters voters = voters();
@@ -174,7 +175,7 @@ final class Voter implements AutoCloseable {
         : voters().find(id.toString()).map(Seat::address);
   }
 
-  /** It has this id and has won an election, though it may not be ready for entries yet. */
+  /** The voter has this id and has won an election, though it may not be ready for entries yet. */
   boolean isElected(String id) {
     return identity.seat().id().equals(id) && division.getInfo().isLeader();
   }

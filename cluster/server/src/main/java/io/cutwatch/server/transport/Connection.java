@@ -27,7 +27,7 @@ final class Connection implements AutoCloseable {
 
   private record Streams(DataInputStream in, OutputStream out) {}
 
-  /** It connects at its first call. */
+  /** The socket is opened at the first call. */
   Connection(Address address, @Nullable Credential credential) throws IOException {
     this.address = address;
     this.credential = credential;

@@ -25,10 +25,10 @@ public record Frame(Kind kind, byte[] body) {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final Kind[] KINDS = Kind.values();
 
-  /** Their order is part of the protocol. */
+  /** The kinds' order is part of the protocol. */
   public enum Kind {
     ANSWER,
-    /** Its body is the cause, in UTF-8. */
+    /** The frame's body is the cause, in UTF-8. */
     FAILURE,
     /** Any of the ledger's own requests. The next four are Raft's. */
     REQUEST,

@@ -136,7 +136,8 @@ final class PromptAppender extends LogAppenderBase {
 
   private boolean sendEntries() throws IOException {
     long committed = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
-    // It is empty whenever a heartbeat is due, so an absent follower is not sent a full batch.
+    // The request is empty whenever a heartbeat is due, so an absent follower is not sent a full
+    // batch.
     @Nullable AppendEntriesRequestProto request =
         newAppendEntriesRequest(CallId.getAndIncrement(), !hasAppendEntries());
     if (request == null) {
@@ -150,7 +151,7 @@ final class PromptAppender extends LogAppenderBase {
     }
     AppendEntriesReplyProto reply = call(request);
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
-      // It refuses entries that it has committed, as when its answer to them was lost.
+      // The follower refuses entries that it has committed, as when its answer to them was lost.
       if (request.getEntriesCount() > 0 && reply.getFollowerCommit() >= lastIndexOf(request)) {
         matched(lastIndexOf(request));
         return true;
@@ -270,7 +271,7 @@ final class PromptAppender extends LogAppenderBase {
     }
   }
 
-  /** It may overtake entries, so it names no place in the log. */
+  /** The heartbeat may overtake entries, so it names no place in the log. */
   private void beat() {
     try {
       call(

@@ -53,12 +53,12 @@ public final class Base {
     return length == 0 ? START : new Base(bytes, number, Contents.read(bytes, number, length));
   }
 
-  /** Whether it stands for no history at all. */
+  /** Whether the base stands for no history at all. */
   public boolean isEmpty() {
     return contents.histories().isEmpty();
   }
 
-  /** It rises with each base of a run. The start has 0. */
+  /** The number rises with each base of a run. The run's start has 0. */
   public long number() {
     return number;
   }
@@ -157,7 +157,7 @@ public final class Base {
     }
   }
 
-  /** Whether it was made with this arming, which therefore needs nothing in the cut. */
+  /** Whether the base was made with this arming, which therefore needs nothing in the cut. */
   public boolean covers(Arming arming) {
     Contents.WatchEntry entry = entryOf(arming);
     return entry != null && entry.id() == arming.id();
@@ -203,13 +203,17 @@ public final class Base {
   }
 
   /**
-   * Whether its counts are of all intervals in the cut, and not just those that no prelude shows.
+   * Whether the base's counts are of all intervals in the cut, and not just those that no prelude
+   * shows.
    */
   boolean hasWholeCounts() {
     return contents.wholeCounts();
   }
 
-  /** Whether it has whole counts for this condition's parts, so that one with no table has none. */
+  /**
+   * Whether the base has whole counts for this condition's parts, so that one with no table has
+   * none.
+   */
   synchronized boolean hasCounted(Condition condition) {
     if (counted == null) {
       counted =
@@ -225,7 +229,7 @@ public final class Base {
     return entry != null && entry.coverage().condition().equals(condition) ? entry : null;
   }
 
-  /** What its {@link Counts} have for the part. */
+  /** What the base's {@link Counts} have for the part. */
   long count(long history, PartShape shape, List<String> binding) {
     Long table = tables(history).get(shape.text());
     return table == null

@@ -14,7 +14,7 @@ interface Cut {
     return Long.MAX_VALUE;
   }
 
-  /** Whether it has more than the parent's cut. */
+  /** Whether the cut has more than the parent's cut. */
   boolean advances();
 
   /** The histories of which no later word may come, so that preludes keep the last one. */

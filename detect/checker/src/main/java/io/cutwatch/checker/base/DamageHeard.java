@@ -27,7 +27,7 @@ final class DamageHeard {
   private long lastNews;
   private long untracedThrough;
 
-  /** Its own event at this time is a damaged receive, or the last that a gap dropped. */
+  /** The history's own event at this time is a damaged receive, or the last that a gap dropped. */
   void addOwn(long time) {
     learn(this, time, time, 0);
   }

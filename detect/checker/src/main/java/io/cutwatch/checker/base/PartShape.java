@@ -120,7 +120,7 @@ final class PartShape {
     return variables;
   }
 
-  /** Whether it is one term, which any rise of its flag makes hold. Most parts are. */
+  /** Whether the shape is one term, which any rise of its flag makes hold. Most parts are. */
   boolean isOneFlagUp() {
     Slot only = slots.get(0);
     return slots.size() == 1 && !only.negated && (only.variable >= 0 || !only.flag.keyed());

@@ -22,7 +22,7 @@ final class BidirectionalSearch {
   /** The records read so far hold no such chain. */
   static final long NONE = -1;
 
-  /** It found no chain, but there may be one. */
+  /** The search found no chain, but there may be one. */
   static final long GAVE_UP = 0;
 
   private static final int FIRST_TURN_RECORDS = 8;

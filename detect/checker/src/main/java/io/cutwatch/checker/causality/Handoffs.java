@@ -37,7 +37,7 @@ public final class Handoffs {
     cones = new Cones(run, effort);
   }
 
-  /** Where it searches when the quick ways fail. A shard's watches share these too. */
+  /** The cones that are searched when the quick ways fail. A shard's watches share these too. */
   public Cones cones() {
     return cones;
   }

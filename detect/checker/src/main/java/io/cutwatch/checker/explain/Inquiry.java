@@ -40,7 +40,7 @@ public abstract class Inquiry {
     return !tasks.isEmpty();
   }
 
-  /** Null until it is known. */
+  /** Null until the answer is known. */
   public final @Nullable Insight answer() {
     return answer;
   }

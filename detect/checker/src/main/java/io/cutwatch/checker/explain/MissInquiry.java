@@ -30,7 +30,7 @@ public final class MissInquiry extends Inquiry {
   private List<Insight.PartCount> parts = List.of();
   private long effortLeft = SEARCH_EFFORT;
 
-  /** Once it has caught up, it asks for the share of the watch that came nearest. */
+  /** Once the inquiry has caught up, it asks for the share of the watch that came nearest. */
   public MissInquiry(
       RunIndex run, Effort effort, Supplier<WatchChecker> nearest, BooleanSupplier caughtUp) {
     super(effort);

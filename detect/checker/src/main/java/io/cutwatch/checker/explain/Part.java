@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** The terms that one instance of a watch puts on one process, with no variable left. */
 record Part(List<Term> terms) {
-  /** It has no terms if the detection does not show which they are. */
+  /** The part has no terms if the detection does not show which they are. */
   static Part of(Condition condition, Detection detection, String process) {
     Map<String, String> bindings = detection.bindings();
     List<CutEntry> cut = detection.cut();

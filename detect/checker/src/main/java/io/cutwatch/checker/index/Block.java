@@ -105,7 +105,7 @@ final class Block {
     }
   }
 
-  /** Whether it starts before the cut of the index's base. */
+  /** Whether the block starts before the cut of the index's base. */
   boolean isTrimmed() {
     return extent.offset() < owner.cutOffset();
   }

@@ -19,7 +19,7 @@ public final class ChangeLog {
   static final int KEY_NUMBER = 4;
   static final int KEY_TEXT = 5;
 
-  /** It has room for so many of the largest steps. */
+  /** The log has room for so many of the largest steps. */
   private static final int STEPS_KEPT = 3;
 
   private static final int MAX_WORDS = 1 << 19;

@@ -14,7 +14,7 @@ public final class ChangeLogs {
   private @Nullable ChangeLog[] logs = {};
   private long steps;
 
-  /** It gets the events that are read from now on. Shards may call this at once. */
+  /** The reader gets the events that are read from now on. Shards may call this at once. */
   public synchronized ChangeLog.Reader follow(int flag, int bucket) {
     int index = BUCKETS * flag + bucket;
     if (index >= logs.length) {

@@ -30,7 +30,7 @@ public final class EventCursor {
     return new EventCursor(timeline, time == 0 ? 0 : timeline.positionAt(time));
   }
 
-  /** Whether it is past all events in the base's cut. It reads no history for that. */
+  /** Whether the cursor is past all events in the base's cut. It reads no history for that. */
   public boolean hasPassed(Base base) {
     return passed >= base.cutoff(timeline.history()).position();
   }

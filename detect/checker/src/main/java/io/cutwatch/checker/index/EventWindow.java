@@ -36,7 +36,7 @@ final class EventWindow extends Window {
   private @Nullable KeyTexts texts;
   private long lastTime;
 
-  /** It is to hold every event after this point. */
+  /** The window is to hold every event after this point. */
   EventWindow(WindowBudget budget, long time, long position, long wall) {
     super(WIDTH, budget);
     this.budget = budget;
@@ -148,7 +148,7 @@ final class EventWindow extends Window {
     return (words[slot(index) + KIND] & HAS_NOTE) != 0;
   }
 
-  /** Null if it is a text that has been overwritten. */
+  /** Null if the key is a text that has been overwritten. */
   @Nullable Key key(long index) {
     long detail = words[slot(index) + DETAIL];
     if (texts != null && (words[slot(index) + KIND] & TEXT_KEY) != 0) {

@@ -58,7 +58,7 @@ public final class ForwardEdges extends Window {
     return lastHearer;
   }
 
-  /** Whether it has every receive of this time or later that has been read. */
+  /** Whether the window has every receive of this time or later that has been read. */
   public boolean isWholeFrom(long time) {
     if (time <= latestAt(first())) {
       noteMiss();

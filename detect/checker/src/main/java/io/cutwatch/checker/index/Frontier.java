@@ -42,7 +42,10 @@ public final class Frontier {
     receives[timeline] = window;
   }
 
-  /** Its latest receives, with no cache miss on the timeline. They may not reach far back. */
+  /**
+   * The timeline's latest receives, with no cache miss on the timeline. They may not reach far
+   * back.
+   */
   public ReceiveWindow receives(int timeline) {
     return receives[timeline];
   }

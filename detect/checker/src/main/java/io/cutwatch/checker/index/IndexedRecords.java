@@ -26,7 +26,7 @@ public abstract sealed class IndexedRecords permits Timeline {
   private final Summaries summaries;
   final Declarations declared = new Declarations();
 
-  // Its latest records. Older ones are in its blocks.
+  // The history's latest records. Older ones are in its blocks.
   private ReceiveWindow receives;
   private EventWindow events;
 

@@ -49,7 +49,7 @@ final class Intake {
 
   private long records;
 
-  /** It may hold so much in pages, and as much again in bytes that it has fetched. */
+  /** The intake may hold so much in pages, and as much again in bytes that it has fetched. */
   Intake(RunIndex run, long memoryBytes) {
     this.run = run;
     this.memoryBytes = memoryBytes;

@@ -9,7 +9,7 @@ final class KeyTexts extends Window {
     end = 1;
   }
 
-  /** Its words are in no order, and are never searched. */
+  /** The window's words are in no order, and are never searched. */
   @Override
   long highest() {
     return 0;
@@ -26,7 +26,7 @@ final class KeyTexts extends Window {
     return place;
   }
 
-  /** Null if it has been overwritten. */
+  /** Null if the key has been overwritten. */
   @Nullable Key get(long place) {
     if (place <= first()) {
       noteMiss();

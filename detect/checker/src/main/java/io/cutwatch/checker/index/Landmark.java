@@ -49,7 +49,10 @@ final class Landmark {
     searched = 0;
   }
 
-  /** Whether it lies between the target's time, which must be above 0, and the later point. */
+  /**
+   * Whether the landmark lies between the target's time, which must be above 0, and the later
+   * point.
+   */
   boolean isBetween(int target, long least, int later, long time) {
     return Math.max(target, later) < past.length
         && past[target] >= least

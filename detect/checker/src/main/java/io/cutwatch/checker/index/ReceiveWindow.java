@@ -6,7 +6,7 @@ public final class ReceiveWindow extends Window {
 
   private long lastTime;
 
-  /** It is to hold every receive after this time. */
+  /** The window is to hold every receive after this time. */
   ReceiveWindow(WindowBudget budget, long afterTime) {
     super(WIDTH, budget);
     words[0] = afterTime;

@@ -65,7 +65,7 @@ public final class RunIndex {
   private long version;
   private long wholeThrough;
 
-  /** It reads a prelude in place of each history's bytes before the base. */
+  /** The index reads a prelude in place of each history's bytes before the base. */
   public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
     trimming = new Trimming(this, base);
     store = source;
@@ -334,7 +334,7 @@ public final class RunIndex {
     return scratch;
   }
 
-  /** Where its histories start. */
+  /** Where the index's histories start. */
   public Base base() {
     return trimming.base();
   }

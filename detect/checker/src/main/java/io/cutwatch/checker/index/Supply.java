@@ -127,7 +127,7 @@ public final class Supply {
     return listed != UNLISTED;
   }
 
-  /** Its host says that the cluster has more of it than this node has yet seen. */
+  /** The history's host says that the cluster has more of it than this node has yet seen. */
   boolean lacksListed() {
     return lacks(listed);
   }

@@ -41,7 +41,7 @@ public final class Timeline extends IndexedRecords {
   private boolean ended;
   private long unstamped;
 
-  /** While it has ended: when its process was found dead. */
+  /** While the history has ended: when its process was found dead. */
   private long deadBy;
 
   /** For each flag, how often it was raised, then how often lowered. */
@@ -151,7 +151,7 @@ public final class Timeline extends IndexedRecords {
     return total;
   }
 
-  /** Whether it has declared the name with this plain flag. */
+  /** Whether the history has declared the name with this plain flag. */
   public boolean declares(int flag) {
     return declared.hasFlag(flag);
   }
@@ -160,12 +160,12 @@ public final class Timeline extends IndexedRecords {
     return declared.flagCount;
   }
 
-  /** Its place among the run's timelines, from 0. */
+  /** The history's place among the run's timelines, from 0. */
   public int number() {
     return number;
   }
 
-  /** Whether it was played from a trace or a log. */
+  /** Whether the history was played from a trace or a log. */
   public boolean isScripted() {
     return scripted;
   }

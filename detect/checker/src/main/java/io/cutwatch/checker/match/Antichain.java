@@ -116,7 +116,7 @@ final class Antichain {
     return tails.size() >= size;
   }
 
-  /** If it {@link #exists}. */
+  /** If the antichain {@link #exists}. */
   List<Span> members() {
     return stuck.stream().filter(span -> !passed.get(span)).mapToObj(spans::get).toList();
   }

@@ -50,7 +50,7 @@ public record Assignment(Arming arming, int share, int shares, int part, int par
     return new Assignment(arming, share, shares, number, count);
   }
 
-  /** Whether it has the instances whose hash is this, or whose key has this route. */
+  /** Whether the checker has the instances whose hash is this, or whose key has this route. */
   boolean owns(long hash) {
     return hasBucket(Math.floorMod(hash, ChangeLogs.BUCKETS))
         && (shares == 1 || Math.floorMod(hash / ChangeLogs.BUCKETS, shares) == share);

@@ -3,9 +3,9 @@ package io.cutwatch.checker.match;
 /** One level of a {@link Join}'s search: the values that some variables are yet to be given. */
 interface Choice {
   enum Step {
-    /** It has made its next choice, and the search goes on from there. */
+    /** The level has made its next choice, and the search goes on from there. */
     CHOSEN,
-    /** It has done some work, and is to be asked again. */
+    /** The level has done some work, and is to be asked again. */
     BUSY,
     FINISHED
   }

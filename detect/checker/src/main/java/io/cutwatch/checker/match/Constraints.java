@@ -66,7 +66,7 @@ final class Constraints {
     return (different[one] >> other & 1) != 0;
   }
 
-  /** Whether they stay the same if each variable is replaced by its image. */
+  /** Whether the constraints stay the same if each variable is replaced by its image. */
   boolean areKeptBy(int[] image) {
     return IntStream.range(0, image.length)
         .allMatch(

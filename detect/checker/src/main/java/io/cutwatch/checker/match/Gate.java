@@ -85,7 +85,9 @@ final class Gate {
     return false;
   }
 
-  /** Once its join is done: whether the newcomer, as this trigger, could complete a match. */
+  /**
+   * Once the gate's join is done: whether the newcomer, as this trigger, could complete a match.
+   */
   boolean admits(Atom trigger) {
     return has(trigger) ? newcomerOverlaps : !overlaps.isEmpty();
   }

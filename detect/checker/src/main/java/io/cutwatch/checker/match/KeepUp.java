@@ -52,7 +52,8 @@ final class KeepUp {
   void advance(long nowNanos, @Nullable Intervals starved) {
     if (!due && Math.abs(nowNanos - lastRoundNanos) >= restNanos) {
       if (starved != null) {
-        // Its next start will follow all that has been read of it, which makes a late start.
+        // The starved part's next start will follow all that has been read of it, which makes a
+        // late start.
         elimination.findHead(starved);
       }
       lastRoundNanos = nowNanos;

@@ -27,7 +27,9 @@ final class LastMiss {
 
   private long riseTime;
 
-  /** What it missed: one holder of a group's key, or else the other parts of an instance. */
+  /**
+   * What the newcomer missed: one holder of a group's key, or else the other parts of an instance.
+   */
   private long group = NULL;
 
   private int holder;

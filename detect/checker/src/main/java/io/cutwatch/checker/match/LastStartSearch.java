@@ -102,7 +102,10 @@ final class LastStartSearch {
     return awaited;
   }
 
-  /** Whether it did without an open interval, of which an unfinished history may yet say more. */
+  /**
+   * Whether the search did without an open interval, of which an unfinished history may yet say
+   * more.
+   */
   boolean passedOver() {
     return passedOver;
   }
@@ -153,7 +156,7 @@ final class LastStartSearch {
     }
   }
 
-  /** Whether it ended before the checker's base, or began after the watch was re-armed. */
+  /** Whether the span ended before the checker's base, or began after the watch was re-armed. */
   private boolean isOutOfScope(Span span) {
     return span.end <= tools.watch.origin().floor(span.timeline)
         || tools.watch.endedBefore(span.timeline, span.start);

@@ -13,7 +13,7 @@ interface Matcher {
   /** Works until the run's effort is spent. Returns whether it has more to do at once. */
   boolean step(long nowNanos, Watermark watermark);
 
-  /** Whether it has reported every match that the history read so far proves. */
+  /** Whether the matcher has reported every match that the history read so far proves. */
   boolean isSettled();
 
   /** Says which history it still needs, or returns false if it cannot say just now. */
@@ -23,8 +23,8 @@ interface Matcher {
   default void rebased() {}
 
   /**
-   * Whether it has been through all events in the base's cut, and so can do without them. Those may
-   * be gone already, so it must read no history.
+   * Whether the matcher has been through all events in the base's cut, and so can do without them.
+   * Those may be gone already, so it must read no history.
    */
   boolean hasPassed(Base base);
 

@@ -138,7 +138,7 @@ final class MergedEvents {
     return first == null ? scans.through(process) : first.time() - 1;
   }
 
-  /** Whether it has given all that it has to give of the base's cut. It reads no history. */
+  /** Whether the merge has given all that it has to give of the base's cut. It reads no history. */
   boolean hasPassed(Base base) {
     return scans.hasPassed(base, followedVersion >= 0)
         && pending.hasPassed(base)

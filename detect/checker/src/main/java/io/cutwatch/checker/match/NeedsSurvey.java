@@ -75,7 +75,7 @@ public final class NeedsSurvey {
     return null;
   }
 
-  /** Null if it is to be asked again. */
+  /** Null if the watch is to be asked again. */
   private @Nullable TrimBounds ask(WatchChecker watch) {
     var spare =
         new TrimBounds(
@@ -131,7 +131,7 @@ public final class NeedsSurvey {
     return run.hasHoles() ? null : new Needs.TimeCut(time, readBytes, ended, enough);
   }
 
-  /** It takes the bytes of each history to be spread evenly over its Lamport times. */
+  /** The estimate takes the bytes of each history to be spread evenly over its Lamport times. */
   private boolean leavesLittle(long time, Base base) {
     double freed = 0;
     double left = 0;

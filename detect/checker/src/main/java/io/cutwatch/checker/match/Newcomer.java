@@ -78,7 +78,7 @@ final class Newcomer {
     return !excluded;
   }
 
-  /** It came too late for this holder of a group's key, which let go at that time. */
+  /** The newcomer came too late for this holder of a group's key, which let go at that time. */
   void missed(long group, int holder, long end) {
     if (start > 0) {
       lastMiss.missed(process, start, group, holder, end);

@@ -74,7 +74,7 @@ final class Participants {
     return included.get(number);
   }
 
-  /** Whether it has a part that holds with no flag raised. */
+  /** Whether the process has a part that holds with no flag raised. */
   boolean holdsUnraised(Timeline process) {
     return of(process).stream().anyMatch(part -> part.stream().allMatch(Term::negated));
   }

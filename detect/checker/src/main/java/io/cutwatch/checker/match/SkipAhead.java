@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class SkipAhead {
   private static final int MIN_PARTS = 16;
 
-  /** It gives up after so many turns of scanning, for each part, with no later start. */
+  /** The search gives up after so many turns of scanning, for each part, with no later start. */
   private static final int PATIENCE = 2;
 
-  /** It sweeps after so much effort, for each part, with no later start. */
+  /** The search sweeps after so much effort, for each part, with no later start. */
   private static final int SWEEP_EFFORT = 8;
 
   private static final int DROP_EFFORT = 4;

@@ -241,7 +241,7 @@ final class Succession {
       return true;
     }
     long track = scratch.get(word(group, BARRIER_TRACK));
-    // Its end comes first: that question is needed anyway, and a yes settles both.
+    // The track's end comes first: that question is needed anyway, and a yes settles both.
     Timeline holder = tracks.timeline(track);
     return newcomer.follows(holder, tracks.lastTime(track))
         || newcomer.follows(holder, scratch.get(word(group, BARRIER_TIME)));

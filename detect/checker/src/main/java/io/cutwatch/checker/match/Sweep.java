@@ -150,7 +150,7 @@ final class Sweep {
             && candidateSources.hasPastOf(match.parts()));
   }
 
-  /** Once it is done: the match to report, if it is time to. */
+  /** Once the sweep is done: the match to report, if it is time to. */
   LastStartSearch.@Nullable Match best() {
     return best;
   }
@@ -174,7 +174,7 @@ final class Sweep {
     return awaited;
   }
 
-  /** Whether it has a match, but history that is yet to arrive could show an earlier one. */
+  /** Whether the sweep has a match, but history that is yet to arrive could show an earlier one. */
   boolean awaitsOthers() {
     return awaitsOthers;
   }

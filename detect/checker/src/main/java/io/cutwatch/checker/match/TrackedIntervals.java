@@ -165,7 +165,9 @@ final class TrackedIntervals implements Intervals {
     return through;
   }
 
-  /** It counts only the intervals that start after the floor, since older ones get freed. */
+  /**
+   * The number counts only the intervals that start after the floor, since older ones get freed.
+   */
   @Override
   public long number() {
     long floor = index.floor(timeline);

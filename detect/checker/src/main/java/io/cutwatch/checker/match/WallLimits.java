@@ -40,7 +40,7 @@ final class WallLimits {
     return hasSlack() || sinceMicros != Long.MIN_VALUE;
   }
 
-  /** Whether it has WITHIN or FOR. */
+  /** Whether the watch has WITHIN or FOR. */
   boolean hasSlack() {
     return slackMicros != UNLIMITED;
   }

@@ -151,7 +151,7 @@ public final class WatchChecker {
     matchers.values().forEach(Matcher::rebased);
   }
 
-  /** Whether it can go on when the history in the base's cut has been trimmed. */
+  /** Whether the watch can go on when the history in the base's cut has been trimmed. */
   public boolean hasPassed(Base base) {
     return matchers.values().stream().allMatch(matcher -> matcher.hasPassed(base))
         && tallies.stream().allMatch(tally -> tally.hasPassed(base));
@@ -165,7 +165,10 @@ public final class WatchChecker {
     return context.shard().scratch();
   }
 
-  /** Frees its state. Whatever is still asking it questions finds no interval, and no coverage. */
+  /**
+   * Frees the watch's state. Whatever is still asking it questions finds no interval, and no
+   * coverage.
+   */
   public void close() {
     closed = true;
     matchers.clear();
@@ -203,7 +206,7 @@ public final class WatchChecker {
         && matchers.values().stream().allMatch(Matcher::isSettled);
   }
 
-  /** Call when it is settled, and all that a finished run has was read. */
+  /** Call when the watch is settled, and all that a finished run has was read. */
   public Conclusion conclusion(List<Gap> runGaps) {
     List<Gap> gaps = gaps(runGaps);
     if (gaps.isEmpty()

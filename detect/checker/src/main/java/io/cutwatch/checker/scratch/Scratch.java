@@ -150,14 +150,6 @@ public final class Scratch implements Allocator {
     }
   }
 
-  public boolean hasText(long address, String text) {
-    boolean same = get(address) == text.length();
-    for (int word = 1; same && word < wordsFor(text); word++) {
-      same = get(address + word) == pack(text, word);
-    }
-    return same;
-  }
-
   public String getText(long address) {
     char[] chars = new char[(int) get(address)];
     for (int i = 0; i < chars.length; i++) {
@@ -172,7 +164,10 @@ public final class Scratch implements Allocator {
     return number;
   }
 
-  /** Frees its memory, and its disk as soon as no snapshot needs that. Do not use it again. */
+  /**
+   * Frees the scratch's memory, and its disk as soon as no snapshot needs that. Do not use it
+   * again.
+   */
   public void close() {
     closed = true;
     Arrays.fill(places, NO_PLACE);

@@ -17,7 +17,7 @@ public final class ScratchFile {
     parts.set(0);
   }
 
-  /** It may use {@code memoryBytes}, and whatever it can get of the spare. */
+  /** The pager may use {@code memoryBytes}, and whatever it can get of the spare. */
   public Pager newPager(long memoryBytes, SpareMemory spare) {
     var pager = new Pager(this, memoryBytes, spare);
     pagers.add(pager);
@@ -34,7 +34,7 @@ public final class ScratchFile {
     return new Snapshot(pages, pagers, rest);
   }
 
-  /** Call once it has as many pagers as the snapshot, and before they have any scratch. */
+  /** Call once the file has as many pagers as the snapshot, and before they have any scratch. */
   public void load(Loader in) {
     pagers.forEach(pager -> pager.load(in));
     pages.keepOnly(parts::get);

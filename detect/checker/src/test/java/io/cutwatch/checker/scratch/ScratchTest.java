@@ -38,14 +38,13 @@ class ScratchTest {
   }
 
   @Test
-  void aTextEqualsOnlyItself() {
+  void aTextIsReadBackAsItWasWritten() {
     List<String> texts =
         List.of("", "\0", "abc", "abc\0", "abcd", "abcde", "\uffff\ud83d\udd12", "é".repeat(2_500));
     for (String text : texts) {
       long address = scratch.allocate(Arena.GROUPS, Scratch.wordsFor(text));
       scratch.setText(address, text);
       assertThat(scratch.getText(address)).isEqualTo(text);
-      assertThat(texts).filteredOn(other -> scratch.hasText(address, other)).containsExactly(text);
       assertThat(new Loader(new Saver().put(text).finish()).nextText()).isEqualTo(text);
     }
   }
