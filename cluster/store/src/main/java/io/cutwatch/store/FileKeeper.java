@@ -32,7 +32,7 @@ final class FileKeeper {
   private final Disk disk;
   private final Worker worker;
   private final Clock clock;
-  private final Catalog catalog;
+  private final StoreCatalog catalog;
   private final WriteAheadLog log;
   private final StoreLimits limits;
   private final Runnable onRoom;
@@ -54,7 +54,7 @@ final class FileKeeper {
       Disk disk,
       Worker worker,
       Clock clock,
-      Catalog catalog,
+      StoreCatalog catalog,
       WriteAheadLog log,
       StoreLimits limits,
       Runnable onRoom) {
@@ -157,7 +157,7 @@ final class FileKeeper {
     run(
         () -> {
           for (String name : runs) {
-            disk.delete(StoredRun.directoryOf(name));
+            disk.delete(RunStorage.directoryOf(name));
           }
           disk.delete(WriteAheadLog.SPARE);
         },
@@ -215,7 +215,7 @@ final class FileKeeper {
   /** A history's start moves on the disk first, so that a restart finds no hole before it. */
   private boolean writeStarts() {
     for (String name : List.copyOf(trims.keySet())) {
-      StoredRun run = catalog.findOrMakeRun(name);
+      RunStorage run = catalog.findOrMakeRun(name);
       Map<Long, Long> starts = run.startsAfter(trims.getOrDefault(name, Map.of()));
       if (!starts.equals(run.starts)) {
         run(

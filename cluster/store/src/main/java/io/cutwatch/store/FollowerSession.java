@@ -168,7 +168,7 @@ final class FollowerSession implements Link.Handler {
       }
       lastHistory = range.history();
     }
-    StoredRun run = store.catalog.run(fetch.run());
+    RunStorage run = store.catalog.run(fetch.run());
     Consumer<Page> reply =
         page -> {
           openFetches--;
@@ -181,7 +181,7 @@ final class FollowerSession implements Link.Handler {
         failure -> reply.accept(FollowedStore.NO_BYTES));
   }
 
-  private static Page read(StoredRun run, List<Message.Range> ranges) {
+  private static Page read(RunStorage run, List<Message.Range> ranges) {
     PageBuilder page = new PageBuilder();
     page.room(ranges.stream().mapToInt(Message.Range::length).sum());
     for (Message.Range range : ranges) {

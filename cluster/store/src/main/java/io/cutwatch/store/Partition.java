@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * methods are thread-safe, and its plain fields are for the store's thread.
  */
 final class Partition {
-  final StoredRun run;
+  final RunStorage run;
   final int group;
   final Coverage coverage = new Coverage();
   final RecentBytes recent;
@@ -28,7 +28,7 @@ final class Partition {
   long repairAgainAtMillis;
 
   Partition(
-      StoredRun run,
+      RunStorage run,
       int group,
       Disk disk,
       StoreLimits limits,

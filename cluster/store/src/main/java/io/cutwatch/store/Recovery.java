@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   private Recovery() {}
 
-  static void load(Disk disk, Catalog catalog, WriteAheadLog log) throws IOException {
+  static void load(Disk disk, StoreCatalog catalog, WriteAheadLog log) throws IOException {
     disk.syncDirectory("");
     for (String name : disk.list("")) {
-      if (name.startsWith(StoredRun.DIRECTORY_PREFIX)) {
+      if (name.startsWith(RunStorage.DIRECTORY_PREFIX)) {
         loadRun(disk, name, catalog);
       }
     }
@@ -22,16 +22,17 @@ final class Recovery {
     log.recover();
   }
 
-  private static void loadRun(Disk disk, String directory, Catalog catalog) throws IOException {
+  private static void loadRun(Disk disk, String directory, StoreCatalog catalog)
+      throws IOException {
     // After a crash of the process alone, what is visible may not be on the disk yet.
     disk.syncDirectory(directory);
     Records.readAll(
         disk,
-        directory + StoredRun.STARTS_FILE,
+        directory + RunStorage.STARTS_FILE,
         Records.VERSION,
         0,
         record ->
-            catalog.setStarts(catalog.findOrMakeRun(record.text()), StoredRun.readStarts(record)));
+            catalog.setStarts(catalog.findOrMakeRun(record.text()), RunStorage.readStarts(record)));
     String run = null;
     Map<Integer, List<Segment>> byGroup = new TreeMap<>();
     for (String name : disk.list(directory)) {

@@ -12,13 +12,13 @@ final class Scrubber {
   private static final long PASS_SPACING_MILLIS = 6 * 3_600_000L;
   private static final int BYTES_PER_MILLI = 32 << 10;
 
-  private final Catalog catalog;
+  private final StoreCatalog catalog;
   private final Clock clock;
   private final Queue<Turn> remaining = new ArrayDeque<>();
   private long nextPassAtMillis;
   private long nextTurnAtMillis;
 
-  Scrubber(Catalog catalog, Clock clock) {
+  Scrubber(StoreCatalog catalog, Clock clock) {
     this.catalog = catalog;
     this.clock = clock;
   }

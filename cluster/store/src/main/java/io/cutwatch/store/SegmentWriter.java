@@ -12,7 +12,7 @@ final class SegmentWriter implements AutoCloseable {
 
   private final Disk disk;
   private final int blockBytes;
-  private final StoredRun run;
+  private final RunStorage run;
   private final Segments filed;
   private final Segment segment;
   private final String draft;
@@ -29,7 +29,7 @@ final class SegmentWriter implements AutoCloseable {
   private int inBlock;
   private boolean finished;
 
-  SegmentWriter(Disk disk, int blockBytes, StoredRun run, Segments filed, Segment segment) {
+  SegmentWriter(Disk disk, int blockBytes, RunStorage run, Segments filed, Segment segment) {
     this.disk = disk;
     this.blockBytes = blockBytes;
     this.run = run;

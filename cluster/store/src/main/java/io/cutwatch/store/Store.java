@@ -45,7 +45,7 @@ public final class Store {
   final Clock clock;
   final Loop thread;
   final HostControl control;
-  final Catalog catalog;
+  final StoreCatalog catalog;
   final FileKeeper files;
   final Worker reader;
   final Repairer repairer;
@@ -77,7 +77,7 @@ public final class Store {
     clock = world.clock();
     thread = world.thread();
     Disk disk = world.disk();
-    catalog = new Catalog(member, disk, limits);
+    catalog = new StoreCatalog(member, disk, limits);
     log = new WriteAheadLog(disk, world.workers().apply(LOG_WORKER), clock, catalog, this::synced);
     files =
         new FileKeeper(
@@ -151,7 +151,7 @@ public final class Store {
       return;
     }
     shippers.hintsChanged();
-    StoredRun run = catalog.findOrMakeRun(name);
+    RunStorage run = catalog.findOrMakeRun(name);
     Mirror mirror = wanted ? new Mirror(name, catalog.pool, growth) : null;
     if (mirror != null) {
       kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
@@ -273,7 +273,7 @@ public final class Store {
     shippers.setReading(hasRoom() && catalog.unconfirmedBytes < limits.maxLogBytes());
   }
 
-  /** Call once its thread and its workers have ended. */
+  /** Call once the store's thread and its workers have ended. */
   void close() {
     log.close();
   }
@@ -291,7 +291,7 @@ public final class Store {
    * Tells a listener how much of each of a run's histories can be read. Any thread may call this.
    */
   public void histories(String name, GrowthListener into) {
-    StoredRun run = catalog.run(name);
+    RunStorage run = catalog.run(name);
     Mirror mirror = run == null ? null : run.mirror;
     if (mirror == null) {
       kept(name, into);
@@ -302,7 +302,7 @@ public final class Store {
 
   /** As {@link #histories}, but only for the bytes that this store keeps itself. */
   public void kept(String name, GrowthListener into) {
-    StoredRun run = catalog.run(name);
+    RunStorage run = catalog.run(name);
     for (Partition partition : run == null ? List.<Partition>of() : run.partitions.values()) {
       partition.recent.transpose();
       partition.coverage.report(name, into);
@@ -315,7 +315,7 @@ public final class Store {
    * @throws UncheckedIOException if they are not here or are damaged
    */
   public void read(String name, long history, long offset, byte[] into, int length) {
-    StoredRun run = catalog.run(name);
+    RunStorage run = catalog.run(name);
     try {
       if (run == null) {
         throw new IOException("nothing of run " + name + " is here");
@@ -334,7 +334,7 @@ public final class Store {
    */
   public @Nullable CompletableFuture<byte[]> fetch(
       String name, long history, long offset, int length) {
-    StoredRun run = catalog.run(name);
+    RunStorage run = catalog.run(name);
     Mirror mirror = run == null ? null : run.mirror;
     if (run == null
         || mirror == null

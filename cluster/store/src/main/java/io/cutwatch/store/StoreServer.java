@@ -81,7 +81,7 @@ public final class StoreServer implements AutoCloseable {
     return thread.failure();
   }
 
-  /** Where it listens. */
+  /** Where the store listens. */
   public Address address() {
     return address;
   }

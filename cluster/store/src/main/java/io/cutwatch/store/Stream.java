@@ -44,7 +44,7 @@ final class Stream {
   long fetchAgainAtMillis;
   boolean awaitingLog;
 
-  private final Catalog catalog;
+  private final StoreCatalog catalog;
   private final List<Page> pages = new ArrayList<>();
   private final long[] handedAtTick = new long[TICKS_KEPT];
   private long first;
@@ -53,7 +53,7 @@ final class Stream {
   private long countedBytes;
   private int idleTicks;
 
-  Stream(StreamId id, Partition partition, Catalog catalog) {
+  Stream(StreamId id, Partition partition, StoreCatalog catalog) {
     this.id = id;
     this.partition = partition;
     this.catalog = catalog;
@@ -155,7 +155,7 @@ final class Stream {
     return new Stretch(id, confirmed, start, taken);
   }
 
-  /** The stream's part of {@link Catalog#unconfirmedBytes}. */
+  /** The stream's part of {@link StoreCatalog#unconfirmedBytes}. */
   long countedBytes() {
     return countedBytes;
   }

@@ -50,13 +50,13 @@ final class Version1 {
   private static final long SEGMENT_BYTES = 32 << 20;
 
   private final Disk disk;
-  private final Catalog catalog;
+  private final StoreCatalog catalog;
   private final Map<Group, List<HistoryFile>> files = new LinkedHashMap<>();
   private final Map<Group, RecentBytes> unconfirmed = new LinkedHashMap<>();
   private final PageBuilder piece = new PageBuilder();
   private long pieces;
 
-  Version1(Disk disk, Catalog catalog) {
+  Version1(Disk disk, StoreCatalog catalog) {
     this.disk = disk;
     this.catalog = catalog;
   }
@@ -66,7 +66,7 @@ final class Version1 {
         disk.list("").stream().filter(name -> name.matches("log-[0-9]{12}|spare-log")).toList();
     List<String> old = new ArrayList<>(logs);
     for (String directory : disk.list("")) {
-      if (directory.startsWith(StoredRun.DIRECTORY_PREFIX)) {
+      if (directory.startsWith(RunStorage.DIRECTORY_PREFIX)) {
         disk.list(directory).stream()
             .filter(name -> name.matches("[0-9a-f]{12}|manifest|trimmed"))
             .forEach(name -> old.add(directory + "/" + name));
@@ -104,14 +104,14 @@ final class Version1 {
   }
 
   private void readStarts(String directory) throws IOException {
-    Map<StoredRun, Map<Long, Long>> found = new HashMap<>();
+    Map<RunStorage, Map<Long, Long>> found = new HashMap<>();
     Records.readAll(
         disk,
         directory + "/trimmed",
         VERSION,
         0,
-        record -> found.put(catalog.findOrMakeRun(record.text()), StoredRun.readStarts(record)));
-    for (Map.Entry<StoredRun, Map<Long, Long>> run : found.entrySet()) {
+        record -> found.put(catalog.findOrMakeRun(record.text()), RunStorage.readStarts(record)));
+    for (Map.Entry<RunStorage, Map<Long, Long>> run : found.entrySet()) {
       Map<Long, Long> starts = run.getKey().startsAfter(run.getValue());
       run.getKey().writeStarts(disk, starts);
       catalog.setStarts(run.getKey(), starts);
@@ -119,7 +119,7 @@ final class Version1 {
   }
 
   private void readManifest(Decoder record) {
-    StoredRun run = catalog.findOrMakeRun(record.text());
+    RunStorage run = catalog.findOrMakeRun(record.text());
     while (record.hasMore()) {
       long history = record.number();
       String file = run.directory + "/" + HistoryIds.format(history);
@@ -192,7 +192,7 @@ final class Version1 {
 
   /** Names a stream by its pages, so that streams of one name are the same on every store. */
   private static long digest(List<Page> pages) {
-    MessageDigest digest = StoredRun.sha256();
+    MessageDigest digest = RunStorage.sha256();
     pages.forEach(page -> digest.update(page.bytes(), 0, page.length()));
     return ByteBuffer.wrap(digest.digest()).getLong();
   }

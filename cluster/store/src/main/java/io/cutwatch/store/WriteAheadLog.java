@@ -25,7 +25,7 @@ final class WriteAheadLog {
 
   private final Disk disk;
   private final Worker worker;
-  private final Catalog catalog;
+  private final StoreCatalog catalog;
   private final Consumer<List<Stream>> onSynced;
   private final DiskHealth health;
   private final Encoder encoder = new Encoder();
@@ -46,7 +46,11 @@ final class WriteAheadLog {
 
   /** {@code onSynced} hears of the streams that each sync has moved on. */
   WriteAheadLog(
-      Disk disk, Worker worker, Clock clock, Catalog catalog, Consumer<List<Stream>> onSynced) {
+      Disk disk,
+      Worker worker,
+      Clock clock,
+      StoreCatalog catalog,
+      Consumer<List<Stream>> onSynced) {
     this.disk = disk;
     this.worker = worker;
     this.catalog = catalog;

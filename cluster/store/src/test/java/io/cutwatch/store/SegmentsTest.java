@@ -172,7 +172,7 @@ class SegmentsTest {
   }
 
   private List<Path> segments() throws IOException {
-    try (var files = Files.list(directory.resolve(StoredRun.directoryOf(RUN)))) {
+    try (var files = Files.list(directory.resolve(RunStorage.directoryOf(RUN)))) {
       return files.filter(file -> file.getFileName().toString().startsWith("segment-")).toList();
     }
   }

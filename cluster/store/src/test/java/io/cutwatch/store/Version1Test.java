@@ -63,7 +63,7 @@ class Version1Test {
   @Test
   void aDamagedBlockIsLeftOut() throws IOException {
     Path store = unpack("store");
-    Path file = store.resolve(StoredRun.directoryOf("soak")).resolve(HistoryIds.format(1));
+    Path file = store.resolve(RunStorage.directoryOf("soak")).resolve(HistoryIds.format(1));
     byte[] bytes = Files.readAllBytes(file);
     bytes[5_000]++;
     Files.write(file, bytes);

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a store has of one run. Any thread may read it. */
-final class StoredRun {
+final class RunStorage {
   static final String DIRECTORY_PREFIX = "run-";
   static final String STARTS_FILE = "/starts";
 
@@ -34,7 +34,7 @@ final class StoredRun {
 
   private boolean directoryIsDurable;
 
-  StoredRun(String name) {
+  RunStorage(String name) {
     this.name = name;
     this.directory = directoryOf(name);
   }

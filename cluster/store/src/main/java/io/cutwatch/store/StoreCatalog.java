@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** All the runs, partitions and streams of a store. For its thread, except where noted. */
-final class Catalog {
+final class StoreCatalog {
   final BlockPool pool;
 
   /** The bytes of the pages that are for this disk, and not confirmed. */
@@ -28,13 +28,13 @@ final class Catalog {
   private final Disk disk;
   private final StoreLimits limits;
   private final DirectoryCache directories;
-  private final Map<String, StoredRun> runs = new ConcurrentHashMap<>();
+  private final Map<String, RunStorage> runs = new ConcurrentHashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
   private final Set<String> deletedRuns = new HashSet<>();
   private Placement placement = new Placement(List.of());
 
-  Catalog(String member, Disk disk, StoreLimits limits) {
+  StoreCatalog(String member, Disk disk, StoreLimits limits) {
     this.member = member;
     this.disk = disk;
     this.limits = limits;
@@ -43,7 +43,7 @@ final class Catalog {
   }
 
   /** Any thread may call this. */
-  @Nullable StoredRun run(String name) {
+  @Nullable RunStorage run(String name) {
     return runs.get(name);
   }
 
@@ -64,13 +64,13 @@ final class Catalog {
   }
 
   /** The run must not be deleted. */
-  StoredRun findOrMakeRun(String name) {
-    return runs.computeIfAbsent(name, StoredRun::new);
+  RunStorage findOrMakeRun(String name) {
+    return runs.computeIfAbsent(name, RunStorage::new);
   }
 
   /** Finds or makes a partition of a run that is not deleted. */
   Partition partition(String runName, int group) {
-    StoredRun run = findOrMakeRun(runName);
+    RunStorage run = findOrMakeRun(runName);
     Partition partition = run.partitions.get(group);
     if (partition == null) {
       partition = new Partition(run, group, disk, limits, pool, directories);
@@ -102,7 +102,7 @@ final class Catalog {
   }
 
   /** Moves the starts of a run's histories to where its file of starts now has them. */
-  void setStarts(StoredRun run, Map<Long, Long> starts) {
+  void setStarts(RunStorage run, Map<Long, Long> starts) {
     Map<Long, Long> before = run.starts;
     run.starts = starts;
     Mirror mirror = run.mirror;
@@ -124,7 +124,7 @@ final class Catalog {
     if (!deletedRuns.add(runName)) {
       return false;
     }
-    StoredRun run = runs.remove(runName);
+    RunStorage run = runs.remove(runName);
     if (run != null) {
       run.deleted = true;
       run.mirror = null;
