@@ -71,7 +71,9 @@ class WholeHistoryTest {
         (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
   }
 
-  /** Enough processes for the checker to chase the latest start, and a match only far in. */
+  /**
+   * Enough processes for the checker to skip ahead to the latest start, and a match only far in.
+   */
   @ParameterizedTest
   @EnumSource
   void aWideWatchThatSeldomHolds(StampKind kind) {

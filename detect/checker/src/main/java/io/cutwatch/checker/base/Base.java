@@ -33,7 +33,7 @@ public final class Base {
   private @Nullable Set<Condition> counted;
 
   private Base(BaseBytes bytes, long number, Contents contents) {
-    // Shards and skimmers read at once.
+    // Shards and decode tasks read at once.
     this.bytes =
         (base, offset, length) -> {
           synchronized (bytes) {

@@ -9,7 +9,7 @@ import org.agrona.collections.IntArrayList;
  * takes chains to cover them all, so it links each span to a chain, in order of their starts, and
  * counts those that need a new one. That is bipartite matching by augmenting paths.
  *
- * <p>What it finds is the earliest such set in the shortest prefix of the spans that has one.
+ * <p>The result is the earliest such set in the shortest prefix of the spans that has one.
  */
 final class Antichain {
   private static final int NONE = -1;

@@ -16,13 +16,16 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a pattern with variables can spare, apart from the instances that wait to be decided.
+ * Works out which history a pattern with variables no longer needs, apart from the instances that
+ * wait to be decided.
  *
- * <p>Any match that it has yet to report has a start that it has yet to see. So an interval can go
- * once its end is in the past of every process that could supply such a start. To show that with
- * one full search, all of them are shown to follow one point, on the <em>pivot</em>.
+ * <p>Any match that the matcher has yet to report has a start that the matcher has yet to see. So
+ * an interval can go once its end is in the past of every process that could supply such a start.
+ * To show that with one full search, all of them are shown to follow one point, on the
+ * <em>pivot</em>.
  *
- * <p>It notes at once how far the matcher has got, and searches in slices between later steps.
+ * <p>This class notes at once how far the matcher has got, and searches in slices between later
+ * steps.
  */
 final class CommonPast implements TrimBounds.Search {
   private static final int MAX_TURNS = 256;

@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Whether a head that is open, or that a restart ended, lasted long enough for one watch's {@link
- * WallLimits}. It remembers the deaths whose unknown time has left a match undecided.
+ * Says whether a head that is open, or that a restart ended, lasted long enough for one watch's
+ * {@link WallLimits}. It remembers the deaths whose unknown time has left a match undecided.
  */
 final class Deaths {
   private static final int MAX_GAPS_NAMED = 64;

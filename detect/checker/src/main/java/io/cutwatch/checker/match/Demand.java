@@ -3,7 +3,10 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.index.Timeline;
 import java.util.List;
 
-/** So many of some processes must each have an interval in which these values hold. */
+/**
+ * A requirement that so many of some processes must each have an interval in which these values
+ * hold.
+ */
 record Demand(int count, List<Timeline> processes, List<FlagValue> values) {
   List<Literal> partOn(Timeline process) {
     return values.stream().map(value -> value.on(process)).toList();

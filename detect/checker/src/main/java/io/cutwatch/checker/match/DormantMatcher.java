@@ -12,9 +12,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Stands in for the {@link VariableMatcher} of an arming that has ended, once that has been through
- * all history of its time. It only looks out for more such history, which is rare: the arming must
- * then be checked again from the start.
+ * Stands in for the {@link VariableMatcher} of an arming that has ended, once that matcher has been
+ * through all history of the arming's time. This class only looks out for more such history, which
+ * is rare: the arming must then be checked again from the start.
  */
 final class DormantMatcher implements Matcher {
   /** A process that has had no event since the arming ended, as far as this time. */

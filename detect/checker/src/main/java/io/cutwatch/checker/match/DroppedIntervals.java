@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Remembers near misses of a watch without variables. Its parts take turns at having intervals
- * dropped, and the first and the last of a turn are the ones closest to the other parts' intervals.
+ * Remembers near misses of a watch without variables. The watch's parts take turns at having
+ * intervals dropped, and the first and the last of a turn are the ones closest to the other parts'
+ * intervals.
  */
 final class DroppedIntervals {
   private static final int FIRST = 0;

@@ -4,8 +4,8 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Watermark;
 
 /**
- * The order in which a watch takes events: by Lamport time, or by the wall clock. It matters only
- * for speed, and should be the order in which the holders of a key take turns.
+ * The order in which a watch takes events: by Lamport time, or by the wall clock. The order matters
+ * only for speed, and should be the order in which the holders of a key take turns.
  */
 record EventOrder(RunIndex run, boolean byWall) {
   long rank(long time, long wall) {

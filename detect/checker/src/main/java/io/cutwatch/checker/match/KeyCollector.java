@@ -18,8 +18,8 @@ import org.agrona.collections.LongArrayList;
  * of the old space, in the order in which they lie, and copies what is alive. A group that it has
  * yet to reach is used where it is, so no lookup needs a barrier.
  *
- * <p>It keeps what a base's prelude keeps: a rise that has no fall by the floor and, for a flag
- * under NOT, the last interval before the floor too.
+ * <p>The collector keeps what a base's prelude keeps: a rise that has no fall by the floor and, for
+ * a flag under NOT, the last interval before the floor too.
  */
 final class KeyCollector {
   /** The parts of the index. */

@@ -9,9 +9,9 @@ import io.cutwatch.history.Death;
 import java.util.List;
 
 /**
- * How long a process is known to have lived. It was alive when it was last seen, and at each event
- * that it heard of, though not after it was found dead. Only the events of an instance's own
- * processes count, since the watch compares no other clocks.
+ * How long a process is known to have lived. The process was alive when it was last seen, and at
+ * each event that it heard of, though not after it was found dead. Only the events of an instance's
+ * own processes count, since the watch compares no other clocks.
  *
  * @param mayBeLater NO, unless history that is LATE or LOST could show that it lived longer
  */

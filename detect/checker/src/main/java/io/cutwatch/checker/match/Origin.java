@@ -28,8 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What its {@link Base} means for one watch. The watch passes over the intervals that end in that
- * base's cut. The index's base may be an older one, which says what history has been trimmed.
+ * What a watch's {@link Base} means for that watch. The watch passes over the intervals that end in
+ * that base's cut. The index's base may be an older one, which says what history has been trimmed.
  */
 final class Origin {
   /** A process that stays idle for this long after its opening holds trimming back no more. */

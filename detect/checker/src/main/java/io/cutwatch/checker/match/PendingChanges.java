@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that a share has taken from the index's logs, and has yet to match: first the ready
- * ones, then the others, each in the {@link EventOrder}. It keeps nothing for each process, since
- * thousands of such places would each be a cache miss.
+ * ones, then the others, each in the {@link EventOrder}. The buffer keeps nothing for each process,
+ * since thousands of such places would each be a cache miss.
  */
 final class PendingChanges {
   private static final int NONE = -1;

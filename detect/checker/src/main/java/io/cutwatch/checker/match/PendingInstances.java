@@ -19,12 +19,12 @@ import java.util.stream.IntStream;
  *            each part's place, then its {@link StoredBindings binding}
  * </pre>
  *
- * <p>A closed entry is used again for another of its size. The agenda may still have it in a queue,
- * so it keeps the agenda's words, and at worst the new instance gets a try too many.
+ * <p>A closed entry is used again for another of its size. It may still be in a retry queue, so it
+ * keeps its words for those, and at worst the new instance gets a try too many.
  */
 final class PendingInstances {
   private static final int PENDING = 1;
-  static final int AGENDA = 2;
+  static final int RETRY_WORDS = 2;
   private static final int PART_COUNT = 6;
   private static final int ID_HIGH = 7;
   private static final int SIZE = 8;

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one survey has found out about who has heard of which pivot: see {@link CommonPast}. Its
- * watches mostly have the same processes, so each search serves them all.
+ * What one survey has found out about who has heard of which pivot: see {@link CommonPast}. The
+ * survey's watches mostly have the same processes, so each search serves them all.
  */
 final class Pivots {
   /** By the time {@code asked}, a process had heard of the pivot's time {@code heard}. */

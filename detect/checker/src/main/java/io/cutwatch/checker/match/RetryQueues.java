@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
 /**
  * When each pending instance gets its next try. All the queues are in scratch.
  *
- * <p>One that waits for a flag to fall hangs on that flag's track. One that waits for history is
- * tried again whenever there is more: at once for its first few tries, since history is mostly late
- * by a moment, and after that in slow rounds, so that a host that stays away costs little.
+ * <p>An instance that waits for a flag to fall is linked to that flag's track. An instance that
+ * waits for history is tried again whenever there is more: at once for its first few tries, since
+ * history is mostly late by a moment, and after that in slow rounds, so that a host that stays away
+ * costs little.
  */
 final class RetryQueues {
   private static final int QUICK_TRIES = 12;
@@ -23,10 +24,10 @@ final class RetryQueues {
   /** So many tries in a slow round may come to nothing in one step. */
   private static final int SLOW_FAILURES_PER_STEP = 16;
 
-  private static final int IS_READY = PendingInstances.AGENDA;
-  private static final int PARKED_IN = PendingInstances.AGENDA + 1;
-  private static final int TRIES = PendingInstances.AGENDA + 2;
-  private static final int HANGS_ON = PendingInstances.AGENDA + 3;
+  private static final int IS_READY = PendingInstances.RETRY_WORDS;
+  private static final int PARKED_IN = PendingInstances.RETRY_WORDS + 1;
+  private static final int TRIES = PendingInstances.RETRY_WORDS + 2;
+  private static final int HANGS_ON = PendingInstances.RETRY_WORDS + 3;
 
   private static final int READY = 0;
   private static final int QUICK = 1;

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Seeks, for each demand, its count of candidates, so that all may overlap.
  *
- * <p>It tries the demands in order and the earliest candidate first, and strikes out whatever a
- * choice excludes. An {@link Antichain} bounds each demand, and meets the last one outright. So one
- * demand takes polynomial time, and the result is the least of the possible ones in a fixed order.
+ * <p>The search tries the demands in order and the earliest candidate first, and strikes out
+ * whatever a choice excludes. An {@link Antichain} bounds each demand, and meets the last one
+ * outright. So one demand takes polynomial time, and the result is the least of the possible ones
+ * in a fixed order.
  */
 final class Selection {
   /** A span of the demand with this index. */

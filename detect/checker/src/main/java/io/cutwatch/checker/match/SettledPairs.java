@@ -4,8 +4,8 @@ import java.util.BitSet;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Where a pattern has just two triggers: for a track as one of them, the holders that it is done
- * with. Flags that overlap all the time would otherwise propose the same pairs for ever.
+ * Remembers, for a pattern with just two triggers, the holders that a track need not be paired with
+ * again. Flags that overlap all the time would otherwise propose the same pairs for ever.
  */
 final class SettledPairs {
   private static final int MAX_TRACKS = 16_384;

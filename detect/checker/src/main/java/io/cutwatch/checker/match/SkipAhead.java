@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * A quick way for a watch over many processes to get through history in which it does not hold.
  *
  * <p>Asking about every head's end means scanning nearly every record. But one part that does not
- * hold is enough to move on. So this looks back only a little from the latest start, and drops the
- * ended heads of whoever it meets. Among many parts, one soon has a later start still, or none yet.
- * The records in between are never scanned.
+ * hold is enough to move on. So this search looks back only a little from the latest start, and
+ * drops the ended heads of whoever it meets. Among many parts, one soon has a later start still, or
+ * none yet. The records in between are never scanned.
  */
 final class SkipAhead {
   private static final int MIN_PARTS = 16;

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An interval as far as the index shows it. It may turn out shorter, but never longer. */
+/**
+ * An interval as far as the index shows it. The interval may turn out shorter, but never longer.
+ */
 final class Span {
   static final long OPEN = Long.MAX_VALUE;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a point. So all checkers find the same first match. Where clocks disagree with causality, one
  * that precedes it can come later in that order, and so the sweep goes on through its past.
  *
- * <p>It can be left at any point, and goes on if no change has been taken meanwhile.
+ * <p>A sweep can be left at any point, and goes on if no change has been taken meanwhile.
  */
 final class Sweep {
   record Start(SweepPosition moment, CandidateSources.Source source) implements Comparable<Start> {

@@ -13,7 +13,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** How much of each history one watch can do without: at most, all that has been read. */
+/**
+ * How much of each history may be trimmed, as far as one watch is concerned: at most, all that has
+ * been read.
+ */
 final class TrimBounds {
   /** Work that makes the watch keep more, and that may be done between later steps. */
   interface Search {

@@ -65,7 +65,7 @@ class LongHistoryTest {
   @ParameterizedTest
   @MethodSource("fewSeeds")
   void threadsChangeNoAnswer(long seed) {
-    var traffic = enoughForSeveralSkimmers(seed, 120_000);
+    var traffic = enoughForSeveralDecodeTasks(seed, 120_000);
     var expected = new Expected(traffic.actors, seed);
     var threads = new ThreadPerTask();
     Checking together = check(traffic, expected, seed, threads);
@@ -77,11 +77,11 @@ class LongHistoryTest {
         .isEqualTo(starts(check(traffic, expected, seed, TaskRunner.INLINE)));
   }
 
-  private static Traffic enoughForSeveralSkimmers(long seed, int steps) {
+  private static Traffic enoughForSeveralDecodeTasks(long seed, int steps) {
     var traffic = new Traffic(seed, StampKind.DIRECT, 200, steps, 2);
     return traffic.actors.stream().mapToInt(Actor::length).sum() > 220_000
         ? traffic
-        : enoughForSeveralSkimmers(seed, steps + steps / 2);
+        : enoughForSeveralDecodeTasks(seed, steps + steps / 2);
   }
 
   private static Checking check(Traffic traffic, Expected expected, long seed, TaskRunner runner) {
