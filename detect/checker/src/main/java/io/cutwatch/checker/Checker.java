@@ -279,10 +279,11 @@ public final class Checker {
 
   /** Where the current arming of each watch stands. */
   public List<WatchProgress> progress() {
+    long lagBytes = run.lagBytes();
     return watches
         .all()
         .filter(watch -> watch.assignment.arming().untilMicros() == null)
-        .map(watch -> watch.progress(run.lagBytes(), gaps()))
+        .map(watch -> watch.progress(lagBytes, gaps()))
         .toList();
   }
 

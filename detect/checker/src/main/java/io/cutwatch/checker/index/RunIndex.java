@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import java.util.BitSet;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.TaskRunner;
@@ -56,6 +57,7 @@ public final class RunIndex {
   private final List<FirstRaise> firstRaises = new ArrayList<>();
   private final Trimming trimming;
 
+  private final BitSet raisedFlags = new BitSet();
   private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
@@ -241,6 +243,12 @@ public final class RunIndex {
 
   synchronized void raisedFirst(FirstRaise first) {
     firstRaises.add(first);
+    raisedFlags.set(first.flag());
+  }
+
+  /** Whether the flag is among the {@link #firstRaises}. */
+  public boolean hasFirstRaise(int flag) {
+    return raisedFlags.get(flag);
   }
 
   synchronized void noteHole(long time) {
@@ -374,7 +382,7 @@ public final class RunIndex {
     firstHole = in.nextLong();
 
     for (int left = in.nextInt(); left > 0; left--) {
-      firstRaises.add(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
+      raisedFirst(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
   }
 }
