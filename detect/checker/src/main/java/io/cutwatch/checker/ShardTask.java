@@ -24,12 +24,16 @@ final class ShardTask implements Runnable {
   /** It does not wait for one that spends more than this on each: about half a microsecond. */
   private static final long MAX_EFFORT_PER_RECORD = 100;
 
+  /** A share that finds a match for less than this is in a flood. */
+  private static final long FLOOD_EFFORT_PER_MATCH = 20_000;
+
   private static final class Turn {
     final WatchChecker share;
     final boolean divided;
     boolean busy = true;
     long levelAtRecords;
     long effortSinceLevel;
+    long matchesSinceLevel;
 
     /** It began far behind, and has yet to catch up. */
     boolean late;
@@ -105,22 +109,26 @@ final class ShardTask implements Runnable {
 
   private void take(Turn turn, long allowed) {
     long before = effort.total();
+    long matchesBefore = effort.matches();
     turn.busy = turn.share.step(nowNanos, allowed);
+    turn.matchesSinceLevel += effort.matches() - matchesBefore;
     turn.effortSinceLevel += effort.total() - before;
     if (!turn.busy) {
       turn.levelAtRecords = run.recordsRead();
       turn.effortSinceLevel = 0;
+      turn.matchesSinceLevel = 0;
       turn.late = false;
     }
   }
 
   /**
    * A share that falls out of the index's windows gets several times slower. But one that is slow
-   * anyway, or that was added late, must not hold up the others.
+   * anyway, in a flood, or added late, must not hold up the others.
    */
   private boolean isWorthWaitingFor(Turn turn, int stride) {
     long behind = run.recordsRead() - turn.levelAtRecords;
     return !turn.late
+        && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
         && behind > MAX_RECORDS_BEHIND * stride
         && behind < 8 * MAX_RECORDS_BEHIND * stride
         && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * behind;

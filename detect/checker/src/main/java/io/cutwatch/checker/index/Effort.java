@@ -8,6 +8,7 @@ public final class Effort {
 
   private final Pager pager;
   private long spent;
+  private long matches;
   private long limit;
 
   public Effort(Pager pager) {
@@ -16,6 +17,15 @@ public final class Effort {
 
   public void spend(long units) {
     spent += units;
+  }
+
+  /** A match has been reported, or left to another checker. */
+  public void countMatch() {
+    matches++;
+  }
+
+  public long matches() {
+    return matches;
   }
 
   public long total() {

@@ -29,6 +29,7 @@ final class Intake {
   /** Less than this is not worth another thread: about half a millisecond. */
   private static final int BYTES_PER_SKIMMER = 48 << 10;
 
+  private static final int BURST_BYTES_PER_PIECE = 16 << 10;
   private static final int PIECE_OVERHEAD_BYTES = 40;
   private static final long MAX_SPAN = 1L << 46;
 
@@ -72,7 +73,7 @@ final class Intake {
 
   /** If too many pages wait, it keeps only the lengths, and reads the bytes from the store. */
   void offer(Pieces pieces) {
-    boolean kept = pages.isEmpty() || queuedMemory < memoryBytes;
+    boolean kept = pages.isEmpty() || (queuedMemory < memoryBytes && !isBurst(pieces));
     int[] numbers = new int[pieces.count()];
     for (int i = 0; i < numbers.length; i++) {
       numbers[i] = run.numberOf(pieces.histories()[i]);
@@ -96,6 +97,15 @@ final class Intake {
       queuedMemory += memoryOf(pieces);
     }
     run.changed();
+  }
+
+  /** Pages are read in order, so a burst of a few histories would hold up all others behind it. */
+  private static boolean isBurst(Pieces pieces) {
+    long bytes = 0;
+    for (int i = 0; i < pieces.count(); i++) {
+      bytes += pieces.lengths()[i];
+    }
+    return bytes > (long) BURST_BYTES_PER_PIECE * pieces.count();
   }
 
   private static long memoryOf(Pieces pieces) {

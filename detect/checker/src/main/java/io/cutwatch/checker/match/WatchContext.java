@@ -117,6 +117,7 @@ final class WatchContext {
   }
 
   void markDetected(Instance instance) {
+    shard.effort().countMatch();
     detected.add(instance.idHigh(), instance.idLow());
   }
 

@@ -116,6 +116,30 @@ class EffortTest {
     assertPromptWhileBusy();
   }
 
+  @Test
+  void aFloodThatArrivesAtOnceHoldsUpNoOtherWatch() {
+    start(new Shape(4, 1, 1, 0, 1), AMPLE_BYTES);
+    checking.watch(TWO_HOLDERS);
+    checking.watch("loud[$k]@$a AND loud[$k]@$b");
+    for (int key = 0; key < 100_000; key++) {
+      for (Actor actor : relay.actors.subList(2, 4)) {
+        actor.set("loud", Integer.toString(key).getBytes(UTF_8), true, null);
+        actor.set("loud", Integer.toString(key).getBytes(UTF_8), false, null);
+      }
+      if (key % 10_000 == 9_999) {
+        checking.shipAll();
+      }
+    }
+    for (int tick = 0; tick < 12; tick++) {
+      String key = "stolen-" + tick;
+      relay.actors.subList(0, 2).forEach(a -> a.set("lock", key.getBytes(UTF_8), true, null));
+      checking.shipAll();
+      checking.step();
+      assertThat(checking.step()).as("the flood goes on").isTrue();
+      assertThat(checking.detections.stream().filter(found -> isOf(found, key))).hasSize(1);
+    }
+  }
+
   /** Two processes take a key unasked, at each of several ticks. */
   private void assertPromptWhileBusy() {
     for (int tick = 0; tick < 4; tick++) {
