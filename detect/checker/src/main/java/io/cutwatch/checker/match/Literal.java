@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A term with no variable left. The key is empty for a flag without one. */
 record Literal(Timeline process, boolean negated, int flag, String flagName, String key) {
@@ -14,6 +15,22 @@ record Literal(Timeline process, boolean negated, int flag, String flagName, Str
     int kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
     long start = Hashes.mix(seed + (process.history() << 2) + kind);
     return Hashes.of(Hashes.of(start, flagName), key);
+  }
+
+  // A record's own methods go through method handles, which are slow in code that seldom runs.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Literal literal
+        && process == literal.process
+        && negated == literal.negated
+        && flag == literal.flag
+        && flagName.equals(literal.flagName)
+        && key.equals(literal.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * process.number() + flag) + key.hashCode();
   }
 
   static List<String> spell(List<Literal> literals) {
