@@ -35,7 +35,7 @@ final class ChainCover {
   private static final int TURNS_BACK = 8;
   private static final int MAX_QUESTIONS = 64;
 
-  /** While another chain would do no harm, a long search for a place is not worth its cost. */
+  /** For a place while another chain would do no harm, and for closing, which can wait. */
   private static final int MAX_IDLE_QUESTIONS = 2;
 
   private final RunIndex run;
@@ -44,7 +44,7 @@ final class ChainCover {
   private final HoldLog log;
   private final Newcomer newcomer;
 
-  /** The tails that have ended: the newcomer's own first, and then the oldest end. */
+  /** The tails that have ended. The first is the newcomer's own, or else has the oldest end. */
   private final LongArrayList endedTails = new LongArrayList();
 
   private final BitSet visited = new BitSet();
@@ -75,7 +75,7 @@ final class ChainCover {
       newcomer.missed(group, Heard.timeline(log.endOf(tail)), Heard.time(log.endOf(tail)));
     }
     boolean followsBound = log.bound() == 0 || newcomer.follows(log.bound());
-    questionsLeft = MAX_QUESTIONS;
+    questionsLeft = MAX_IDLE_QUESTIONS;
     for (int i = 0; followsBound && chains >= holders && i < endedTails.size(); i++) {
       chains -= endedTails.getLong(i) != tail && close(endedTails.getLong(i), added) ? 1 : 0;
     }
@@ -92,11 +92,8 @@ final class ChainCover {
       if (isTail(index)) {
         chains++;
         if (log.endOf(index) != 0) {
-          int at = endedTails.size();
-          while (at > 0 && rank(endedTails.getLong(at - 1)) > rank(index)) {
-            at--;
-          }
-          endedTails.addLong(at, index);
+          boolean likeliest = !endedTails.isEmpty() && rank(index) < rank(endedTails.getLong(0));
+          endedTails.addLong(likeliest ? endedTails.setLong(0, index) : index);
         }
       }
     }

@@ -79,6 +79,11 @@ final class Decider implements Decisions {
   }
 
   @Override
+  public boolean isPending(Instance instance) {
+    return prospects.isPending(prospects.find(instance));
+  }
+
+  @Override
   public boolean retry() {
     while (!effort.exhausted() && watch.hasRoom()) {
       long pendingInstance = retries.next();

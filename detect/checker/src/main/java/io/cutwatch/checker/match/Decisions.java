@@ -19,6 +19,9 @@ interface Decisions {
 
   RetryQueues retries();
 
+  /** Whether the instance was proposed, and waits to be decided. */
+  boolean isPending(Instance instance);
+
   /** In plain words; empty if nothing in particular. */
   String waitingFor();
 

@@ -39,12 +39,17 @@ final class Join {
     boolean take(Binding binding);
   }
 
-  /** What the joins of one matcher read. */
+  /**
+   * What the joins of one matcher read.
+   *
+   * @param isKnown whether an instance has been detected, or waits to be decided
+   */
   record Context(
       WatchContext watch,
       Pattern pattern,
       KeyIndex index,
-      ToLongFunction<Timeline> indexedThrough) {}
+      ToLongFunction<Timeline> indexedThrough,
+      Predicate<Instance> isKnown) {}
 
   /** After each of the choice's values, the search goes on with the atom at {@code next}. */
   private record Level(Choice choice, int mark, int next) {}
@@ -191,16 +196,25 @@ final class Join {
       effort.spend(run.opened().size());
       push(
           new KeyChoice(index, binding, atom, run.opened().stream().filter(admitted).toList()), at);
+    } else if (isBoundToKnownInstance()) {
+      extend(at + 1);
     } else {
-      var overlapCollector =
+      var rivals =
           OverlapCollector.ofKey(context, atom.flag(), key, t -> admitted.test(tracks.timeline(t)));
-      push(holderSets(atom, overlapCollector, List.of(), pattern.count(atom)), at + 1);
+      push(holderSets(atom, rivals, List.of(), pattern.count(atom)), at + 1);
     }
   }
 
+  /** Counting holders only spares a proposal, which costs little if the instance is known. */
+  private boolean isBoundToKnownInstance() {
+    return pattern.atoms().stream().allMatch(binding::covers)
+        && pattern.looseAtoms().stream().allMatch(atom -> binding.keyOf(atom) != null)
+        && context.isKnown.test(new Instance(pattern, binding));
+  }
+
   private Choice holderSets(
-      Atom atom, OverlapCollector overlapCollector, List<Symmetry.Role> roles, int size) {
-    return new HolderSets(context, binding, overlapCollector, roles, size, plan.isWholePart(atom));
+      Atom atom, OverlapCollector rivals, List<Symmetry.Role> roles, int size) {
+    return new HolderSets(context, binding, rivals, roles, size, plan.isWholePart(atom));
   }
 
   /** Binds what the atom lacks together with its peers, and returns true, if several are free. */
@@ -234,12 +248,12 @@ final class Join {
           binding.undo(mark);
           return bound;
         };
-    OverlapCollector overlapCollector =
+    OverlapCollector rivals =
         key != null
             ? OverlapCollector.ofKey(context, atom.flag(), key, fits)
             : OverlapCollector.on(
                 context, atom.flag(), process == null ? run.opened() : List.of(process), fits);
-    push(holderSets(atom, overlapCollector, free, free.size()), at + 1);
+    push(holderSets(atom, rivals, free, free.size()), at + 1);
     return true;
   }
 
@@ -280,14 +294,14 @@ final class Join {
     private final String key;
     private final boolean isPair = order.length == 1 && newcomerKey >>> TERM_BITS != NULL;
     private final BitSet done = isPair ? settledPairs.of(newcomerKey) : NOBODY;
-    private final LongArrayList overlapCollector = new LongArrayList();
+    private final LongArrayList rivals = new LongArrayList();
     private int next;
     private @Nullable Timeline chosen;
 
     RivalChoice(Atom atom, String key) {
       this.atom = atom;
       this.key = key;
-      index.forEachRival(atom.flag(), key, done, overlapCollector::addLong);
+      index.forEachRival(atom.flag(), key, done, rivals::addLong);
     }
 
     @Override
@@ -296,11 +310,11 @@ final class Join {
         settledPairs.add(newcomerKey, chosen.number());
       }
       chosen = null;
-      if (next == overlapCollector.size()) {
+      if (next == rivals.size()) {
         return Step.FINISHED;
       }
       effort.spend(LOOKUP_EFFORT);
-      long track = overlapCollector.getLong(next++);
+      long track = rivals.getLong(next++);
       Timeline holder = tracks.timeline(track);
       if (!binding.bind(atom, holder, key)) {
         if (!done.isEmpty()) {

@@ -113,6 +113,11 @@ final class QuotaDecider implements Decisions {
   }
 
   @Override
+  public boolean isPending(Instance instance) {
+    return prospects.isPending(prospects.find(instance));
+  }
+
+  @Override
   public boolean retry() {
     while (!effort.exhausted() && watch.hasRoom()) {
       long pendingInstance = retries.next();

@@ -76,7 +76,7 @@ final class VariableMatcher implements Matcher {
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, flags, negated, !gated.isEmpty());
 
-    var context = new Join.Context(watch, pattern, index, changes::through);
+    var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
     decider =
         pattern.hasQuotas()
             ? new QuotaDecider(context)
@@ -230,6 +230,10 @@ final class VariableMatcher implements Matcher {
       index.newcomer().arrive(fall);
       proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
     }
+  }
+
+  private boolean isKnown(Instance instance) {
+    return watch.isDetected(instance) || decider.isPending(instance);
   }
 
   private boolean propose(Binding binding) {

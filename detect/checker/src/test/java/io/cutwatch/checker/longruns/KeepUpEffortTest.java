@@ -33,7 +33,7 @@ class KeepUpEffortTest {
   @Test
   void theOtherPartsKeepUpWithFewSearches() {
     checking.watch("ALL idle@p1*");
-    
+
     effortWhileChanging("idle", 100);
     assertThat(effortWhileChanging("idle", TICKS)).isLessThan(5_000);
 

@@ -89,6 +89,18 @@ class SharedHoldsEffortTest {
   }
 
   @Test
+  void holdersAreNotCountedAgainOnceThereHaveBeenTooMany() {
+    checking.watch("AT LEAST 3 permit@*");
+    for (int hold = 0; hold < 2_000; hold++) {
+      Actor client = relay.actors.get(1 + random.nextInt(CLIENTS));
+      client.set("permit", true, null);
+      client.set("permit", false, null);
+    }
+    assertThat(effortToCheck() / 2_000).isLessThan(2_000);
+    assertThat(checking.detections).hasSize(1);
+  }
+
+  @Test
   void anOverlapOnAHotKeyVisitsNoEarlierHolder() {
     checking.watch(Relay.TWO_HOLDERS);
     for (int turn = 0; turn < 1_000; turn++) {
