@@ -80,7 +80,7 @@ final class Decider implements Decisions {
 
   @Override
   public boolean isPending(Instance instance) {
-    return prospects.isPending(prospects.find(instance));
+    return pendingInstances.isPending(pendingInstances.find(instance));
   }
 
   @Override

@@ -45,7 +45,7 @@ final class HolderSets implements Choice {
   private final Shard shard;
   private final KeyIndex index;
   private final Binding binding;
-  private final OverlapCollector overlapCollector;
+  private final OverlapCollector rivals;
   private final List<Symmetry.Role> roles;
   private final int size;
   private final boolean wholePart;
@@ -58,14 +58,14 @@ final class HolderSets implements Choice {
   HolderSets(
       Join.Context context,
       Binding binding,
-      OverlapCollector overlapCollector,
+      OverlapCollector rivals,
       List<Symmetry.Role> roles,
       int size,
       boolean wholePart) {
     shard = context.watch().shard();
     index = context.index();
     this.binding = binding;
-    this.overlapCollector = overlapCollector;
+    this.rivals = rivals;
     this.roles = roles;
     this.size = size;
     this.wholePart = wholePart;
@@ -97,9 +97,9 @@ final class HolderSets implements Choice {
   @Override
   public Step next() {
     if (!begun) {
-      begun = overlapCollector.advance();
-      if (begun && overlapCollector.holders() >= size) {
-        levels.add(new Level(overlapCollector.spans(wholePart), size));
+      begun = rivals.advance();
+      if (begun && rivals.holders() >= size) {
+        levels.add(new Level(rivals.spans(wholePart), size));
       }
       return Step.BUSY;
     }

@@ -119,7 +119,7 @@ final class JoinPlan {
    * unless each trigger of this flag has a twin.
    */
   BitSet rivalsOf(int flag) {
-    BitSet overlapCollector = new BitSet();
+    BitSet rivals = new BitSet();
     for (Atom atom : triggers.stream().filter(each -> each.flag() == flag).toList()) {
       Optional<Atom> twin =
           triggers.stream()
@@ -128,9 +128,9 @@ final class JoinPlan {
       if (twin.isEmpty()) {
         return new BitSet();
       }
-      overlapCollector.set(twin.get().flag());
+      rivals.set(twin.get().flag());
     }
-    return overlapCollector;
+    return rivals;
   }
 
   /** The other flags of which each trigger of this flag has a twin. */

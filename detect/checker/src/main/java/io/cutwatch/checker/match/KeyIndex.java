@@ -35,7 +35,7 @@ final class KeyIndex {
   private final BitSet contested = new BitSet();
 
   /** A flag here is in no match unless it overlaps one of these, on its key and another process. */
-  private final Int2ObjectHashMap<BitSet> overlapCollector = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<BitSet> rivals = new Int2ObjectHashMap<>();
 
   /** A flag here is in no match unless it overlaps each of these, in the same way. */
   private final Int2ObjectHashMap<BitSet> otherTwins = new Int2ObjectHashMap<>();
@@ -64,9 +64,9 @@ final class KeyIndex {
     shared =
         new SharedHolds(shard, plan, timesSuffice ? contested : NO_FLAGS, groups, log, newcomer);
     if (timesSuffice) {
-      contested.stream().forEach(flag -> overlapCollector.put(flag, plan.rivalsOf(flag)));
+      contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
       contested.stream().forEach(flag -> otherTwins.put(flag, plan.otherTwinsOf(flag)));
-      overlapCollector.values().removeIf(BitSet::isEmpty);
+      rivals.values().removeIf(BitSet::isEmpty);
       otherTwins.values().removeIf(BitSet::isEmpty);
     }
   }
@@ -113,7 +113,7 @@ final class KeyIndex {
     if (selectLogWithRoom(group, flag)) {
       return raiseInLog(rise, group);
     }
-    BitSet against = overlapCollector.get(flag);
+    BitSet against = rivals.get(flag);
     if (against != null && followsOtherRivals(rise, against)) {
       boolean inTurn = turns.begin(group, process, time, against.get(flag));
       shared.countRise(flag, !inTurn);

@@ -114,7 +114,7 @@ final class QuotaDecider implements Decisions {
 
   @Override
   public boolean isPending(Instance instance) {
-    return prospects.isPending(prospects.find(instance));
+    return pendingInstances.isPending(pendingInstances.find(instance));
   }
 
   @Override

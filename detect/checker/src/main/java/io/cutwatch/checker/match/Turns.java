@@ -72,12 +72,11 @@ final class Turns {
   /**
    * Notes the newcomer, and returns true, if it follows the end of every earlier holder.
    *
-   * @param overlapCollector whether an overlap with one of them could have been a match
+   * @param rivals whether an overlap with one of them could have been a match
    */
-  boolean begin(long group, int holder, long time, boolean overlapCollector) {
+  boolean begin(long group, int holder, long time, boolean rivals) {
     long count = scratch.get(group + COUNT);
-    boolean follows =
-        count == 0 ? succession.followsAll(group) : followsLatest(group, overlapCollector);
+    boolean follows = count == 0 ? succession.followsAll(group) : followsLatest(group, rivals);
     if (!follows || open.size() == MAX_OPEN) {
       return false;
     }
@@ -116,11 +115,11 @@ final class Turns {
     return Heard.timeline(scratch.get(group + LATEST)) == process || followsLatest(group, true);
   }
 
-  private boolean followsLatest(long group, boolean overlapCollector) {
+  private boolean followsLatest(long group, boolean rivals) {
     int holder = Heard.timeline(scratch.get(group + LATEST));
     long end = scratch.get(group + LATEST_END);
     boolean follows = end != 0 && newcomer.follows(holder, end);
-    if (follows && overlapCollector) {
+    if (follows && rivals) {
       newcomer.missed(group, holder, end);
     }
     return follows;
