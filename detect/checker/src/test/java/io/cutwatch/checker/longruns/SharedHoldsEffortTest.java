@@ -97,6 +97,9 @@ class SharedHoldsEffortTest {
       client.set("permit", false, null);
     }
     assertThat(effortToCheck() / 2_000).isLessThan(2_000);
+    // The count waits for the server, which has not been seen past it.
+    relay.actors.forEach(Actor::close);
+    checking.finish();
     assertThat(checking.detections).hasSize(1);
   }
 
