@@ -1,6 +1,5 @@
 package io.cutwatch.checker.index;
 
-import java.util.BitSet;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.TaskRunner;
@@ -13,6 +12,7 @@ import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -16,7 +16,7 @@ record EventOrder(RunIndex run, boolean byWall) {
   boolean isReady(int timeline, long time) {
     Watermark watermark = run.watermark();
     // A backlog is read in Lamport order, so only its end settles the wall clock's.
-    return byWall && run.facts().finished()
+    return (byWall && run.facts().finished())
         ? watermark.isAllReady()
         : watermark.isReady(timeline, time);
   }

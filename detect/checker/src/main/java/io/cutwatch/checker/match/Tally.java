@@ -100,7 +100,8 @@ final class Tally {
 
   private boolean wasRaised(String name, boolean keyed) {
     int flag = run.flagNames().find(name, keyed);
-    return run.hasFirstRaise(flag) || run.opened().stream().anyMatch(process -> process.totalChanges(flag, true) > 0);
+    return run.hasFirstRaise(flag)
+        || run.opened().stream().anyMatch(process -> process.totalChanges(flag, true) > 0);
   }
 
   private int flag() {
