@@ -32,18 +32,19 @@ final class DecodeTask implements Runnable {
    * What all decode tasks are to do in one pass.
    *
    * @param slightlyBehind histories to read to their ends from the store
-   * @param backlog histories to read from the store as far as {@code untilTime}
+   * @param backlog histories to read from the store, from {@code fromTime} to {@code untilTime}
    * @param backlogBytes how much of the backlog one decode task may read
    */
   record Work(
       List<Page> pages,
       List<Timeline> slightlyBehind,
       List<Timeline> backlog,
+      long fromTime,
       long untilTime,
       long backlogBytes,
       int readAheadBytes,
       int decodeTasks) {
-    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 0, 0, 1);
+    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 1, 0, 0, 1);
   }
 
   private final RunIndex run;
@@ -76,7 +77,7 @@ final class DecodeTask implements Runnable {
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
 
-  long bytesRead;
+  long backlogBytesRead;
   long receivesRead;
   long eventsRead;
 
@@ -92,7 +93,6 @@ final class DecodeTask implements Runnable {
   void assign(Work next) {
     work = next;
     receivesRead = 0;
-    bytesRead = 0;
     eventsRead = 0;
     missed.clear();
   }
@@ -100,16 +100,22 @@ final class DecodeTask implements Runnable {
   @Override
   public void run() {
     receives.clear();
-    work.pages().forEach(this::readPage);
+    for (int page = 0; page < work.pages().size(); page++) {
+      receives.expectPage(page, work.pages().size());
+      readPage(work.pages().get(page));
+    }
+    receives.expectTimes(work.fromTime(), work.untilTime());
     for (Timeline timeline : work.slightlyBehind()) {
       if (isOwn(timeline.number()) && timeline.supply().unreadBytes() > 0) {
         readShort(timeline);
       }
     }
-    long mostBytes = bytesRead + work.backlogBytes();
+    backlogBytesRead = 0;
     for (Timeline timeline : work.backlog()) {
-      while (isOwn(timeline.number()) && isDue(timeline) && bytesRead < mostBytes) {
-        readBacklog(timeline);
+      while (isOwn(timeline.number())
+          && isDue(timeline)
+          && backlogBytesRead < work.backlogBytes()) {
+        backlogBytesRead += readBacklog(timeline);
       }
     }
     resolve();
@@ -157,7 +163,7 @@ final class DecodeTask implements Runnable {
     read(timeline, shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
   }
 
-  private void readBacklog(Timeline timeline) {
+  private int readBacklog(Timeline timeline) {
     Supply supply = timeline.supply();
     ReadAhead ahead = supply.readAhead;
     if (ahead == null) {
@@ -165,11 +171,14 @@ final class DecodeTask implements Runnable {
       supply.readAhead = ahead;
     }
     int from = ahead.fill(run.source(), timeline);
-    read(timeline, ahead.bytes, from, ahead.length(), work.untilTime());
+    return read(timeline, ahead.bytes, from, ahead.length(), work.untilTime());
   }
 
-  /** Reads the history's next records from some bytes, until they or the time run out. */
-  private void read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
+  /**
+   * Reads the history's next records from some bytes, until they or the time run out. Returns how
+   * many bytes that was.
+   */
+  private int read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
     Supply supply = timeline.supply();
     long offsetOfIndex0 = supply.readBytes() - from;
     boolean wasOpened = timeline.isOpened();
@@ -203,11 +212,11 @@ final class DecodeTask implements Runnable {
     }
     endRun(timeline);
     supply.advance(accepted - from, tried - from);
-    bytesRead += accepted - from;
     reached.addLong(Heard.of(timeline.number(), timeline.known()));
     if (!wasOpened) {
       opened.add(timeline);
     }
+    return accepted - from;
   }
 
   /** Returns false if the bytes end within the record. */

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.index.ReceivesBySender.SLICES;
+
 import java.util.List;
 
 /** Tells some of the senders who heard from them in one pass. No two have the same sender. */
@@ -22,14 +24,19 @@ final class ForwardEdgeTask implements Runnable {
 
   @Override
   public void run() {
-    for (int group = number;
-        group < ReceivesBySender.groups(timelines);
-        group += decodeTasks.size()) {
-      for (DecodeTask decodeTask : decodeTasks) {
-        ReceivesBySender receives = decodeTask.receives;
-        if (receives.size(group) > 0) {
-          frontier.heard(receives.words(group), receives.size(group));
-        }
+    int bins = ReceivesBySender.bins(timelines);
+    for (int first = number * SLICES; first < bins; first += decodeTasks.size() * SLICES) {
+      for (int bin = first; bin < first + SLICES; bin++) {
+        tell(bin);
+      }
+    }
+  }
+
+  private void tell(int bin) {
+    for (int i = 0; i < decodeTasks.size(); i++) {
+      ReceivesBySender receives = decodeTasks.get(i).receives;
+      if (receives.size(bin) > 0) {
+        frontier.heard(receives.words(bin), receives.size(bin));
       }
     }
   }

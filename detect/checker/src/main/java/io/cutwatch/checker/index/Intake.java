@@ -21,13 +21,15 @@ final class Intake {
   private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
   /** A pass has a cost for each history, so it reads this much for each, if there is that much. */
-  private static final int PASS_BYTES_PER_HISTORY = 64;
+  private static final int PASS_BYTES_PER_HISTORY = 512;
+
+  /** A pass of this much is long enough to be shared among threads. */
+  private static final int LONG_PASS_BYTES = 512 << 10;
 
   private static final int MIN_PASS_BYTES = 128 << 10;
-  private static final int STEP_BYTES_PER_HISTORY = 8 * PASS_BYTES_PER_HISTORY;
 
   /** Less than this is not worth another thread: about half a millisecond. */
-  private static final int BYTES_PER_SKIMMER = 48 << 10;
+  private static final int BYTES_PER_TASK = 48 << 10;
 
   private static final int BURST_BYTES_PER_PIECE = 16 << 10;
   private static final int PIECE_OVERHEAD_BYTES = 40;
@@ -119,18 +121,12 @@ final class Intake {
     }
   }
 
-  /**
-   * Reads one step's bytes. Checking waits for its slowest shard, which matters less in a long
-   * step. But that is read in short passes, or the {@link ForwardEdges} would be far out of order.
-   */
+  /** Reads one step's bytes, in one pass over the histories. */
   void read(TaskRunner tasks) {
-    long passBytes = Math.max(MIN_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
-    long most = Math.min(memoryBytes / 8, (long) STEP_BYTES_PER_HISTORY * run.liveCount());
     if (hasBacklog()) {
+      long wanted = Math.max(LONG_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
       run.changes().beginStep();
-    }
-    for (long passes = Math.max(1, most / passBytes); passes > 0 && hasBacklog(); passes--) {
-      readPass(tasks, passBytes);
+      readPass(tasks, Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted)));
     }
   }
 
@@ -148,17 +144,24 @@ final class Intake {
     for (Timeline timeline : newlyBehind) {
       long unread = timeline.supply().unreadBytes();
       // Thousands of short histories may appear at once, when a checker starts on an old run.
-      boolean atOnce = unread <= SHORT_READ_BYTES && bytes < 8 * passBytes;
+      boolean atOnce = unread <= SHORT_READ_BYTES && bytes < 2 * passBytes;
       (atOnce ? slightlyBehind : backlog).add(timeline);
       bytes += atOnce ? unread : 0;
     }
     newlyBehind.clear();
     long planned = bytes + (backlog.isEmpty() ? 0 : passBytes);
-    int count = (int) Math.max(1, Math.min(tasks.parallelism(), planned / BYTES_PER_SKIMMER));
+    int count = (int) Math.max(1, Math.min(tasks.parallelism(), planned / BYTES_PER_TASK));
     long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
     var work =
         new DecodeTask.Work(
-            taken, slightlyBehind, backlog, oldest + span, 4 * passBytes / count, ahead(), count);
+            taken,
+            slightlyBehind,
+            backlog,
+            oldest,
+            oldest + span,
+            4 * passBytes / count,
+            ahead(),
+            count);
     List<DecodeTask> chosen = decodeTasks(count);
     chosen.forEach(decodeTask -> decodeTask.assign(work));
     tasks.runAll(chosen);
@@ -167,7 +170,7 @@ final class Intake {
     backlog.removeIf(this::leaveIfLevel);
     publish(chosen, tasks);
     adjustSpan(
-        chosen.stream().mapToLong(decodeTask -> decodeTask.bytesRead).sum() - bytes, passBytes);
+        chosen.stream().mapToLong(decodeTask -> decodeTask.backlogBytesRead).sum(), passBytes);
   }
 
   private int ahead() {
