@@ -25,6 +25,9 @@ final class DecodeTask implements Runnable {
 
   private static final int TOUCHED_TOGETHER = 16;
 
+  /** So many timelines, with the ends of their windows, fit a core's own cache. */
+  private static final int BAND_TIMELINES = 64;
+
   /** Pieces with the number of each one's timeline. */
   record Page(Pieces pieces, int[] numbers, long bytes) {}
 
@@ -52,6 +55,9 @@ final class DecodeTask implements Runnable {
   private final HistoryDecoder record = new HistoryDecoder();
   private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
   private Work work = Work.NONE;
+
+  /** For each band of its timelines, their pieces: the page's index, then the piece's. */
+  private final List<LongArrayList> bands = new ArrayList<>();
 
   // The latest receives, which are unresolved: they have their history's own numbers for senders.
   private int[] peers = new int[2 * RECEIVES_AT_ONCE];
@@ -100,10 +106,7 @@ final class DecodeTask implements Runnable {
   @Override
   public void run() {
     receives.clear();
-    for (int page = 0; page < work.pages().size(); page++) {
-      receives.expectPage(page, work.pages().size());
-      readPage(work.pages().get(page));
-    }
+    readPages();
     receives.expectTimes(work.fromTime(), work.untilTime());
     for (Timeline timeline : work.slightlyBehind()) {
       if (isOwn(timeline.number()) && timeline.supply().unreadBytes() > 0) {
@@ -130,14 +133,41 @@ final class DecodeTask implements Runnable {
     return timeline.known() < work.untilTime() && timeline.supply().unreadBytes() > 0;
   }
 
-  private void readPage(Page page) {
-    int[] numbers = page.numbers();
-    for (int piece = 0; piece < numbers.length; piece++) {
-      if (isOwn(numbers[piece])) {
-        readPiece(run.numbered(numbers[piece]), page.pieces(), piece);
+  /**
+   * Goes through the pages once for each band of timelines. Most of a piece's cost is the cache
+   * misses on its timeline, which later pieces are then spared.
+   */
+  private void readPages() {
+    List<Page> pages = work.pages();
+    for (int page = 0; page < pages.size(); page++) {
+      int[] numbers = pages.get(page).numbers();
+      for (int piece = 0; piece < numbers.length; piece++) {
+        if (isOwn(numbers[piece])) {
+          band(numbers[piece]).addLong((long) page << Integer.SIZE | piece);
+        }
       }
     }
-    resolve();
+    for (LongArrayList band : bands) {
+      for (int next = 0; next < band.size(); ) {
+        int index = (int) (band.getLong(next) >>> Integer.SIZE);
+        Page page = pages.get(index);
+        receives.expectPage(index, pages.size());
+        for (; next < band.size() && band.getLong(next) >>> Integer.SIZE == index; next++) {
+          int piece = (int) band.getLong(next);
+          readPiece(run.numbered(page.numbers()[piece]), page.pieces(), piece);
+        }
+        resolve();
+      }
+      band.clear();
+    }
+  }
+
+  private LongArrayList band(int timeline) {
+    int band = timeline / (BAND_TIMELINES * work.decodeTasks());
+    while (bands.size() <= band) {
+      bands.add(new LongArrayList());
+    }
+    return bands.get(band);
   }
 
   private void readPiece(Timeline timeline, Pieces pieces, int index) {
