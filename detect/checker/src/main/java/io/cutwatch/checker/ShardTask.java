@@ -12,14 +12,20 @@ import java.util.List;
 
 /** Gives the shares of one {@link Shard} their turns, for one step. */
 final class ShardTask implements Runnable {
-  /** About a millisecond, for each share and each stride of the run. */
-  private static final long TURN_EFFORT = 200_000;
+  /** A share's turn is a few milliseconds at least. */
+  private static final long MIN_TURN_EFFORT = 200_000;
+
+  /** After a long read it is longer, so that a share which keeps up needs only one. */
+  private static final long TURN_EFFORT_PER_RECORD = 3;
 
   /** However many shares are busy, a step ends after so many full turns. */
   private static final int TURNS_PER_STEP = 3;
 
   /** Reading waits for a share that is so many records behind, for each stride of the run. */
-  private static final long MAX_RECORDS_BEHIND = 100_000;
+  private static final long MAX_RECORDS_BEHIND = 250_000;
+
+  /** A share that is added after so many records is late. */
+  private static final long RECORDS_BEFORE_LATE = 100_000;
 
   /** It does not wait for one that spends more than this on each: about half a microsecond. */
   private static final long MAX_EFFORT_PER_RECORD = 100;
@@ -29,7 +35,6 @@ final class ShardTask implements Runnable {
 
   private static final class Turn {
     final WatchChecker share;
-    final boolean divided;
     boolean busy = true;
     long levelAtRecords;
     long effortSinceLevel;
@@ -41,7 +46,6 @@ final class ShardTask implements Runnable {
     Turn(WatchChecker share, boolean late) {
       this.share = share;
       this.late = late;
-      divided = share.assignment().dividesByKey();
     }
   }
 
@@ -53,6 +57,7 @@ final class ShardTask implements Runnable {
   private int next;
   private long nowNanos;
   private long recordsAtLastStep;
+  private long turnEffort = MIN_TURN_EFFORT;
   private boolean busy;
   private boolean holdsReading;
 
@@ -69,7 +74,7 @@ final class ShardTask implements Runnable {
   }
 
   void add(WatchChecker share) {
-    turns.add(new Turn(share, run.recordsRead() > MAX_RECORDS_BEHIND));
+    turns.add(new Turn(share, run.recordsRead() > RECORDS_BEFORE_LATE));
   }
 
   void remove(WatchChecker share) {
@@ -87,15 +92,16 @@ final class ShardTask implements Runnable {
   @Override
   public void run() {
     int stride = run.stride();
-    long stop = effort.total() + TURNS_PER_STEP * TURN_EFFORT * stride;
     long newRecords = run.recordsRead() - recordsAtLastStep;
     recordsAtLastStep = run.recordsRead();
+    if (newRecords > 0) {
+      turnEffort = Math.max(MIN_TURN_EFFORT, TURN_EFFORT_PER_RECORD * newRecords);
+    }
+    long stop = effort.total() + TURNS_PER_STEP * turnEffort;
     int left = turns.size();
     for (; left > 0 && effort.total() < stop; left--) {
       next = (next + 1) % turns.size();
-      // The other shards wait for this one, unless each has a like part of the watch.
-      Turn turn = turns.get(next);
-      take(turn, turn.divided ? TURN_EFFORT * stride : Math.max(TURN_EFFORT, newRecords));
+      take(turns.get(next), turnEffort);
     }
     busy = false;
     holdsReading = false;
@@ -130,7 +136,7 @@ final class ShardTask implements Runnable {
     return !turn.late
         && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
         && behind > MAX_RECORDS_BEHIND * stride
-        && behind < 8 * MAX_RECORDS_BEHIND * stride
+        && behind < 4 * MAX_RECORDS_BEHIND * stride
         && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * behind;
   }
 
