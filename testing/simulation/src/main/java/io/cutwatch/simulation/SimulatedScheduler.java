@@ -3,7 +3,9 @@ package io.cutwatch.simulation;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.node.checking.Agent;
 import io.cutwatch.node.checking.Scheduler;
+import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.properties.ShuffledRunner;
+import java.util.function.Supplier;
 
 /** Steps a node's agents in simulated time, each a little later than it asked. */
 final class SimulatedScheduler implements Scheduler {
@@ -35,7 +37,7 @@ final class SimulatedScheduler implements Scheduler {
   }
 
   @Override
-  public TaskRunner newRunner() {
+  public TaskRunner newRunner(Supplier<Urgency> urgency) {
     return new ShuffledRunner(world.random.nextLong());
   }
 

@@ -9,6 +9,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.snapshots.StateTransfer;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class RunChecker implements Agent {
   private static final System.Logger LOG = System.getLogger(RunChecker.class.getName());
   private static final long BEHIND_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long HURRY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
   private static final int MAX_RETRY_DOUBLINGS = 7;
@@ -210,7 +212,7 @@ final class RunChecker implements Agent {
     var source = HistoryUnreadable.thrownBy(context.histories(), job.run());
     var supplies =
         new Resumption.Supplies(
-            source, memoryBytes, context.scheduler().newRunner(), outbox, this::fits);
+            source, memoryBytes, context.scheduler().newRunner(this::urgency), outbox, this::fits);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
       return UNTIL_WOKEN;
@@ -284,6 +286,13 @@ final class RunChecker implements Agent {
       open.outbox().fitInto(memoryBytes);
       inbox.limit(memoryBytes / INBOX_DIVISOR);
     }
+  }
+
+  private Urgency urgency() {
+    if (context.scheduler().nanoTime() - levelNanos >= HURRY_NANOS) {
+      return Urgency.BEHIND;
+    }
+    return first ? Urgency.FIRST : Urgency.TRAILING;
   }
 
   private boolean mayRest(CheckSession open, long quietNanos) {

@@ -1,6 +1,8 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.node.checking.ThreadedRunner.Urgency;
+import java.util.function.Supplier;
 
 /** Time and threads, as an argument, so that a simulation can supply its own. */
 public interface Scheduler {
@@ -15,5 +17,5 @@ public interface Scheduler {
   Runnable wakerOf(String name, Agent agent);
 
   /** For the tasks of one checker. */
-  TaskRunner newRunner();
+  TaskRunner newRunner(Supplier<Urgency> urgency);
 }

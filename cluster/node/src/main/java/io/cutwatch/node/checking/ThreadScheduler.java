@@ -1,11 +1,13 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Clock;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +36,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public TaskRunner newRunner() {
-    return new ThreadedRunner(pool, cores);
+  public TaskRunner newRunner(Supplier<Urgency> urgency) {
+    return new ThreadedRunner(pool, cores, urgency);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,24 @@ import org.jspecify.annotations.Nullable;
  * pay for waking those. For that checker's thread alone.
  */
 public final class ThreadedRunner implements TaskRunner {
-  /** Work that moves between cores costs up to twice the CPU, so a shorter batch stays on one. */
-  private static final long LEAST_SHARED_NANOS = 4_000_000;
+  /**
+   * How soon a checker's work is wanted. Work that moves between cores costs up to twice the CPU,
+   * so a batch gets no more threads than that calls for.
+   */
+  public enum Urgency {
+    /** A backlog is to be cleared. */
+    BEHIND(1),
+    /** Detections wait for it. */
+    FIRST(4),
+    /** Another checker is ahead. */
+    TRAILING(16);
 
-  private static final long NANOS_PER_THREAD = 1_000_000;
+    private final long nanosPerThread;
+
+    Urgency(int millisPerThread) {
+      nanosPerThread = millisPerThread * 1_000_000L;
+    }
+  }
 
   /** Below this, one slow task is more likely a detection than a backlog. */
   private static final long SURPRISE_NANOS = 10_000_000;
@@ -29,12 +44,14 @@ public final class ThreadedRunner implements TaskRunner {
 
   private final Executor pool;
   private final int threads;
+  private final Supplier<Urgency> urgency;
 
   /** For each kind of task, which is its class, how long one has lately taken. */
   private final Map<Class<?>, Long> meanNanos = new HashMap<>();
 
   /** {@code threads} counts the caller's. */
-  public ThreadedRunner(Executor pool, int threads) {
+  public ThreadedRunner(Executor pool, int threads, Supplier<Urgency> urgency) {
+    this.urgency = urgency;
     this.pool = pool;
     this.threads = threads;
   }
@@ -49,14 +66,14 @@ public final class ThreadedRunner implements TaskRunner {
     Class<?> kind = tasks.get(0).getClass();
     long expected = meanNanos.getOrDefault(kind, 0L);
     var batch = new Batch(tasks);
+    long nanosPerThread = urgency.get().nanosPerThread;
     int working = 1;
     do {
       // The tasks so far may show that this batch is far longer than the last ones.
       long soFarNanos = batch.nanos.get() / Math.max(1, batch.done.get());
       long eachNanos = soFarNanos > SURPRISE_NANOS ? Math.max(expected, soFarNanos) : expected;
       int left = tasks.size() - batch.taken.get();
-      long sharedNanos = eachNanos * left < LEAST_SHARED_NANOS ? 0 : eachNanos * left;
-      long wanted = Math.min(Math.min(threads, left), sharedNanos / NANOS_PER_THREAD);
+      long wanted = Math.min(Math.min(threads, left), eachNanos * left / nanosPerThread);
       for (; working < wanted; working++) {
         pool.execute(batch::work);
       }

@@ -1,12 +1,14 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Steps agents on the test's thread, in a time that only the test moves. */
 final class ManualScheduler implements Scheduler {
@@ -33,7 +35,7 @@ final class ManualScheduler implements Scheduler {
   }
 
   @Override
-  public TaskRunner newRunner() {
+  public TaskRunner newRunner(Supplier<Urgency> urgency) {
     return TaskRunner.INLINE;
   }
 

@@ -8,6 +8,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.checking.ThreadedRunner;
+import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.node.snapshots.DiskPageFile;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Directories;
@@ -57,7 +58,8 @@ public final class ReplayRun implements Findings {
   public static void main(String[] args) throws IOException, ClassNotFoundException {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
-    var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]));
+    Urgency urgency = args[1].equals("live") ? Urgency.FIRST : Urgency.BEHIND;
+    var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency);
     long memoryBytes = Long.parseLong(args[3]) << 20;
     Path scratch = Files.createTempDirectory("cutwatch-replay");
     long before = cpuNanos();
