@@ -31,6 +31,66 @@ A commit wakes about twenty threads on three nodes and syncs three files: 6 ms o
 Each node paces itself, so a flood whose shares are on three nodes makes three times the commits.
 The parts of a batch share one look-up and one write. Applying them still takes 0.075 cores, and the two streams 0.035.
 
+## What a commit runs
+
+On the standard load a commit took about 10 ms of CPU over three nodes, and its profile was flat. **Wrong guess:** that the hand-offs were the cost. Waking a
+thread takes about 0.06 ms. The rest is code that runs 20 times a second, from cold caches: a Smile document of 200 bytes took 0.15 ms to parse, and each call of RocksDB 0.1 ms.
+So only running less code helps. The roofline is three syncs, about 0.6 ms of CPU.
+
+Cores of the ledger's and Ratis's threads on all three nodes, from `soak --transport memory --scale 0.05`, with the builds side by side on one machine. One run each.
+
+| build | at 30 a second | at 20 a second | from the proof to the subscriber, p50 |
+| --- | --- | --- | --- |
+| before | 0.336 | 0.248 | 5.0 ms |
+| with the small changes below. Its first racer led, which spares about 0.03 | 0.264 | | 3.5 ms |
+| and the commit sent with the entry | 0.227 | 0.187 | 3.6 ms |
+
+At full scale, alternately on 8 cores, it was 0.159 and 0.201 before, and 0.133 and 0.164 after. That **misses** the aim of 0.04 a node: a follower takes 0.04 and the leader 0.06 to 0.07, with
+0.005 to 0.01 more for HTTP. What is left is Ratis's own, spread over six threads. An idle node takes 0.02, of which heartbeats are the largest part.
+
+| small change | what it took before, in a profile at 40 a second |
+| --- | --- |
+| detections are packed in the log, and forwarded without Smile | 0.03 cores |
+| a filter for absent keys, and small writes gather in the heap, where streams read them | 0.04 |
+| no metrics in Ratis, and no hand-off to its pool for clients | not told apart |
+| a commit wakes neither the checker nor an appender that has nothing to send | 30 steps and 50 wake-ups a second |
+
+**The commit sent with the entry.** With three voters, the leader and any one follower are a majority. If the leader has synced an entry of its term, the follower may commit it at its own sync.
+That halves the calls, but puts the two syncs in a row. The delay came out the same, since the second call took as long as a sync. The wait is bounded at about 2 ms, and a disk that
+missed it is not waited for during the next eight entries. Ratis refuses entries that a follower has committed, so a lost answer would have left the leader without its acknowledgement: the appender now takes that refusal for one.
+
+Reading Ratis for this showed that it accepts a batch under its lock and appends it afterwards. A vote in between could elect a candidate that lacks an entry which is then acknowledged. It was never seen
+to happen. Votes now wait for the batch.
+
+| not built | why |
+| --- | --- |
+| feeding the second follower only with heartbeats | a quarter less, but a subscriber or a racer is on nearly every node |
+| the leader as first racer | it spares forwarding, 0.01 cores, but every failure of the leader would then add the trailing round to the election |
+| a notice of commits beside Ratis | the copy would always be ahead of Ratis's state machine, which then never takes a snapshot |
+| fewer heartbeats | the second try after a split vote would come near a second |
+
+## A thousand a second
+
+In `--shape buggy` the second racer trailed by less than the first's pacing, so it proposed too: about 85 commits a second, against 57 now that it waits a round while the first is at work.
+The ledger's threads went from 0.38 to 0.35 cores. The median delay rose from 24 to 29 ms, since two paced proposers had halved the wait. An interval of 12 ms would cost about 0.2 cores, so it stays at 20.
+
+## A flood
+
+`measuring/benchmarks/flood 1000000`, on a shared machine at a load average of 3 to 60. Each row adds to the one before. Other parts of the checker changed meanwhile.
+
+| change | took, s | the neighbour's p99, ms |
+| --- | --- | --- |
+| before | 43, 47 | 1,851, 1,163 |
+| the outbox sends each piece when the last is committed, not between steps; look-ups take no lock, and a filter answers most | 21, 16 | 901, 557 |
+| a detection counts as 4,000 units of effort, not 500, so a turn takes milliseconds | 18; later 16 to 25 | 179; later 626 to 2,686 |
+| reading does not wait for a share that is in a flood | 28, 35, at a high load | 831, 1,212 |
+| **a page that is one history's burst is read from the store, behind the short histories** | 13 | 114 |
+
+**Wrong guess.** The look-ups under one lock were taken for the cause, and were a tenth of the CPU. The flood was slow because checking and committing took turns. The neighbour was late because
+its few bytes lay behind 30 MB of pages, of which a step read 128 KiB. Reading more in a step made that worse: 1,204 and 1,466 ms.
+
+Both racers still prove most of a flood, since the second stays ahead of the commits.
+
 ## Wide cuts
 
 The clocks of 600 processes are 360,000 entries: 2 MB as stored, and 8 MB of JSON. Two nodes decoded them into maps and wrote JSON, and the client
@@ -69,6 +129,11 @@ Those trials had just restarted their nodes, which loaded the classes of the new
 Most of the rest is syncs in a row: two votes, closing a segment, and opening one, which wrote a megabyte of zeros and now writes 64 KiB.
 
 An observer whose voter is paused still waits 450 ms for it.
+
+**Under overload** a live leader often took longer than those waits. A follower now waits twice as long as the slowest recent answer, which halves every 5 s. An answer after over 300 ms is taken for a pause, and
+teaches nothing. In the audit's `spread-node-paused`, which pauses four nodes in turn, on three cores shared with nine busy loops and another scenario, there were 8 early elections before and 4 after.
+
+The stalls of 3 to 4 s that the audit twice saw with a paused node did not come back: not on a calm machine (at most 0.4 s), nor in those starved runs, before or after (1.1 to 1.6 s). Their cause is unknown.
 
 ## Readers
 

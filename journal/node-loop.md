@@ -58,6 +58,8 @@ The young part is now fixed, and the heap grows a region at a time.
 reported no plant after a minute, in three runs of three. Stack samples at 5M showed them reading their backlog from the store's segments and waiting for the index's one lock. Pauses there had a
 median of 13 to 15 ms, and reached 111 to 309 ms at the end of a marking, when the heap grows.
 
+[The JVM's settings](jvm.md) takes up the heap's growth, and the compilers.
+
 ## Memory
 
 One account grants half of the heap, and a checker is resized in place when others come or go. Reopening it from a snapshot would have stalled both racers at once.
