@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 /** Changes of counts that have yet to be sorted into a {@link CountLayer}. Up to about 25 MB. */
 final class CountBuffer {
   private static final int INDEX_BITS = Long.SIZE - 1 - CountKey.HASH_BITS;
+  private static final int LOADED_AHEAD = 64;
   private static final int MAX_ENTRIES = 1 << 19;
   private static final int MAX_KEY_BYTES = 1 << 23;
 
@@ -18,6 +19,9 @@ final class CountBuffer {
 
   /** Hash and index, in one word that sorts by the hash. */
   private long[] order = new long[2];
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long loaded;
 
   private int size;
   private int firstOfHistory;
@@ -78,9 +82,25 @@ final class CountBuffer {
     Arrays.sort(order, 0, size);
     var writer = new CountLayer.Writer(sink);
     for (int i = 0; i < size; i++) {
-      int index = (int) order[i] & ((1 << INDEX_BITS) - 1);
+      if (i % LOADED_AHEAD == 0) {
+        loadAhead(i, Math.min(size, i + LOADED_AHEAD));
+      }
+      int index = indexAt(i);
       writer.add(keys, starts[index], starts[index + 1], counts[index]);
     }
     return new CountLayer(CountLayer.OWN_BASE, at, writer.finish(), firstHistory, lastHistory);
+  }
+
+  private int indexAt(int rank) {
+    return (int) order[rank] & ((1 << INDEX_BITS) - 1);
+  }
+
+  /** The entries lie scattered, and in a short loop their cache misses overlap. */
+  private void loadAhead(int from, int to) {
+    long sum = 0;
+    for (int rank = from; rank < to; rank++) {
+      sum += counts[indexAt(rank)] + keys[starts[indexAt(rank)]];
+    }
+    loaded = sum;
   }
 }
