@@ -141,6 +141,10 @@ class AtLeastTest {
       found.clear();
       conclusions.clear();
       var host = new TrimmingHost(random, scenario, recording, judge.andThen(found::add));
+      host.trim(
+          random.nextBoolean()
+              ? TrimmingHost.Trimming.AT_ONCE
+              : TrimmingHost.Trimming.SOME_BASES_LATER);
       host.tell(Runs.facts(recording).get(0));
       Judge.watches(scenario).forEach(host::addWatch);
       host.play(0, scenario.steps().size(), ROUNDS);

@@ -151,6 +151,8 @@ class DeathsTest {
     /** A trim costs no match, though it may add a gap for a death just after its cut. */
     void runTrimmed(long seed) {
       var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detected);
+      host.trim(
+          seed % 2 == 0 ? TrimmingHost.Trimming.AT_ONCE : TrimmingHost.Trimming.SOME_BASES_LATER);
       List<RunFacts> facts = Runs.facts(recording);
       host.tell(facts.get(0));
       Judge.watches(scenario).forEach(host::addWatch);

@@ -81,6 +81,7 @@ class ManyNamesakesTest {
     host.play(Judge.watches(scenario), Runs.facts(recording));
     List<Detection> foundTrimmed = new ArrayList<>();
     var trimming = new TrimmingHost(Seeds.random(seed), scenario, recording, foundTrimmed::add);
+    trimming.expectManyNamesakes();
     trimming.tell(Runs.facts(recording).get(0));
     Judge.watches(scenario).forEach(trimming::addWatch);
     trimming.play(0, scenario.steps().size(), 6);

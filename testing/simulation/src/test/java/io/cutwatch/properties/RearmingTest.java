@@ -73,6 +73,8 @@ class RearmingTest {
       List<RunFacts> facts = Runs.facts(recording);
       List<WatchSpec> watches = Judge.watches(scenario);
       int shipped = random.nextInt(rearmedAt + 1);
+      host.trim(
+          seed % 2 == 0 ? TrimmingHost.Trimming.AT_ONCE : TrimmingHost.Trimming.SOME_BASES_LATER);
       host.tell(facts.get(0));
       watches.forEach(host::addWatch);
       host.play(0, shipped, ROUNDS);

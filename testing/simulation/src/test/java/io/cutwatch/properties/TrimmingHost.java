@@ -20,6 +20,7 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.properties.Recording.History;
@@ -68,6 +69,10 @@ final class TrimmingHost implements Findings {
 
   private Trimming trimming = Trimming.AT_ONCE;
   private long coveredWatchId;
+  private boolean hasManyNamesakes;
+  private final List<RunFacts> factsTold = new ArrayList<>();
+  private final Set<List<String>> committedAtBase = new HashSet<>();
+  private final Map<List<String>, List<List<Long>>> cuts = new HashMap<>();
 
   private Base base = Base.START;
   private List<Needs.Hold> holds = List.of();
@@ -94,6 +99,11 @@ final class TrimmingHost implements Findings {
     trimming = when;
   }
 
+  /** With many histories of one name, what counts as an instance depends on when they appear. */
+  void expectManyNamesakes() {
+    hasManyNamesakes = true;
+  }
+
   /** Has it keep nothing for a process that has ended. */
   void expectNobodyBack() {
     goneBeforeMicros = Long.MAX_VALUE;
@@ -101,6 +111,7 @@ final class TrimmingHost implements Findings {
 
   void addWatch(WatchSpec spec) {
     committed.removeIf(instance -> instance.get(0).equals(spec.name()));
+    committedAtBase.retainAll(committed);
     watches.put(spec.name(), new Arming(++lastWatchId, spec, null));
     tellAll();
   }
@@ -113,6 +124,7 @@ final class TrimmingHost implements Findings {
     for (List<String> instance : List.copyOf(committed)) {
       if (instance.get(0).equals(watch)) {
         committed.add(List.of(ended.key(), instance.get(1)));
+        committedAtBase.add(List.of(ended.key(), instance.get(1)));
       }
     }
     addWatch(new WatchSpec(watch, current.spec().condition(), sinceMicros));
@@ -121,6 +133,7 @@ final class TrimmingHost implements Findings {
 
   void tell(RunFacts changed) {
     facts = changed;
+    factsTold.add(changed);
     tellAll();
   }
 
@@ -155,6 +168,74 @@ final class TrimmingHost implements Findings {
         .forEach(history -> confirmed.put(history.id(), (long) history.bytes().length));
     tell(last);
     step(30);
+    for (int share = 0; share < shares; share++) {
+      assertThatOneFromTheBasesAgrees(share);
+    }
+  }
+
+  /** Whatever way the share's checker came, one that starts at the bases has the same answers. */
+  private void assertThatOneFromTheBasesAgrees(int share) {
+    var fresh = new Rechecking(committedAtBase, new HashMap<>(), new HashMap<>());
+    Checker checker =
+        Checker.at(
+            bases(), new Checker.Resources(this::read, new MemoryPageFile(), MEMORY_BYTES), fresh);
+    factsTold.forEach(checker::factsChanged);
+    tell(checker, share);
+    for (int idle = 0; idle < 30; ) {
+      nowNanos += 10_000_000;
+      idle = checker.step(nowNanos) ? 0 : idle + 1;
+    }
+    if (hasManyNamesakes) {
+      fresh.found.keySet().retainAll(cuts.keySet());
+    }
+    fresh.found.forEach(
+        (instance, cut) ->
+            assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut));
+    fresh.conclusions.forEach(
+        (watch, theirs) -> {
+          Conclusion ours = conclusions.get(watch).get(share);
+          assertThat(ours.gaps()).as("the gaps of %s", watch).hasSameElementsAs(theirs.gaps());
+          assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
+        });
+  }
+
+  private static List<Long> held(Conclusion conclusion) {
+    return conclusion.terms().stream().map(TermCount::held).toList();
+  }
+
+  private static List<List<Long>> intervalsOf(Detection detection) {
+    return detection.cut().stream().map(entry -> List.of(entry.interval(), entry.from())).toList();
+  }
+
+  private record Rechecking(
+      Set<List<String>> committed,
+      Map<List<String>, List<List<Long>>> found,
+      Map<String, Conclusion> conclusions)
+      implements Findings {
+    @Override
+    public boolean hasRoom() {
+      return true;
+    }
+
+    @Override
+    public boolean isCommitted(String watch, String instance) {
+      return committed.contains(List.of(watch, instance));
+    }
+
+    @Override
+    public void detected(Detection detection) {
+      detected(detection.watch(), detection);
+    }
+
+    @Override
+    public void detected(String watch, Detection detection) {
+      found.putIfAbsent(List.of(watch, detection.instance()), intervalsOf(detection));
+    }
+
+    @Override
+    public void concluded(Conclusion conclusion) {
+      conclusions.put(conclusion.watch(), conclusion);
+    }
   }
 
   /** One for each share. */
@@ -220,6 +301,7 @@ final class TrimmingHost implements Findings {
       kept.subList(kept.indexOf(parent) + 1, kept.size()).clear();
       kept.add(made);
       coveredWatchId = lastWatchId;
+      committedAtBase.addAll(committed);
       if (random.nextBoolean()) {
         followBases();
         step(random.nextBoolean() ? 1 : 30);
@@ -272,6 +354,7 @@ final class TrimmingHost implements Findings {
     snapshots.remove(share);
     files.set(share, new MemoryPageFile());
     checkers.set(share, Checker.at(bases(), resources(share), this));
+    factsTold.forEach(checkers.get(share)::factsChanged);
   }
 
   private Checker.Resources resources(int share) {
@@ -280,14 +363,14 @@ final class TrimmingHost implements Findings {
   }
 
   private void tellAll() {
-    for (Checker checker : checkers) {
-      confirmed.forEach(
-          (id, length) ->
-              checker.historyGrew(id, length, recording.history(id).aliveMicros(length)));
-      checker.factsChanged(facts);
-      int share = checkers.indexOf(checker);
-      watches.values().forEach(arming -> checker.addWatch(new Assignment(arming, share, shares)));
-    }
+    checkers.forEach(checker -> tell(checker, checkers.indexOf(checker)));
+  }
+
+  private void tell(Checker checker, int share) {
+    confirmed.forEach(
+        (id, length) -> checker.historyGrew(id, length, recording.history(id).aliveMicros(length)));
+    checker.factsChanged(facts);
+    watches.values().forEach(arming -> checker.addWatch(new Assignment(arming, share, shares)));
   }
 
   private void read(long history, long offset, byte[] into, int length) {
@@ -314,6 +397,7 @@ final class TrimmingHost implements Findings {
   @Override
   public void detected(String watch, Detection detection) {
     if (committed.add(List.of(watch, detection.instance()))) {
+      cuts.put(List.of(watch, detection.instance()), intervalsOf(detection));
       detections.accept(detection);
     }
   }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The end of a base's bytes, which says what the rest is.
@@ -189,7 +190,8 @@ record Contents(
       missed.add(version == 1 ? gap : located(gap, in));
     }
     var coverage =
-        new WatchCoverage(watch, condition, missed, in.optional(), in.flag(), new HashMap<>());
+        new WatchCoverage(
+            watch, condition, missed, in.optional(), in.flag(), new Long2LongHashMap(-1));
     for (int left = in.count(); left > 0; left--) {
       coverage.vouched().put(in.number(), (in.number() - 1) & Long.MAX_VALUE);
     }

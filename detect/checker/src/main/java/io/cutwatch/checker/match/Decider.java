@@ -61,7 +61,7 @@ final class Decider implements Decisions {
   @Override
   public boolean propose(Instance instance, Binding binding) {
     effort.spend(INSTANCE_EFFORT);
-    if (watch.isDetected(instance)) {
+    if (watch.isDetected(instance) || matchedInCut(instance)) {
       return true;
     }
     long pendingInstance = pendingInstances.find(instance);
@@ -76,6 +76,12 @@ final class Decider implements Decisions {
     retries.renew(pendingInstance);
     decide(instance, binding, pendingInstance, parts);
     return false;
+  }
+
+  /** Its later intervals must not then bring the gap of a death that nobody saw. */
+  private boolean matchedInCut(Instance instance) {
+    boolean judgesDeaths = watch.limits().any() || watch.limits().whileAlive();
+    return judgesDeaths && watch.wasDetected(instance);
   }
 
   @Override
