@@ -186,56 +186,25 @@ final class TrimmingHost implements Findings {
       idle = checker.step(nowNanos) ? 0 : idle + 1;
     }
     if (hasManyNamesakes) {
-      fresh.found.keySet().retainAll(cuts.keySet());
+      fresh.found().keySet().retainAll(cuts.keySet());
     }
-    fresh.found.forEach(
-        (instance, cut) ->
-            assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut));
-    fresh.conclusions.forEach(
-        (watch, theirs) -> {
-          Conclusion ours = conclusions.get(watch).get(share);
-          assertThat(ours.gaps()).as("the gaps of %s", watch).hasSameElementsAs(theirs.gaps());
-          assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
-        });
+    fresh
+        .found()
+        .forEach(
+            (instance, cut) ->
+                assertThat(cuts.get(instance)).as("the cut of %s", instance).isEqualTo(cut));
+    fresh
+        .conclusions()
+        .forEach(
+            (watch, theirs) -> {
+              Conclusion ours = conclusions.get(watch).get(share);
+              assertThat(ours.gaps()).as("the gaps of %s", watch).hasSameElementsAs(theirs.gaps());
+              assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
+            });
   }
 
   private static List<Long> held(Conclusion conclusion) {
     return conclusion.terms().stream().map(TermCount::held).toList();
-  }
-
-  private static List<List<Long>> intervalsOf(Detection detection) {
-    return detection.cut().stream().map(entry -> List.of(entry.interval(), entry.from())).toList();
-  }
-
-  private record Rechecking(
-      Set<List<String>> committed,
-      Map<List<String>, List<List<Long>>> found,
-      Map<String, Conclusion> conclusions)
-      implements Findings {
-    @Override
-    public boolean hasRoom() {
-      return true;
-    }
-
-    @Override
-    public boolean isCommitted(String watch, String instance) {
-      return committed.contains(List.of(watch, instance));
-    }
-
-    @Override
-    public void detected(Detection detection) {
-      detected(detection.watch(), detection);
-    }
-
-    @Override
-    public void detected(String watch, Detection detection) {
-      found.putIfAbsent(List.of(watch, detection.instance()), intervalsOf(detection));
-    }
-
-    @Override
-    public void concluded(Conclusion conclusion) {
-      conclusions.put(conclusion.watch(), conclusion);
-    }
   }
 
   /** One for each share. */
@@ -397,7 +366,7 @@ final class TrimmingHost implements Findings {
   @Override
   public void detected(String watch, Detection detection) {
     if (committed.add(List.of(watch, detection.instance()))) {
-      cuts.put(List.of(watch, detection.instance()), intervalsOf(detection));
+      cuts.put(List.of(watch, detection.instance()), Rechecking.intervalsOf(detection));
       detections.accept(detection);
     }
   }
