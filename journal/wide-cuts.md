@@ -43,9 +43,14 @@ matches. The runs alternated. The CPU is that of the checker's threads on all no
 
 A later run of the sweep with 40 matches, at a load average of 75 to 135, had a median of 131 ms over the last 20. Its last 8 took 84 to 120.
 
+On a quiet machine of 8 cores the same benchmark had medians of 68, 71 and 71 ms, and none above 83. The first match took 258 to 299 ms. With 600,000 messages among the starts, the first took
+468 and 563 ms, and later ones 219 to 350.
+
 ## What is left
 
-- **100 ms was not reached** on that machine, and a quiet one has not been tried. The first match in a JVM also waits for the compiler: it takes 240 to 300 ms of CPU.
-- The sweep reads every receive among starts that are close enough to overlap, at about 200 ns each. Starts that are spread over a second at full load gain less than half.
+- **A node's first wide match misses 100 ms**, and for most users it is the only one. About 100 ms of it is the checker, whose code is not compiled yet. The rest is the ledger and the client, which are as cold.
+- The sweep reads every receive among starts that are close enough to overlap, at 200 to 350 ns each. Starts that are spread over a second at full load gain less than half.
 - No line stands out in the profile. The time goes to the table of entries, the look-up of positions and the bits.
+- Tried and dropped: numbering the bits by time, so that only the words of the starts under way are touched, with each member's last position remembered. With 600,000 messages, warm sweeps took
+  96 to 134 ms against 118 to 156. With 30,000 they gained nothing, and the first took 100 and 110 ms against 81 and 71.
 - Not tried: decoding a slice of time for all processes and sorting it. That would overlap more cache misses, but read processes that no bit has reached.
