@@ -1,7 +1,6 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -15,13 +14,20 @@ final class Landmark {
   /** The search of the past goes on in a history until so many receives bring no new process. */
   private static final int RECEIVES_IN_VAIN = 16;
 
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final int NEVER = Integer.MAX_VALUE;
 
   private final Frontier frontier;
 
-  // By timeline: its latest time known to be in the past, and its earliest in the future.
+  private long ownTime;
+
+  /** By timeline: its latest time that is known to be in the past. */
   private long[] past = {};
-  private AtomicLongArray future = new AtomicLongArray(0);
+
+  /**
+   * By timeline: how long after {@link #ownTime} it is known to be in the future. Threads read what
+   * others write, which is safe for an {@code int}: it is seen whole, and either value is true.
+   */
+  private int[] future = {};
 
   /** The timelines in the past, in the order in which they were found. */
   private final IntArrayList found = new IntArrayList();
@@ -36,14 +42,13 @@ final class Landmark {
   void moveTo(int timeline, long time, int timelines) {
     if (past.length < timelines) {
       past = new long[timelines + timelines / 8];
-      future = new AtomicLongArray(past.length);
+      future = new int[past.length];
     }
     Arrays.fill(past, 0);
-    for (int each = 0; each < past.length; each++) {
-      future.setPlain(each, NEVER);
-    }
+    Arrays.fill(future, NEVER);
+    ownTime = time;
     past[timeline] = time;
-    future.setPlain(timeline, time);
+    future[timeline] = 0;
     found.clear();
     found.addInt(timeline);
     searched = 0;
@@ -56,14 +61,18 @@ final class Landmark {
   boolean isBetween(int target, long least, int later, long time) {
     return Math.max(target, later) < past.length
         && past[target] >= least
-        && future.getPlain(later) <= time;
+        && isInFuture(later, time);
+  }
+
+  private boolean isInFuture(int timeline, long time) {
+    return future[timeline] <= Math.min(NEVER - 1, time - ownTime);
   }
 
   /** How many timelines are known to have it in their past. */
   int countFollowers() {
     int followers = 0;
     for (int each = 0; each < past.length; each++) {
-      followers += future.getPlain(each) == NEVER ? 0 : 1;
+      followers += future[each] == NEVER ? 0 : 1;
     }
     return followers;
   }
@@ -98,15 +107,15 @@ final class Landmark {
    * once.
    */
   void extendFuture(int timeline, ReceiveWindow receives) {
-    if (timeline >= past.length || future.getOpaque(timeline) != NEVER) {
+    if (timeline >= past.length || future[timeline] != NEVER) {
       return;
     }
     long next = Math.max(receives.first() + 1, receives.end() - RECEIVES_PER_LOOK);
     for (; next < receives.end(); next++) {
       long heard = receives.heard(next);
       int sender = Heard.timeline(heard);
-      if (sender < past.length && future.getOpaque(sender) <= Heard.time(heard)) {
-        future.setOpaque(timeline, receives.time(next));
+      if (sender < past.length && isInFuture(sender, Heard.time(heard))) {
+        future[timeline] = (int) Math.min(NEVER, receives.time(next) - ownTime);
         return;
       }
     }
