@@ -48,6 +48,9 @@
     <junit.version>5.14.4</junit.version>
     <!-- Tests end before the optimizing compiler pays for itself. .ci/run turns it back on. -->
     <test.jvm.flags>-XX:TieredStopAtLevel=1</test.jvm.flags>
+    <!-- A module's test classes are shared among this many JVMs: one for each four cores, and at
+         least one, so that the clusters which they start do not starve each other. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencyManagement>

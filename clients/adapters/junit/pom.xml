@@ -10,6 +10,12 @@
   <artifactId>cutwatch-junit</artifactId>
   <description>A JUnit extension that fails a test if a watch held.</description>
 
+  <properties>
+    <!-- To share classes among JVMs, Surefire finds them with its own JUnit, which the other
+         versions that are tested here do not fit. -->
+    <forkCount>1</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cutwatch</groupId>
