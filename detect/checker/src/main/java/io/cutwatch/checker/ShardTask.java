@@ -27,7 +27,7 @@ final class ShardTask implements Runnable {
   /** A share that is added after so many records is late. */
   private static final long RECORDS_BEFORE_LATE = 100_000;
 
-  /** It does not wait for one that spends more than this on each: about half a microsecond. */
+  /** Reading does not wait for a share that spends more on each: about half a microsecond. */
   private static final long MAX_EFFORT_PER_RECORD = 100;
 
   /** A share that finds a match for less than this is in a flood. */
@@ -40,7 +40,7 @@ final class ShardTask implements Runnable {
     long effortSinceLevel;
     long matchesSinceLevel;
 
-    /** It began far behind, and has yet to catch up. */
+    /** The share began far behind, and has yet to catch up. */
     boolean late;
 
     Turn(WatchChecker share, boolean late) {
