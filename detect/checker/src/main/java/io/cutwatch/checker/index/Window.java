@@ -5,7 +5,7 @@ package io.cutwatch.checker.index;
  * from the first ever added, and their first word never falls.
  *
  * <p>A ring starts small, so that it stays in the processor's cache and spares the collector. It
- * grows when readers keep missing entries, as far as the {@link WindowBudget} allows.
+ * grows when a reader has missed an entry, as far as the {@link WindowBudget} allows.
  *
  * <p>The entry at {@link #first} only marks where the window starts: every later one is here. One
  * thread may add while none reads, and any number may read while none adds.
@@ -17,10 +17,6 @@ public abstract class Window {
   static final int MIN_ENTRIES = 4;
 
   private static final int FIRST_DEMAND_WORDS = 1024;
-
-  /** A miss costs about as much as writing so many entries. */
-  private static final int ENTRIES_PER_MISS = 128;
-
   private static final int LINE_WORDS = 8;
   private static final int DENSITY_ENTRIES = 1024;
   private static final int MAX_REFINEMENTS = 3;
@@ -41,10 +37,6 @@ public abstract class Window {
 
   /** The most entries that its readers are known to need. */
   private int demand;
-
-  // Since the ring was last written over.
-  private int misses;
-  private long endAtFirstMiss;
 
   // For the budget.
   long endAtReview;
@@ -95,17 +87,10 @@ public abstract class Window {
     freeUntil = capacity <= most / 2 ? first() + capacity : Long.MAX_VALUE;
   }
 
-  /**
-   * A reader wanted an entry that is gone. Rare misses do not count, or in time every window would
-   * grow to its limit. Readers may race here, which can only delay the growth.
-   */
+  /** A reader wanted an entry that is gone. Readers may race here, since all write the same. */
   final void noteMiss() {
-    if (end - endAtFirstMiss > mask) {
-      endAtFirstMiss = end;
-      misses = 0;
-    }
-    if (++misses > 1 + capacity() / ENTRIES_PER_MISS && end - first() > mask) {
-      demand = (int) Math.min(Integer.MAX_VALUE, 2L * capacity());
+    if (end - first() > mask) {
+      demand = (int) Math.min(Integer.MAX_VALUE, 4L * capacity());
       freeUntil = 0;
     }
   }
