@@ -20,6 +20,30 @@ all the shippers. Three runs each, in turn; "after" has only the changes of the 
 | A node's health listed all hosts, and nodes poll it | | only `status` asks for them |
 | Each `status` read the first record of every history | | names are remembered |
 
+## The data path with a thousand shippers
+
+[`ManyHosts`](../measuring/experiments/data-path/README.md) ran 100 shippers on each of ten machines of 2 cores, with 10,000 processes, 500,000 messages a second and one lock watch.
+Three nodes had 4 cores each, of which the network's tunnels took one. Links were TLS, and the tick 40 ms. Each row is one run of 1,210 plants, all found. Ranges are over the ten machines.
+
+| variant | p50, ms | p99, ms | a store's cores |
+| --- | --- | --- | --- |
+| `82dc4aa` | 190-229 | 358-527 | 0.70-0.89 |
+| [a cheaper tick](tick-cost.md), with all hosts' frames arriving together; two runs | 155-196 | 261-411 | 0.61-0.74 |
+| hosts in four turns, 10 ms apart | 120-141 | 215-261 | 0.56-0.71 |
+| **chosen:** the same, and two more threads that read links | 139-159 | 303-382 | 0.81-0.90 |
+| the same, with G1's refinement left to the pauses; two runs | 97-130 | 161-314 | 0.81-1.06 |
+| that, but with no more threads; run just before the last | 87-195, mostly near 180 | 264-362 | 0.68-0.73 |
+
+So the target of 50 and 200 ms is missed, and the runs differ as much as the variants. A frame costs a store 25 us, and a thousand at once queue for most of a tick. Turns add a wait for causes, but less than that queue.
+One thread was at 0.65 of a core with little history, so the further threads stay for the room that they leave, though they cost 0.15 to 0.25 cores.
+
+The best run's medians were 20 ms in the spool, about 20 to the confirmation, 27 for causes and the search, and 15 for the commit. A tick of 40 ms cannot give 50: it takes 20 ms to ship a start, and about as long again for its causes.
+
+G1's refinement threads took 0.12 to 0.34 cores on every node, since each frame writes to a link's old objects. `-XX:-G1UseAdaptiveConcRefinement -XX:G1ConcRefinementGreenZone=2000` made that 0, with no more time in pauses.
+Later JDKs lack these flags, and they were not tried on other loads, so the launcher does not set them.
+
+Acknowledging all shippers at once took a store's thread 12 ms in the kernel alone, so they now take turns at that too. A shipper took under 0.006 cores here, in a JVM whose code its 99 neighbours kept warm. Alone on its machine, one takes 0.045 at a tick of 20 ms.
+
 ## Sixty nodes
 
 - **Every founder became a voter**, and stayed one. The earlier trial of 100 nodes had five founders, so it never

@@ -70,7 +70,7 @@ The disk held 1.005 bytes for each byte of history. One thread read random stret
 An earlier pair gave 0.56 and 0.70 cores. So a tick costs about 0.6 of what it did, but there are 2.4 times as many, and the target of 0.25 cores is missed.
 The shipper's largest cost is the first load from each spool's header, and then from its bytes: misses of the cache and the TLB, which do not overlap.
 The stores' profile is flat, and a third of it is the kernel waking threads. Letting the compiler inline more took the shipper's thread from 0.25 to 0.22, and cost 19 MB.
-Not tried: a loop that only prefetches the headers; syncing on the store's own thread. The tick was then [raced](shapes.md#the-tick), and is 10 ms.
+Not tried: a loop that only prefetches the headers; syncing on the store's own thread. The tick was then [raced](shapes.md#the-tick), and is 10 ms. Both were [built later](tick-cost.md).
 
 ## Ended processes
 
