@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the elimination for the instances that are proposed, and keeps those that must wait.
  *
- * <p>It starts from the newcomer, not from the start of the run. That still gives the earliest
- * match: an earlier one was proposed by its own last flag, and if it is still pending, the two
- * starting places are merged.
+ * <p>The elimination starts from the newcomer, not from the start of the run. That still gives the
+ * earliest match: an earlier one was proposed by its own last flag, and if it is still pending, the
+ * two starting places are merged.
  */
 final class Decider implements Decisions {
   private static final int INSTANCE_EFFORT = 40;

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives interchangeable roles each set of tracks once, and only a set that could overlap.
  *
- * <p>It takes tracks in one order, and goes on from a partial set only if the later tracks that may
- * overlap it have a large enough {@link Antichain}. So where no set overlaps, one such search is
- * all the work. With no roles to bind, it only says whether there is a set.
+ * <p>The search takes tracks in one order, and goes on from a partial set only if the later tracks
+ * that may overlap it have a large enough {@link Antichain}. So where no set overlaps, one such
+ * search is all the work. With no roles to bind, it only says whether there is a set.
  */
 final class HolderSets implements Choice {
   /** The spans that may join the tracks chosen so far. */

@@ -187,7 +187,7 @@ final class JoinPlan {
     return order.toArray(Atom[]::new);
   }
 
-  /** Whether it binds nothing, and a join has no quick way to rule it out. */
+  /** Whether the atom binds nothing, and a join has no quick way to rule it out. */
   private boolean isMoot(Atom atom) {
     return pattern.isLoose(atom) && pattern.count(atom) == 1 && atom.keyVariable() == NO_VARIABLE;
   }

@@ -165,7 +165,7 @@ final class VariableMatcher implements Matcher {
     return idle;
   }
 
-  /** They are no changes of a process that has raised none of the flags. */
+  /** Splits are taken separately: a process that has raised none of the flags has no changes. */
   private boolean takeSplits() {
     for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
