@@ -25,6 +25,7 @@ final class Watches {
   static final int MAX_SHARDS = ChangeLogs.BUCKETS;
 
   private static final int LARGE_ROSTER = 1_000;
+  private static final int SMALL_RUN_PARTS = 4;
 
   private final RunIndex run;
   private final List<ShardTask> shards;
@@ -64,7 +65,7 @@ final class Watches {
   /** Each part costs a little at every step, even on one thread, so a small run has fewer. */
   private int parts() {
     List<String> roster = run.facts().roster();
-    int wanted = roster != null && roster.size() > LARGE_ROSTER ? MAX_SHARDS : MAX_SHARDS / 2;
+    int wanted = roster != null && roster.size() > LARGE_ROSTER ? MAX_SHARDS : SMALL_RUN_PARTS;
     return Math.min(shards.size() / 2, wanted);
   }
 

@@ -56,9 +56,10 @@ public final class ThreadedRunner implements TaskRunner {
     this.threads = threads;
   }
 
+  /** With one task for each thread, all would wait for any that shares its core with the store. */
   @Override
   public int parallelism() {
-    return threads;
+    return threads == 1 ? 1 : 2 * threads;
   }
 
   @Override

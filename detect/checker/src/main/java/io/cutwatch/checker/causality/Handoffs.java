@@ -13,12 +13,12 @@ import io.cutwatch.checker.index.Window;
  * Quick ways to show that one point follows another, for the commonest question: whether a key's
  * new holder follows the old one's end. A full search would fan out over thousands of records.
  *
- * <p>If that end is old, an earlier answer about the same two processes covers it. If it is recent,
- * a {@link BidirectionalSearch} finds the chain.
+ * <p>If that end is old, one of the {@link Landmarks} covers it, or an earlier answer about the
+ * same two processes. If it is recent, a {@link BidirectionalSearch} finds the chain.
  */
 public final class Handoffs {
   private static final int QUICK_TURNS = 12;
-  private static final int ANSWER_BITS = 14;
+  private static final int ANSWER_BITS = 12;
 
   private final RunIndex run;
   private final Landmarks landmarks;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeLogs {
   /** A key's bucket is the remainder of its {@link Key#route route}. */
-  public static final int BUCKETS = 8;
+  public static final int BUCKETS = 16;
 
   private @Nullable ChangeLog[] logs = {};
   private long steps;

@@ -32,6 +32,10 @@ final class Intake {
   private static final int BYTES_PER_TASK = 48 << 10;
 
   private static final int BURST_BYTES_PER_PIECE = 16 << 10;
+
+  /** Each goes through the table of every page. */
+  private static final int MAX_TASKS = 32;
+
   private static final int PIECE_OVERHEAD_BYTES = 40;
   private static final long MAX_SPAN = 1L << 46;
 
@@ -150,7 +154,10 @@ final class Intake {
     }
     newlyBehind.clear();
     long planned = bytes + (backlog.isEmpty() ? 0 : passBytes);
-    int count = (int) Math.max(1, Math.min(tasks.parallelism(), planned / BYTES_PER_TASK));
+    int count =
+        (int)
+            Math.max(
+                1, Math.min(Math.min(MAX_TASKS, tasks.parallelism()), planned / BYTES_PER_TASK));
     long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
     var work =
         new DecodeTask.Work(
