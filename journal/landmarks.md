@@ -5,7 +5,7 @@
 The memo of earlier answers helps only where the same two processes meet often. It took 45% of all questions among 60 holders, and 12% among 300.
 
 **Choice.** Every 256 records for each live process, one recent send becomes a *landmark*. Some of its past is found by a breadth-first search that visits each
-process once. Some of its future is found by the skimmers, which look at the last eight receives of a process that is not yet marked. A point in that
+process once. Some of its future is found by the skimmers, which look at the new receives of a process that is not yet marked. A point in that
 future follows any point in that past, which is two array loads. A landmark can only say yes, so it changes no answer; `CausalityTest` holds it against whole vector clocks.
 
 Replays of recorded soaks through one checker, with and without landmarks and nothing else changed. They are single runs on a virtual machine, so the counted effort says more than the time.
@@ -22,6 +22,7 @@ They cost 3 to 4% of a checker. Watches without variables [use them too](wide-cu
 ## What failed
 
 - **Marking the future on the checker's own thread**, after the skimmers. At 10,030 processes it was half of a step's serial time, since each window was in another core's cache.
+- **Looking only at the last eight receives.** In a backlog a history is read hundreds of records at a time, so word of the landmark made one hop in a pass.
 - **A period of 128 or 1,024 records** made no difference that could be measured on `standard`.
 - The first recording at 10,030 processes showed no gain at all. Its service had been starved of CPU by the node beside it, and lagged by seconds. A recording must be made with the node at a low priority.
 

@@ -319,7 +319,7 @@ final class DecodeTask implements Runnable {
       receives.add(receiver | pairs[2 * i], heard);
     }
     if (timeline.isDirect()) {
-      run.landmarks().heard(timeline.number(), window);
+      run.landmarks().heard(timeline.number(), window, to - from);
     }
   }
 

@@ -77,7 +77,10 @@ final class Intake {
     }
   }
 
-  /** If too many pages wait, it keeps only the lengths, and reads the bytes from the store. */
+  /**
+   * If too many pages wait, or most histories are behind their pieces, only the lengths are kept.
+   * The bytes are then read from the store.
+   */
   void offer(Pieces pieces) {
     boolean kept = pages.isEmpty() || (queuedMemory < memoryBytes && !isBurst(pieces));
     int[] numbers = new int[pieces.count()];

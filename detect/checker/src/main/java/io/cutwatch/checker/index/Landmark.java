@@ -8,9 +8,6 @@ import org.agrona.collections.IntArrayList;
  * point in that past. Both are found cheaply and not completely, so it can only ever say yes.
  */
 final class Landmark {
-  /** A look at a history covers this many receives. Few are needed once most senders are marked. */
-  private static final int RECEIVES_PER_LOOK = 8;
-
   /** The search of the past goes on in a history until so many receives bring no new process. */
   private static final int RECEIVES_IN_VAIN = 16;
 
@@ -106,11 +103,11 @@ final class Landmark {
    * Looks whether a timeline's latest receives put it in the future. Decode tasks call this at
    * once.
    */
-  void extendFuture(int timeline, ReceiveWindow receives) {
+  void extendFuture(int timeline, ReceiveWindow receives, int latest) {
     if (timeline >= past.length || future[timeline] != NEVER) {
       return;
     }
-    long next = Math.max(receives.first() + 1, receives.end() - RECEIVES_PER_LOOK);
+    long next = Math.max(receives.first() + 1, receives.end() - latest);
     for (; next < receives.end(); next++) {
       long heard = receives.heard(next);
       int sender = Heard.timeline(heard);

@@ -35,9 +35,11 @@ public final class Landmarks {
         || older.isBetween(target, least, from, time);
   }
 
-  /** A decode task has added receives to a timeline with {@code direct} stamps. Thread-safe. */
-  void heard(int timeline, ReceiveWindow receives) {
-    newest.extendFuture(timeline, receives);
+  /**
+   * A decode task has added so many receives to a timeline with {@code direct} stamps. Thread-safe.
+   */
+  void heard(int timeline, ReceiveWindow receives, int added) {
+    newest.extendFuture(timeline, receives, added);
   }
 
   /**

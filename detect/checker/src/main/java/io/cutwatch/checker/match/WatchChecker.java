@@ -66,8 +66,9 @@ public final class WatchChecker {
     Long since = origin.since(assignment.spec().sinceMicros());
     WallLimits limits = new WallLimits(condition, since, origin);
     context = new WatchContext(shard, assignment, limits, findings);
-    // Terms are counted over the whole run, which the current arming does for all.
-    List<Term> counted = assignment.arming().untilMicros() == null ? condition.terms() : List.of();
+    // Terms are counted over the whole run, which the current arming's first part does for all.
+    boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
+    List<Term> counted = counts ? condition.terms() : List.of();
     tallies =
         IntStream.range(0, counted.size())
             .mapToObj(i -> new Tally(shard, counted.get(i), origin.uncounted(i)))
