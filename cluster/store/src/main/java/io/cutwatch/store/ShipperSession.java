@@ -165,6 +165,10 @@ final class ShipperSession implements Link.Handler {
     link.setReading(reading);
   }
 
+  int spools() {
+    return use.spools();
+  }
+
   StoreStatus.Host status() {
     return new StoreStatus.Host(
         host,

@@ -17,6 +17,9 @@ final class Shippers {
   /** Each host's tick has a fixed cost, there and here, so each bound passed doubles the tick. */
   private static final int[] HOSTS_PER_TICK = {16, 192};
 
+  /** A checker pays for each history at each tick, so more spools than this double it too. */
+  private static final int SPOOLS_PER_TICK = 5_000;
+
   /** From this tick on, hosts are so many that their frames would queue if they came together. */
   private static final int STAGGERED_TICK_MILLIS = 40;
 
@@ -62,6 +65,9 @@ final class Shippers {
 
   void hintsChanged() {
     long doublings = Arrays.stream(HOSTS_PER_TICK).filter(most -> sessions.size() > most).count();
+    if (sessions.stream().mapToLong(ShipperSession::spools).sum() > SPOOLS_PER_TICK) {
+      doublings = Math.max(1, doublings);
+    }
     var next = new Message.Hints(store.repairer.mirroredRuns(), SHORTEST_TICK_MILLIS << doublings);
     shown &= next.equals(hints);
     hints = next;

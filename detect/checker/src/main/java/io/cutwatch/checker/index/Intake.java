@@ -28,6 +28,9 @@ final class Intake {
 
   private static final int MIN_PASS_BYTES = 128 << 10;
 
+  private static final int PASSES_QUEUED = 4;
+  private static final int MIN_QUEUE_BYTES = 8 << 20;
+
   /** Less than this is not worth another thread: about half a millisecond. */
   private static final int BYTES_PER_TASK = 48 << 10;
 
@@ -82,7 +85,9 @@ final class Intake {
    * The bytes are then read from the store.
    */
   void offer(Pieces pieces) {
-    boolean kept = pages.isEmpty() || (queuedMemory < memoryBytes && !isBurst(pieces));
+    boolean kept =
+        2 * backlog.size() <= run.liveCount()
+            && (pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(pieces)));
     int[] numbers = new int[pieces.count()];
     for (int i = 0; i < numbers.length; i++) {
       numbers[i] = run.numberOf(pieces.histories()[i]);
@@ -117,6 +122,16 @@ final class Intake {
     return bytes > (long) BURST_BYTES_PER_PIECE * pieces.count();
   }
 
+  /** A long backlog is read faster from the store, where each history is in one piece. */
+  private long maxQueued() {
+    return Math.min(memoryBytes, Math.max(MIN_QUEUE_BYTES, PASSES_QUEUED * passBytes()));
+  }
+
+  private long passBytes() {
+    long wanted = Math.max(LONG_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
+    return Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted));
+  }
+
   private static long memoryOf(Pieces pieces) {
     return pieces.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.count();
   }
@@ -131,9 +146,8 @@ final class Intake {
   /** Reads one step's bytes, in one pass over the histories. */
   void read(TaskRunner tasks) {
     if (hasBacklog()) {
-      long wanted = Math.max(LONG_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
       run.changes().beginStep();
-      readPass(tasks, Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted)));
+      readPass(tasks, passBytes());
     }
   }
 

@@ -142,7 +142,7 @@ public final class RunIndex {
     return Math.max(1, liveCount() / HISTORIES_PER_STRIDE);
   }
 
-  public int liveCount() {
+  int liveCount() {
     return timelines.size() - endedCount;
   }
 
