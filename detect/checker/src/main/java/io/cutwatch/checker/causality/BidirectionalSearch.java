@@ -3,7 +3,7 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.ForwardEdges;
 import io.cutwatch.checker.index.Frontier;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Window;
@@ -163,10 +163,10 @@ final class BidirectionalSearch {
     int newProcesses = 0;
     for (long stop = Math.max(receives.first(), next - records); next > stop; next--) {
       long heard = receives.heard(next);
-      int sender = Heard.timeline(heard);
-      long room = Heard.time(heard) - earliest;
+      int sender = PackedPoint.timeline(heard);
+      long room = PackedPoint.time(heard) - earliest;
       if (meets(room, marks[2 * sender + FORTH])) {
-        return sender == target ? Heard.time(heard) : earliest;
+        return sender == target ? PackedPoint.time(heard) : earliest;
       }
       newProcesses += reach(backward, BACK, sender, room);
     }

@@ -3,7 +3,7 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.ForwardEdges;
 import io.cutwatch.checker.index.Frontier;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.function.LongConsumer;
@@ -205,6 +205,6 @@ public final class ClockEntries {
   }
 
   private void meet(long reached) {
-    met |= marks[Heard.timeline(reached)] >= base + point - Heard.time(reached);
+    met |= marks[PackedPoint.timeline(reached)] >= base + point - PackedPoint.time(reached);
   }
 }

@@ -2,7 +2,7 @@ package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.Arrays;
@@ -43,7 +43,7 @@ public final class ClockSweep {
     /** The bits that it has, but has not passed to all of its senders. */
     final long[] carried = new long[words];
 
-    /** Some {@link Heard} words that have been given all of those bits. */
+    /** Some {@link PackedPoint} words that have been given all of those bits. */
     final long[] passed = new long[REMEMBERED_SENDERS];
 
     int member = -1;
@@ -258,17 +258,17 @@ public final class ClockSweep {
 
   /** Returns whether the sender needed any of the track's bits. */
   private boolean pass(Track track, long heard) {
-    int sender = Heard.timeline(heard);
+    int sender = PackedPoint.timeline(heard);
     if (!findNews(track.carried, sender)) {
       return false;
     }
     // A consumer that lags behind a hub would send it the same bits for each message of the lag.
     long passed = track.passed[sender % REMEMBERED_SENDERS];
-    if (Heard.timeline(passed) == sender && passed >= heard) {
+    if (PackedPoint.timeline(passed) == sender && passed >= heard) {
       return false;
     }
     track.passed[sender % REMEMBERED_SENDERS] = heard;
-    send(sender, Heard.time(heard));
+    send(sender, PackedPoint.time(heard));
     return true;
   }
 
@@ -280,12 +280,12 @@ public final class ClockSweep {
         now,
         heard -> {
           effort.spend(1);
-          int sender = Heard.timeline(heard);
-          if (findNews(track.carried, sender) && Heard.time(heard) > latest.get(sender)) {
-            latest.put(sender, Heard.time(heard));
+          int sender = PackedPoint.timeline(heard);
+          if (findNews(track.carried, sender) && PackedPoint.time(heard) > latest.get(sender)) {
+            latest.put(sender, PackedPoint.time(heard));
           }
         });
-    latest.forEachLong((sender, time) -> pass(track, Heard.of((int) sender, time)));
+    latest.forEachLong((sender, time) -> pass(track, PackedPoint.of((int) sender, time)));
     Arrays.fill(track.carried, 0);
     track.scanning = false;
   }
@@ -309,13 +309,13 @@ public final class ClockSweep {
       return;
     }
     long witness = frontier.lastHearer(number);
-    for (int left = MAX_WITNESSES; left > 0 && Heard.time(witness) <= now; left--) {
-      int hearer = Heard.timeline(witness);
+    for (int left = MAX_WITNESSES; left > 0 && PackedPoint.time(witness) <= now; left--) {
+      int hearer = PackedPoint.timeline(witness);
       for (int w = 0; w < words; w++) {
         news[w] = followers[hearer * words + w] & whole[w];
       }
       table.enter(member, lastWord, news);
-      if (frontier.lastHeard(hearer) < Heard.time(witness)) {
+      if (frontier.lastHeard(hearer) < PackedPoint.time(witness)) {
         return;
       }
       witness = frontier.lastHearer(hearer);

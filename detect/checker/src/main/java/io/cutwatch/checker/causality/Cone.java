@@ -2,7 +2,7 @@ package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Summaries;
@@ -112,7 +112,8 @@ public final class Cone {
 
   /**
    * Scans a little more, newest first, with no question in mind. Tells {@code found} of each {@link
-   * Heard point} that moves the cone further along its timeline. False if nothing was left to scan.
+   * PackedPoint point} that moves the cone further along its timeline. False if nothing was left to
+   * scan.
    */
   public boolean explore(LongConsumer found) {
     return explore(found, 0);
@@ -143,7 +144,7 @@ public final class Cone {
       witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
       scanNewest(time);
       for (int i = 0; i < witnessCount; i++) {
-        if (reached[Heard.timeline(witnesses[i])] >= Heard.time(witnesses[i])) {
+        if (reached[PackedPoint.timeline(witnesses[i])] >= PackedPoint.time(witnesses[i])) {
           follow(target, frontier.lastHeard(target));
         }
       }
@@ -158,13 +159,13 @@ public final class Cone {
   private int findWitnesses(int target) {
     int count = 0;
     long witness = frontier.lastHearer(target);
-    while (count < MAX_WITNESSES && Heard.time(witness) <= newestPoint) {
-      int hearer = Heard.timeline(witness);
+    while (count < MAX_WITNESSES && PackedPoint.time(witness) <= newestPoint) {
+      int hearer = PackedPoint.timeline(witness);
       if (!run.numbered(hearer).isDirect()) {
         break;
       }
       witnesses[count++] = witness;
-      if (frontier.lastHeard(hearer) < Heard.time(witness)) {
+      if (frontier.lastHeard(hearer) < PackedPoint.time(witness)) {
         break;
       }
       witness = frontier.lastHearer(hearer);
@@ -268,17 +269,17 @@ public final class Cone {
       }
       reached[timeline] = time;
       if (explorer != null) {
-        explorer.accept(Heard.of(timeline, time));
+        explorer.accept(PackedPoint.of(timeline, time));
       }
     }
   }
 
   private void note(long heard) {
-    reach(Heard.timeline(heard), Heard.time(heard));
+    reach(PackedPoint.timeline(heard), PackedPoint.time(heard));
   }
 
   private void follow(long heard) {
-    follow(Heard.timeline(heard), Heard.time(heard));
+    follow(PackedPoint.timeline(heard), PackedPoint.time(heard));
   }
 
   private void follow(int sender, long time) {

@@ -1,7 +1,7 @@
 package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 
@@ -32,7 +32,7 @@ public final class Cones {
 
   /** Good until a few other points have been asked for. Add nothing to it. */
   public Cone of(Timeline timeline, long time) {
-    long point = Heard.of(timeline.number(), time);
+    long point = PackedPoint.of(timeline.number(), time);
     int at = 0;
     while (at < KEPT - 1 && cones[at] != null && points[at] != point) {
       at++;

@@ -3,8 +3,8 @@ package io.cutwatch.checker.causality;
 import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
 import io.cutwatch.checker.index.Landmarks;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Window;
@@ -26,7 +26,10 @@ public final class Handoffs {
   private final Cones cones;
   private final ClockEntries clockEntries;
 
-  /** Pairs of {@link Heard} words, a point and then one in its past. A newer pair may evict one. */
+  /**
+   * Pairs of {@link PackedPoint} words, a point and then one in its past. A newer pair may evict
+   * one.
+   */
   private final long[] answers = new long[2 << ANSWER_BITS];
 
   public Handoffs(RunIndex run, Effort effort) {
@@ -91,8 +94,8 @@ public final class Handoffs {
   /** The point has this time of the target in its past. */
   private void learn(int from, long time, int target, long found) {
     int slot = slot(from, target);
-    answers[slot] = Heard.of(from, time);
-    answers[slot + 1] = Heard.of(target, found);
+    answers[slot] = PackedPoint.of(from, time);
+    answers[slot + 1] = PackedPoint.of(target, found);
   }
 
   /** Whether it is known with no search that the point follows the target's time. */
@@ -104,10 +107,10 @@ public final class Handoffs {
 
   private boolean wasShown(int from, long time, int target, long least) {
     int slot = slot(from, target);
-    return (Heard.timeline(answers[slot]) == from
-        && Heard.time(answers[slot]) <= time
-        && Heard.timeline(answers[slot + 1]) == target
-        && Heard.time(answers[slot + 1]) >= least);
+    return (PackedPoint.timeline(answers[slot]) == from
+        && PackedPoint.time(answers[slot]) <= time
+        && PackedPoint.timeline(answers[slot + 1]) == target
+        && PackedPoint.time(answers[slot + 1]) >= least);
   }
 
   private static int slot(int from, int target) {

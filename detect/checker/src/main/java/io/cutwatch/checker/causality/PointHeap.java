@@ -1,11 +1,11 @@
 package io.cutwatch.checker.causality;
 
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import java.util.Arrays;
 
 /** Timelines, each with a rank below 2^45 and a mark. The highest rank is on top. */
 final class PointHeap {
-  private static final int TIMELINE_BITS = Long.numberOfTrailingZeros(Heard.MAX_TIMELINES);
+  private static final int TIMELINE_BITS = Long.numberOfTrailingZeros(PackedPoint.MAX_TIMELINES);
   private static final long MARK = 1L << TIMELINE_BITS;
 
   private long[] heap = new long[64];

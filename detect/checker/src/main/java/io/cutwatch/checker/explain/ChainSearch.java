@@ -2,7 +2,7 @@ package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.explain.Receives.Hop;
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayDeque;
@@ -99,8 +99,8 @@ final class ChainSearch {
   }
 
   private void take(long heard, Link hearer) {
-    int sender = Heard.timeline(heard);
-    long time = Heard.time(heard);
+    int sender = PackedPoint.timeline(heard);
+    long time = PackedPoint.time(heard);
     if (time < least) {
       return;
     }

@@ -1,7 +1,7 @@
 package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -26,7 +26,7 @@ final class Receives {
     this.run = run;
   }
 
-  /** Gives at least the latest {@link Heard} word of each sender between two times. */
+  /** Gives at least the latest {@link PackedPoint} word of each sender between two times. */
   void forEach(Timeline receiver, long after, long through, LongConsumer action) {
     effort.spend(SCAN_EFFORT);
     receiver.forEachReceive(after, through, action.andThen(heard -> effort.spend(2)));
@@ -54,8 +54,8 @@ final class Receives {
         least,
         by,
         heard -> {
-          if (Heard.timeline(heard) == sender.number()) {
-            latest[0] = Math.max(latest[0], Heard.time(heard));
+          if (PackedPoint.timeline(heard) == sender.number()) {
+            latest[0] = Math.max(latest[0], PackedPoint.time(heard));
           }
         });
     return latest[0];
@@ -70,9 +70,9 @@ final class Receives {
       long index = later ? window.lastBy(at - 1) + 1 : window.lastBy(at);
       while (index > window.first() && index < window.end() && left-- > 0 && found.size() < most) {
         long heard = window.heard(index);
-        Timeline sender = run.numbered(Heard.timeline(heard));
+        Timeline sender = run.numbered(PackedPoint.timeline(heard));
         if (sender != receiver && want.test(sender)) {
-          found.add(new Hop(sender, Heard.time(heard), receiver, window.time(index)));
+          found.add(new Hop(sender, PackedPoint.time(heard), receiver, window.time(index)));
         }
         index += later ? 1 : -1;
       }

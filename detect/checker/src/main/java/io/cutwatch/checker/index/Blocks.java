@@ -111,7 +111,7 @@ final class Blocks {
   /** After the last block, how far the history has been read. */
   private Block.Start startOf(long index) {
     if (index == lists().size(starts)) {
-      long offset = records.supply().readBytes();
+      long offset = records.readProgress().readBytes();
       return new Block.Start(offset, records.known(), records.position(), records.latestWall());
     }
     Scratch scratch = run.scratch();

@@ -118,20 +118,20 @@ public final class ChangeLog {
     }
 
     public int timeline() {
-      return Heard.timeline(word(entry + PLACE));
+      return PackedPoint.timeline(word(entry + PLACE));
     }
 
     public long position() {
-      return Heard.time(word(entry + PLACE));
+      return PackedPoint.time(word(entry + PLACE));
     }
 
     /** RAISE, LOWER, or that of a record which changes no flag. */
     public int type() {
-      return Heard.timeline(word(entry + TYPE_AND_TIME));
+      return PackedPoint.timeline(word(entry + TYPE_AND_TIME));
     }
 
     public long time() {
-      return Heard.time(word(entry + TYPE_AND_TIME));
+      return PackedPoint.time(word(entry + TYPE_AND_TIME));
     }
 
     public long wall() {

@@ -13,7 +13,7 @@ final class Declarations {
   private static final long[] NO_PEERS = {};
   private static final int[] NO_FLAGS = {};
 
-  /** {@link Heard} words. */
+  /** {@link PackedPoint} words. */
   long[] peers = NO_PEERS;
 
   int peerCount;
@@ -24,7 +24,7 @@ final class Declarations {
     if (peerCount == peers.length) {
       peers = Arrays.copyOf(peers, peerCount + peerCount / 4 + 4);
     }
-    peers[peerCount++] = Heard.of(sender, 0);
+    peers[peerCount++] = PackedPoint.of(sender, 0);
   }
 
   void addFlag(int flag) {
@@ -53,9 +53,9 @@ final class Declarations {
     return checked(number, peerCount);
   }
 
-  /** The {@link Heard} word of a receive. */
+  /** The {@link PackedPoint} word of a receive. */
   long heard(long peer, long sentAt) {
-    return Heard.of(Heard.timeline(peers[peer(peer)]), sentAt);
+    return PackedPoint.of(PackedPoint.timeline(peers[peer(peer)]), sentAt);
   }
 
   /** Loads what {@link #hear} will need into the processor's cache. The result means nothing. */
@@ -67,12 +67,12 @@ final class Declarations {
     return sum;
   }
 
-  /** Notes the time of a new receive, and returns its {@link Heard} word. */
+  /** Notes the time of a new receive, and returns its {@link PackedPoint} word. */
   long hear(int peer, long sentAt) {
     long before = peers[peer];
-    long heard = (before ^ Heard.time(before)) | sentAt;
+    long heard = (before ^ PackedPoint.time(before)) | sentAt;
     // A probe records only news, so this is nearly always so.
-    if (sentAt > Heard.time(before)) {
+    if (sentAt > PackedPoint.time(before)) {
       peers[peer] = heard;
     }
     return heard;

@@ -67,7 +67,9 @@ final class DecodeTask implements Runnable {
   /** The receives of this pass, once they are resolved. */
   final ReceivesBySender receives = new ReceivesBySender();
 
-  /** For each history that has grown, a {@link Heard} word with the time that it has reached. */
+  /**
+   * For each history that has grown, a {@link PackedPoint} word with the time that it has reached.
+   */
   private final LongArrayList reached = new LongArrayList();
 
   private final List<Timeline> opened = new ArrayList<>();
@@ -109,7 +111,7 @@ final class DecodeTask implements Runnable {
     readPages();
     receives.expectTimes(work.fromTime(), work.untilTime());
     for (Timeline timeline : work.slightlyBehind()) {
-      if (isOwn(timeline.number()) && timeline.supply().unreadBytes() > 0) {
+      if (isOwn(timeline.number()) && timeline.readProgress().unreadBytes() > 0) {
         readShort(timeline);
       }
     }
@@ -130,7 +132,7 @@ final class DecodeTask implements Runnable {
   }
 
   private boolean isDue(Timeline timeline) {
-    return timeline.known() < work.untilTime() && timeline.supply().unreadBytes() > 0;
+    return timeline.known() < work.untilTime() && timeline.readProgress().unreadBytes() > 0;
   }
 
   /**
@@ -171,17 +173,17 @@ final class DecodeTask implements Runnable {
   }
 
   private void readPiece(Timeline timeline, Pieces pieces, int index) {
-    Supply supply = timeline.supply();
-    long place = supply.place(pieces.offsets()[index]);
+    ReadProgress readProgress = timeline.readProgress();
+    long place = readProgress.place(pieces.offsets()[index]);
     int length = pieces.lengths()[index];
-    if (place + length <= supply.triedBytes() || supply.unreadBytes() == 0) {
+    if (place + length <= readProgress.triedBytes() || readProgress.unreadBytes() == 0) {
       return;
     }
-    if (supply.canTakeFrom(place)) {
+    if (readProgress.canTakeFrom(place)) {
       int start = pieces.starts()[index];
-      int from = start + (int) (supply.readBytes() - place);
+      int from = start + (int) (readProgress.readBytes() - place);
       read(timeline, pieces.bytes(), from, start + length, Long.MAX_VALUE);
-    } else if (supply.unreadBytes() <= Intake.SHORT_READ_BYTES) {
+    } else if (readProgress.unreadBytes() <= Intake.SHORT_READ_BYTES) {
       readShort(timeline);
     } else {
       missed.add(timeline);
@@ -194,11 +196,11 @@ final class DecodeTask implements Runnable {
   }
 
   private int readBacklog(Timeline timeline) {
-    Supply supply = timeline.supply();
-    ReadAhead ahead = supply.readAhead;
+    ReadProgress readProgress = timeline.readProgress();
+    ReadAhead ahead = readProgress.readAhead;
     if (ahead == null) {
       ahead = new ReadAhead(work.readAheadBytes());
-      supply.readAhead = ahead;
+      readProgress.readAhead = ahead;
     }
     int from = ahead.fill(run.source(), timeline);
     return read(timeline, ahead.bytes, from, ahead.length(), work.untilTime());
@@ -209,8 +211,8 @@ final class DecodeTask implements Runnable {
    * many bytes that was.
    */
   private int read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
-    Supply supply = timeline.supply();
-    long offsetOfIndex0 = supply.readBytes() - from;
+    ReadProgress readProgress = timeline.readProgress();
+    long offsetOfIndex0 = readProgress.readBytes() - from;
     boolean wasOpened = timeline.isOpened();
     timeline.resume(record);
     record.feed(bytes, from, to);
@@ -238,11 +240,11 @@ final class DecodeTask implements Runnable {
         }
       }
     } catch (CorruptHistoryException e) {
-      supply.corrupt(String.valueOf(e.getMessage()));
+      readProgress.corrupt(String.valueOf(e.getMessage()));
     }
     endRun(timeline);
-    supply.advance(accepted - from, tried - from);
-    reached.addLong(Heard.of(timeline.number(), timeline.known()));
+    readProgress.advance(accepted - from, tried - from);
+    reached.addLong(PackedPoint.of(timeline.number(), timeline.known()));
     if (!wasOpened) {
       opened.add(timeline);
     }
@@ -312,7 +314,7 @@ final class DecodeTask implements Runnable {
     Declarations declared = timeline.declared;
     ReceiveWindow window = timeline.recentReceives();
     window.reserve(to - from);
-    long receiver = Heard.of(timeline.number(), 0);
+    long receiver = PackedPoint.of(timeline.number(), 0);
     for (int i = from; i < to; i++) {
       long heard = declared.hear(peers[i], pairs[2 * i + 1]);
       window.add(pairs[2 * i], heard);
@@ -327,7 +329,8 @@ final class DecodeTask implements Runnable {
   void publishProgress() {
     Frontier frontier = run.frontier();
     for (int i = 0; i < reached.size(); i++) {
-      frontier.readThrough(Heard.timeline(reached.getLong(i)), Heard.time(reached.getLong(i)));
+      frontier.readThrough(
+          PackedPoint.timeline(reached.getLong(i)), PackedPoint.time(reached.getLong(i)));
     }
     reached.clear();
     opened.forEach(frontier::noteStamps);

@@ -24,19 +24,19 @@ public final class ForwardEdges extends Window {
     end = 1;
   }
 
-  /** The {@link Heard point} {@code hearer} has this time of the process in its past. */
+  /** The {@link PackedPoint point} {@code hearer} has this time of the process in its past. */
   void add(long sentAt, long hearer) {
     // With a mask for a branch, since the comparison goes both ways at random.
     long isLatest = (lastHeard - sentAt) >> (Long.SIZE - 1);
     lastHeard ^= (lastHeard ^ sentAt) & isLatest;
     lastHearer ^= (lastHearer ^ hearer) & isLatest;
-    long lag = Heard.time(hearer) - sentAt;
+    long lag = PackedPoint.time(hearer) - sentAt;
     long age = lastHeard - sentAt;
     if ((lag | age) <= FIELD) {
       reserve(1);
       int slot = WIDTH * ((int) end++ & mask);
       words[slot] = lastHeard;
-      words[slot + 1] = Heard.of(Heard.timeline(hearer), lag << FIELD_BITS | age);
+      words[slot + 1] = PackedPoint.of(PackedPoint.timeline(hearer), lag << FIELD_BITS | age);
     } else {
       lastOmitted = Math.max(lastOmitted, sentAt);
     }
@@ -53,7 +53,7 @@ public final class ForwardEdges extends Window {
     return lastHeard;
   }
 
-  /** A {@link Heard point} that has the {@link #lastHeard} time in its past. */
+  /** A {@link PackedPoint point} that has the {@link #lastHeard} time in its past. */
   public long lastHearer() {
     return lastHearer;
   }
@@ -92,7 +92,7 @@ public final class ForwardEdges extends Window {
   }
 
   public int receiver(long index) {
-    return Heard.timeline(fields(index));
+    return PackedPoint.timeline(fields(index));
   }
 
   public long receivedAt(long index) {

@@ -64,19 +64,19 @@ public final class Frontier {
   }
 
   /**
-   * Takes in receives: for each a {@link Heard} word of its receiver, then one of its sender. Call
-   * {@link #readThrough} first for all that was read with them, so that few seem to dangle. Threads
-   * may call this at once, for different senders.
+   * Takes in receives: for each a {@link PackedPoint} word of its receiver, then one of its sender.
+   * Call {@link #readThrough} first for all that was read with them, so that few seem to dangle.
+   * Threads may call this at once, for different senders.
    */
   void heard(long[] pairs, int words) {
     for (int i = 0; i < words; i += 2) {
-      int sender = Heard.timeline(pairs[i + 1]);
-      long sentAt = Heard.time(pairs[i + 1]);
+      int sender = PackedPoint.timeline(pairs[i + 1]);
+      long sentAt = PackedPoint.time(pairs[i + 1]);
       forwardEdges[sender].add(sentAt, pairs[i]);
       if (sentAt > known[sender]
           && (firstDangling[sender] == NOT_BEHIND
-              || Heard.time(pairs[i]) < firstDangling[sender])) {
-        dangle(sender, Heard.time(pairs[i]));
+              || PackedPoint.time(pairs[i]) < firstDangling[sender])) {
+        dangle(sender, PackedPoint.time(pairs[i]));
       }
     }
   }
@@ -123,7 +123,7 @@ public final class Frontier {
     return forwardEdges[timeline].lastHeard();
   }
 
-  /** A {@link Heard point} that has the {@link #lastHeard} time in its past. */
+  /** A {@link PackedPoint point} that has the {@link #lastHeard} time in its past. */
   public long lastHearer(int timeline) {
     return forwardEdges[timeline].lastHearer();
   }

@@ -21,7 +21,7 @@ public abstract sealed class IndexedRecords permits Timeline {
 
   final RunIndex run;
   private final long history;
-  private final Supply supply;
+  private final ReadProgress readProgress;
   private final Blocks blocks;
   private final Summaries summaries;
   final Declarations declared = new Declarations();
@@ -46,7 +46,8 @@ public abstract sealed class IndexedRecords permits Timeline {
   IndexedRecords(RunIndex run, long history) {
     this.run = run;
     this.history = history;
-    supply = new Supply(run.base().length(history, 0), run.base().cutoff(history).offset());
+    readProgress =
+        new ReadProgress(run.base().length(history, 0), run.base().cutoff(history).offset());
     blocks = new Blocks(run, this);
     summaries = new Summaries(run.scratch(), declared);
     receives = new ReceiveWindow(run.budget(), 0);
@@ -69,9 +70,9 @@ public abstract sealed class IndexedRecords permits Timeline {
     wall = record.wall();
   }
 
-  /** Where the base's cut lies among the {@link Supply}'s offsets. */
+  /** Where the base's cut lies among the {@link ReadProgress}'s offsets. */
   long cutOffset() {
-    return supply.place(run.base().cutoff(history).offset());
+    return readProgress.place(run.base().cutoff(history).offset());
   }
 
   /** Where the base's prelude starts among them. That is below 0 only after a trim. */
@@ -156,8 +157,8 @@ public abstract sealed class IndexedRecords permits Timeline {
     return wall;
   }
 
-  public Supply supply() {
-    return supply;
+  public ReadProgress readProgress() {
+    return readProgress;
   }
 
   public Summaries summaries() {
@@ -196,14 +197,18 @@ public abstract sealed class IndexedRecords permits Timeline {
     boolean whole = summaries.hasWholeVector();
     for (int i = 0; i < declared.peerCount; i++) {
       long peer = declared.peers[i];
-      if (known[Heard.timeline(peer)] < (whole ? Math.min(time, Heard.time(peer)) : time)) {
+      if (known[PackedPoint.timeline(peer)]
+          < (whole ? Math.min(time, PackedPoint.time(peer)) : time)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Gives at least the latest {@link Heard} word of each sender after one time, up to another. */
+  /**
+   * Gives at least the latest {@link PackedPoint} word of each sender after one time, up to
+   * another.
+   */
   public void forEachReceive(long after, long through, LongConsumer action) {
     for (long time = through; time > after; ) {
       ReceiveWindow window = receivesBy(time);
@@ -298,7 +303,7 @@ public abstract sealed class IndexedRecords permits Timeline {
 
   void save(Saver out) {
     out.put(opened).put(direct).put(known).put(position).put(wall).put(openedWall);
-    supply.save(out);
+    readProgress.save(out);
     blocks.save(out.put(blockDueAt).put(noted));
     summaries.save(out);
   }
@@ -310,7 +315,7 @@ public abstract sealed class IndexedRecords permits Timeline {
     position = in.nextLong();
     wall = in.nextLong();
     openedWall = in.nextLong();
-    supply.load(in);
+    readProgress.load(in);
     blockDueAt = in.nextLong();
     noted = in.nextBoolean();
     blocks.load(in);

@@ -72,10 +72,10 @@ final class Intake {
 
   void grew(long history, long storedLength, long aliveMicros) {
     Timeline timeline = run.timeline(history);
-    if (timeline.supply().grew(storedLength, aliveMicros)) {
+    if (timeline.readProgress().grew(storedLength, aliveMicros)) {
       run.changed();
     }
-    if (timeline.supply().needsStore()) {
+    if (timeline.readProgress().needsStore()) {
       fetchLater(timeline);
     }
   }
@@ -95,13 +95,13 @@ final class Intake {
     long bytes = 0;
     for (int i = 0; i < numbers.length; i++) {
       Timeline timeline = run.numbered(numbers[i]);
-      Supply supply = timeline.supply();
+      ReadProgress readProgress = timeline.readProgress();
       long end = pieces.offsets()[i] + pieces.lengths()[i];
       bytes += pieces.lengths()[i];
-      supply.grew(end, pieces.aliveMicros()[i]);
+      readProgress.grew(end, pieces.aliveMicros()[i]);
       if (kept && pieces.lengths()[i] > 0) {
-        supply.offered(end);
-      } else if (supply.needsStore()) {
+        readProgress.offered(end);
+      } else if (readProgress.needsStore()) {
         fetchLater(timeline);
       }
     }
@@ -163,7 +163,7 @@ final class Intake {
     queuedBytes -= bytes;
     List<Timeline> slightlyBehind = new ArrayList<>();
     for (Timeline timeline : newlyBehind) {
-      long unread = timeline.supply().unreadBytes();
+      long unread = timeline.readProgress().unreadBytes();
       // Thousands of short histories may appear at once, when a checker starts on an old run.
       boolean atOnce = unread <= SHORT_READ_BYTES && bytes < 2 * passBytes;
       (atOnce ? slightlyBehind : backlog).add(timeline);
@@ -210,10 +210,10 @@ final class Intake {
   }
 
   private boolean leaveIfLevel(Timeline timeline) {
-    boolean level = timeline.supply().unreadBytes() == 0;
+    boolean level = timeline.readProgress().unreadBytes() == 0;
     if (level) {
       fromStore.clear(timeline.number());
-      timeline.supply().readAhead = null;
+      timeline.readProgress().readAhead = null;
     }
     return level;
   }
@@ -227,7 +227,7 @@ final class Intake {
       words += (ReceiveWindow.WIDTH + ForwardEdges.WIDTH) * decodeTask.receivesRead;
       words += EventWindow.WIDTH * decodeTask.eventsRead;
       decodeTask.missed.stream()
-          .filter(t -> t.supply().unreadBytes() > 0)
+          .filter(t -> t.readProgress().unreadBytes() > 0)
           .forEach(this::fetchLater);
     }
 
@@ -264,7 +264,7 @@ final class Intake {
   long unreadBytes() {
     return queuedBytes
         + Stream.concat(backlog.stream(), newlyBehind.stream())
-            .mapToLong(timeline -> timeline.supply().unreadBytes())
+            .mapToLong(timeline -> timeline.readProgress().unreadBytes())
             .sum();
   }
 

@@ -88,13 +88,13 @@ final class Landmark {
     long next = receives.lastBy(time);
     for (int left = RECEIVES_IN_VAIN; left > 0 && next > receives.first(); left--) {
       long heard = receives.heard(next--);
-      int sender = Heard.timeline(heard);
-      if (sender < past.length && Heard.time(heard) > 0) {
+      int sender = PackedPoint.timeline(heard);
+      if (sender < past.length && PackedPoint.time(heard) > 0) {
         if (past[sender] == 0) {
           found.addInt(sender);
           left = RECEIVES_IN_VAIN + 1;
         }
-        past[sender] = Math.max(past[sender], Heard.time(heard));
+        past[sender] = Math.max(past[sender], PackedPoint.time(heard));
       }
     }
   }
@@ -110,8 +110,8 @@ final class Landmark {
     long next = Math.max(receives.first() + 1, receives.end() - latest);
     for (; next < receives.end(); next++) {
       long heard = receives.heard(next);
-      int sender = Heard.timeline(heard);
-      if (sender < past.length && isInFuture(sender, Heard.time(heard))) {
+      int sender = PackedPoint.timeline(heard);
+      if (sender < past.length && isInFuture(sender, PackedPoint.time(heard))) {
         future[timeline] = (int) Math.min(NEVER, receives.time(next) - ownTime);
         return;
       }

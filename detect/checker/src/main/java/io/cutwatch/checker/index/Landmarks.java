@@ -45,13 +45,14 @@ public final class Landmarks {
   /**
    * Call while no decode task runs, once they have read so many records.
    *
-   * @param heard a {@link Heard} word of a recent receive, as a place for the next landmark; or 0
+   * @param heard a {@link PackedPoint} word of a recent receive, as a place for the next landmark;
+   *     or 0
    */
   void update(long records, long heard, int live, int timelines) {
     newest.extendPast(1 + records / RECORDS_PER_SEARCHED_PROCESS);
     recordsSinceReview += records;
-    int sender = Heard.timeline(heard);
-    long time = heard == 0 ? 0 : Math.min(Heard.time(heard), frontier.known(sender));
+    int sender = PackedPoint.timeline(heard);
+    long time = heard == 0 ? 0 : Math.min(PackedPoint.time(heard), frontier.known(sender));
     if (recordsSinceReview >= (long) RECORDS_PER_PROCESS * live
         && time > 0
         && frontier.isDirect(sender)) {

@@ -33,8 +33,8 @@ final class NewChanges {
       words = Arrays.copyOf(words, 2 * size);
     }
     words[entry - 1] = (long) route << Integer.SIZE | flag;
-    words[entry + ChangeLog.PLACE] = Heard.of(timeline, record.position());
-    words[entry + ChangeLog.TYPE_AND_TIME] = Heard.of(type, record.time());
+    words[entry + ChangeLog.PLACE] = PackedPoint.of(timeline, record.position());
+    words[entry + ChangeLog.TYPE_AND_TIME] = PackedPoint.of(type, record.time());
     words[entry + ChangeLog.WALL] = record.wall();
     words[entry + ChangeLog.LAST_RECEIVE] = lastReceive;
     words[entry + ChangeLog.KEY_NUMBER] = FlagNames.isKeyed(flag) ? key.number() : 0;

@@ -16,17 +16,17 @@ final class ReadAhead {
    * Makes sure of some bytes that have not been tried, and returns the index of the first unread.
    */
   int fill(HistorySource source, Timeline timeline) {
-    Supply supply = timeline.supply();
-    if (supply.triedBytes() >= start + length) {
+    ReadProgress readProgress = timeline.readProgress();
+    if (readProgress.triedBytes() >= start + length) {
       fetch(source, timeline);
     }
-    return (int) (supply.readBytes() - start);
+    return (int) (readProgress.readBytes() - start);
   }
 
   /** Replaces the bytes by the first that are unread. */
   void fetch(HistorySource source, Timeline timeline) {
-    start = timeline.supply().readBytes();
-    length = (int) Math.min(bytes.length, timeline.supply().unreadBytes());
+    start = timeline.readProgress().readBytes();
+    length = (int) Math.min(bytes.length, timeline.readProgress().unreadBytes());
     source.read(timeline.history(), start, bytes, length);
   }
 

@@ -1,6 +1,8 @@
 package io.cutwatch.checker.index;
 
-/** What a process heard, in order: its own time, and the {@link Heard sender with its time}. */
+/**
+ * What a process heard, in order: its own time, and the {@link PackedPoint sender with its time}.
+ */
 public final class ReceiveWindow extends Window {
   static final int WIDTH = 2;
 

@@ -15,7 +15,7 @@ final class ReceivesBySender {
   private static final int FIRST_WORDS = 16;
   private static final long[] NO_WORDS = {};
 
-  /** For each receive a {@link Heard} word of its receiver, then one of its sender. */
+  /** For each receive a {@link PackedPoint} word of its receiver, then one of its sender. */
   private long[][] words = {};
 
   private int[] sizes = {};
@@ -53,11 +53,11 @@ final class ReceivesBySender {
   }
 
   void add(long hearer, long heard) {
-    long later = Heard.time(heard) - sliceStart;
+    long later = PackedPoint.time(heard) - sliceStart;
     // By signs, since a branch would go both ways at random.
     long fromLast = ((later & ~(later >> SIGN)) >> sliceBits) + firstSlice - (SLICES - 1);
     int slice = SLICES - 1 + (int) (fromLast & (fromLast >> SIGN));
-    int bin = (Heard.timeline(heard) >>> GROUP_BITS) * SLICES + slice;
+    int bin = (PackedPoint.timeline(heard) >>> GROUP_BITS) * SLICES + slice;
     if (bin >= sizes.length || sizes[bin] == words[bin].length) {
       makeRoom(bin);
     }
@@ -78,7 +78,7 @@ final class ReceivesBySender {
     words[bin] = Arrays.copyOf(words[bin], Math.max(FIRST_WORDS, 2 * sizes[bin]));
   }
 
-  /** The {@link Heard} word of a late receive, which the seed chooses; or perhaps 0. */
+  /** The {@link PackedPoint} word of a late receive, which the seed chooses; or perhaps 0. */
   long sample(long seed) {
     long hash = Hashes.mix(seed) >>> 1;
     int first = (int) (hash % (sizes.length / SLICES + 1)) * SLICES;

@@ -192,8 +192,9 @@ public final class RunIndex {
   private synchronized Timeline freshTimeline(long history) {
     Timeline timeline = fresh.get(history);
     if (timeline == null) {
-      if (timelines.size() == Heard.MAX_TIMELINES) {
-        throw new IllegalStateException("a run can have " + Heard.MAX_TIMELINES + " histories");
+      if (timelines.size() == PackedPoint.MAX_TIMELINES) {
+        throw new IllegalStateException(
+            "a run can have " + PackedPoint.MAX_TIMELINES + " histories");
       }
       timeline = new Timeline(this, history, timelines.size());
       if (timeline.number() == byNumber.length) {
@@ -267,12 +268,12 @@ public final class RunIndex {
   public void setFacts(RunFacts newFacts) {
     facts = newFacts;
     for (RunFacts.Listed listed : facts.listed()) {
-      timeline(listed.history()).supply().list(listed.length(), listed.aliveMicros());
+      timeline(listed.history()).readProgress().list(listed.length(), listed.aliveMicros());
     }
     for (RunFacts.Loss loss : facts.losses()) {
       Long history = loss.history();
       if (history != null) {
-        timeline(history).supply().lose(loss.cause());
+        timeline(history).readProgress().lose(loss.cause());
       }
     }
     changed();
@@ -287,7 +288,7 @@ public final class RunIndex {
   /** The most that the stores may hold of a history. */
   long storedLength(long history) {
     return stored.isCertain().test(history)
-        ? timeline(history).supply().length(stored.byHistory().getOrDefault(history, 0L))
+        ? timeline(history).readProgress().length(stored.byHistory().getOrDefault(history, 0L))
         : Long.MAX_VALUE;
   }
 
@@ -351,7 +352,7 @@ public final class RunIndex {
     return budget;
   }
 
-  /** By a {@link Supply}'s offsets. The base's prelude lies just before the base's cut. */
+  /** By a {@link ReadProgress}'s offsets. The base's prelude lies just before the base's cut. */
   HistorySource source() {
     return (history, offset, into, length) ->
         base().read(store, history, offset - timeline(history).preludeOffset(), into, length);

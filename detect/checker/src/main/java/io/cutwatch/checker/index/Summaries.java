@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
  *
  * <pre>
  * entry:  time, the time after which it has every receive, its first word's index, how many
- * words:  one list with the {@link Heard} words of all summaries
+ * words:  one list with the {@link PackedPoint} words of all summaries
  * </pre>
  */
 public final class Summaries {
@@ -95,7 +95,7 @@ public final class Summaries {
     Lists peers = lists(1);
     for (; savedPeerCount < declared.peerCount; savedPeerCount++) {
       savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
-      peers.append(savedPeers, Heard.timeline(declared.peers[savedPeerCount]));
+      peers.append(savedPeers, PackedPoint.timeline(declared.peers[savedPeerCount]));
     }
   }
 
@@ -125,7 +125,8 @@ public final class Summaries {
 
   /**
    * Reads the latest summary that was taken between two times, both included. It gives the latest
-   * {@link Heard} word of each sender, and returns the time after which that left nothing out.
+   * {@link PackedPoint} word of each sender, and returns the time after which that left nothing
+   * out.
    */
   public long read(long least, long most, LongConsumer action) {
     if (least > newestTime) {
@@ -155,7 +156,7 @@ public final class Summaries {
     out.put(list).put(newestTime).put(newestOffset).put(savedPeers).put(savedPeerCount);
     out.put(declared.peerCount - savedPeerCount);
     for (int i = savedPeerCount; i < declared.peerCount; i++) {
-      out.put(Heard.timeline(declared.peers[i]));
+      out.put(PackedPoint.timeline(declared.peers[i]));
     }
     out.put(declared.flags, declared.flagCount);
   }

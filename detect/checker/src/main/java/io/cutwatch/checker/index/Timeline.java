@@ -185,36 +185,36 @@ public final class Timeline extends IndexedRecords {
 
   /** The history has ended for good, so its open intervals have no ending event. */
   public boolean isFinal() {
-    return ended && supply().isReadToListedEnd() && !run.frontier().isBehind(number);
+    return ended && readProgress().isReadToListedEnd() && !run.frontier().isBehind(number);
   }
 
   /** All that has been read of it is its base's prelude. */
   public boolean isAllTrimmed() {
-    return supply().readBytes() <= cutOffset();
+    return readProgress().readBytes() <= cutOffset();
   }
 
   /** Nothing beyond {@link #known} will ever be read. */
   public boolean isSpent() {
     return lossCause() != null
-        ? supply().unreadBytes() == 0 && !isAwaited()
-        : ended && supply().isReadToListedEnd();
+        ? readProgress().unreadBytes() == 0 && !isAwaited()
+        : ended && readProgress().isReadToListedEnd();
   }
 
   /** The cluster has more of it than has come here: its host says so or, if it is lost, a store. */
   public boolean isAwaited() {
     return lossCause() == null
-        ? supply().lacksListed()
-        : supply().lacks(run.storedLength(history()));
+        ? readProgress().lacksListed()
+        : readProgress().lacks(run.storedLength(history()));
   }
 
   /** Why the rest will never be read, if that is so. */
   public @Nullable String lossCause() {
-    String cause = supply().lossCause();
-    return cause != null || supply().isListed() ? cause : run.lossOfUnlisted(this);
+    String cause = readProgress().lossCause();
+    return cause != null || readProgress().isListed() ? cause : run.lossOfUnlisted(this);
   }
 
   public long lastAliveWall() {
-    return ended || scripted ? latestWall() : Math.max(latestWall(), supply().lastSighting());
+    return ended || scripted ? latestWall() : Math.max(latestWall(), readProgress().lastSighting());
   }
 
   public long unstamped() {

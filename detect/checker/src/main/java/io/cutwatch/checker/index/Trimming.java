@@ -26,8 +26,8 @@ public final class Trimming {
   /** Throws {@link TrimmedUnreadException} unless the index has read all of the base's cut. */
   public void requireRead(Base later) {
     for (Cutoff cutoff : later.cutoffs()) {
-      Supply supply = run.timeline(cutoff.history()).supply();
-      if (supply.readBytes() < supply.place(cutoff.offset())) {
+      ReadProgress readProgress = run.timeline(cutoff.history()).readProgress();
+      if (readProgress.readBytes() < readProgress.place(cutoff.offset())) {
         throw new TrimmedUnreadException();
       }
     }

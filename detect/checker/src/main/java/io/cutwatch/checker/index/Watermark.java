@@ -64,9 +64,9 @@ public final class Watermark {
         }
       }
       for (int i = 0; i < wanted.size() && roundDone; i++) {
-        int timeline = Heard.timeline(wanted.getLong(i));
+        int timeline = PackedPoint.timeline(wanted.getLong(i));
         roundDone =
-            frontier.known(timeline) >= Heard.time(wanted.getLong(i))
+            frontier.known(timeline) >= PackedPoint.time(wanted.getLong(i))
                 || !isAwaited(timeline, nowNanos);
       }
     }
@@ -97,7 +97,7 @@ public final class Watermark {
     // A backlog gets ready only in Lamport order, and holds back only those that refer to it.
     backlog.forEach(timeline -> spare[timeline.number()] = readyThrough[timeline.number()]);
     wanted.clear();
-    frontier.behind().forEachInt(t -> wanted.addLong(Heard.of(t, frontier.lastHeard(t))));
+    frontier.behind().forEachInt(t -> wanted.addLong(PackedPoint.of(t, frontier.lastHeard(t))));
   }
 
   private void noteProgress(int timeline, long nowNanos) {
@@ -111,7 +111,7 @@ public final class Watermark {
 
   private boolean isAwaited(int timeline, long nowNanos) {
     return nowNanos - movedNanos[timeline] < STALLED_NANOS
-        || run.numbered(timeline).supply().unreadBytes() > 0;
+        || run.numbered(timeline).readProgress().unreadBytes() > 0;
   }
 
   public boolean isReady(int timeline, long time) {

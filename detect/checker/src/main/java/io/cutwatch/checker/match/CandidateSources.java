@@ -117,7 +117,8 @@ final class CandidateSources {
   /** Whether no process that has appeared can yet show a start at this wall time or before. */
   boolean isKnownThrough(long wall) {
     return isAllRead()
-        || (watch.run().all().stream().allMatch(t -> t.isOpened() || t.supply().unreadBytes() == 0)
+        || (watch.run().all().stream()
+                .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
             && all().allMatch(source -> isKnownThrough(wall, source)));
   }
 
@@ -132,7 +133,7 @@ final class CandidateSources {
     }
     return process.lastAliveWall() > wall
         || process.isSpent()
-        || (process.hasEnded() && process.supply().unreadBytes() == 0);
+        || (process.hasEnded() && process.readProgress().unreadBytes() == 0);
   }
 
   /** Whether the run has finished, and all that its hosts have is in the index. */
@@ -140,7 +141,8 @@ final class CandidateSources {
     RunFacts facts = watch.run().facts();
     return facts.finished()
         && facts.unconfirmedHosts().isEmpty()
-        && watch.run().all().stream().noneMatch(t -> t.isAwaited() || t.supply().unreadBytes() > 0)
+        && watch.run().all().stream()
+            .noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0)
         && all().allMatch(source -> source.through == source.process.known());
   }
 

@@ -3,7 +3,7 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import java.util.BitSet;
 import org.agrona.collections.LongArrayList;
@@ -72,7 +72,8 @@ final class ChainCover {
     if (tail < 0) {
       chains++;
     } else if (log.link(tail) == LINKED + added - tail) {
-      newcomer.missed(group, Heard.timeline(log.endOf(tail)), Heard.time(log.endOf(tail)));
+      newcomer.missed(
+          group, PackedPoint.timeline(log.endOf(tail)), PackedPoint.time(log.endOf(tail)));
     }
     boolean followsBound = log.bound() == 0 || newcomer.follows(log.bound());
     questionsLeft = MAX_IDLE_QUESTIONS;
@@ -106,7 +107,7 @@ final class ChainCover {
 
   private long rank(long tail) {
     long end = log.endOf(tail);
-    return Heard.timeline(end) == newcomer.timeline() ? 0 : Heard.time(end);
+    return PackedPoint.timeline(end) == newcomer.timeline() ? 0 : PackedPoint.time(end);
   }
 
   /**
@@ -118,7 +119,7 @@ final class ChainCover {
     for (int turn = 0; turn < TURNS_BACK && past.explore(found -> {}); turn++) {
       for (int i = 0; i < endedTails.size(); i++) {
         long end = log.endOf(endedTails.getLong(i));
-        if (past.reached(run.numbered(Heard.timeline(end))) >= Heard.time(end)) {
+        if (past.reached(run.numbered(PackedPoint.timeline(end))) >= PackedPoint.time(end)) {
           link(endedTails.getLong(i), added);
           return endedTails.getLong(i);
         }
@@ -159,7 +160,7 @@ final class ChainCover {
     long end = log.endOf(hold);
     long start = log.startOf(later);
     return end != 0
-        && Heard.time(end) <= Heard.time(start)
+        && PackedPoint.time(end) <= PackedPoint.time(start)
         && questionsLeft-- > 0
         && follows(start, end);
   }
@@ -181,10 +182,10 @@ final class ChainCover {
 
   private boolean follows(long point, long earlier) {
     return handoffs.follows(
-        run.numbered(Heard.timeline(point)),
-        Heard.time(point),
-        run.numbered(Heard.timeline(earlier)),
-        Heard.time(earlier));
+        run.numbered(PackedPoint.timeline(point)),
+        PackedPoint.time(point),
+        run.numbered(PackedPoint.timeline(earlier)),
+        PackedPoint.time(earlier));
   }
 
   /** Tails always stay listed. There are fewer of them than are kept. */

@@ -5,7 +5,7 @@ import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -81,8 +81,8 @@ final class CutFollowers {
     if (last <= receives.first()) {
       return null;
     }
-    Timeline sender = run.numbered(Heard.timeline(receives.heard(last)));
-    long sentAt = Heard.time(receives.heard(last));
+    Timeline sender = run.numbered(PackedPoint.timeline(receives.heard(last)));
+    long sentAt = PackedPoint.time(receives.heard(last));
     return sentAt <= sender.known() ? new Point(sender, sentAt) : null;
   }
 

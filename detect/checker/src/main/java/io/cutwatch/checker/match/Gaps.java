@@ -118,7 +118,7 @@ public final class Gaps {
   }
 
   private static String whyLate(Timeline timeline) {
-    if (timeline.isAwaited() || timeline.supply().unreadBytes() > 0) {
+    if (timeline.isAwaited() || timeline.readProgress().unreadBytes() > 0) {
       return "history not yet checked";
     }
     if (!timeline.isOpened()) {
@@ -127,7 +127,7 @@ public final class Gaps {
     if (!timeline.hasEnded()) {
       return "history not finished";
     }
-    return timeline.supply().isListed()
+    return timeline.readProgress().isListed()
         ? "history went on after its host listed it"
         : "no host has listed this history";
   }

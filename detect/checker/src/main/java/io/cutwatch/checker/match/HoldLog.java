@@ -3,7 +3,7 @@ package io.cutwatch.checker.match;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Allocator;
@@ -31,7 +31,7 @@ import org.agrona.collections.LongHashSet;
  * header:  newest chunk, holds, first listed, first not in a track, open holds, bound,
  *          {@link Readers}' cover, first that it does not cover
  * chunk:   the chunk before, a spare word, then holds
- * hold:    {@link Heard holder and start}, or 0 if it has moved; link, is in a track, end (0 if open)
+ * hold:    {@link PackedPoint holder and start}, or 0 if it has moved; link, is in a track, end (0 if open)
  * </pre>
  */
 final class HoldLog {
@@ -47,7 +47,7 @@ final class HoldLog {
 
   static final int CHUNK_WORDS = 32;
   private static final int PER_CHUNK = CHUNK_WORDS / 2 - 1;
-  private static final long IN_TRACK = Heard.of(1, 0);
+  private static final long IN_TRACK = PackedPoint.of(1, 0);
 
   /** Bounds the work of one newcomer. */
   static final int MAX_LISTED = 4096;
@@ -114,7 +114,7 @@ final class HoldLog {
     boolean up = tracks.isUp(track);
     long start = tracks.time(track, tracks.count(track) - (up ? 1 : 2));
     long end = up ? 0 : tracks.lastTime(track);
-    append(Heard.of(tracks.timeline(track).number(), start), IN_TRACK | end);
+    append(PackedPoint.of(tracks.timeline(track).number(), start), IN_TRACK | end);
     countOpen(up ? 1 : 0);
   }
 
@@ -135,7 +135,7 @@ final class HoldLog {
     if (count - scratch.get(header + FIRST_PENDING) >= MAX_PENDING) {
       enterInTracks();
     }
-    append(Heard.of(holder, start), 0);
+    append(PackedPoint.of(holder, start), 0);
     countOpen(1);
     return count - 1;
   }
@@ -178,8 +178,8 @@ final class HoldLog {
       long hold = address(index);
       long start = scratch.get(hold);
       long end = scratch.get(hold + 1);
-      if (start != 0 && Heard.time(end) == 0) {
-        if (Heard.timeline(start) == holder) {
+      if (start != 0 && PackedPoint.time(end) == 0) {
+        if (PackedPoint.timeline(start) == holder) {
           scratch.set(hold + 1, end | time);
           countOpen(-1);
           return (end & IN_TRACK) == 0;
@@ -222,7 +222,7 @@ final class HoldLog {
     scratch.set(hold, 0);
   }
 
-  /** A {@link Heard} word, or 0 if no retired hold relies on it. */
+  /** A {@link PackedPoint} word, or 0 if no retired hold relies on it. */
   long bound() {
     return scratch.get(header + BOUND);
   }
@@ -231,7 +231,10 @@ final class HoldLog {
     scratch.set(header + BOUND, point);
   }
 
-  /** A {@link Heard} word, or 0, that follows the bound and all before {@link #firstUncovered}. */
+  /**
+   * A {@link PackedPoint} word, or 0, that follows the bound and all before {@link
+   * #firstUncovered}.
+   */
   long cover() {
     return scratch.get(header + COVER);
   }
@@ -245,28 +248,28 @@ final class HoldLog {
     scratch.set(header + FIRST_UNCOVERED, firstUncovered);
   }
 
-  /** A {@link Heard} word, or 0 if the hold has moved. */
+  /** A {@link PackedPoint} word, or 0 if the hold has moved. */
   long startOf(long index) {
     return scratch.get(address(index));
   }
 
-  /** A {@link Heard} word, or 0 if the hold is open or has moved. */
+  /** A {@link PackedPoint} word, or 0 if the hold is open or has moved. */
   long endOf(long index) {
     long hold = address(index);
     long start = scratch.get(hold);
-    long end = Heard.time(scratch.get(hold + 1));
-    return start == 0 || end == 0 ? 0 : Heard.of(Heard.timeline(start), end);
+    long end = PackedPoint.time(scratch.get(hold + 1));
+    return start == 0 || end == 0 ? 0 : PackedPoint.of(PackedPoint.timeline(start), end);
   }
 
   /** A number for {@link ChainCover}, at first 0. */
   int link(long index) {
-    return Heard.timeline(scratch.get(address(index) + 1)) >> 1;
+    return PackedPoint.timeline(scratch.get(address(index) + 1)) >> 1;
   }
 
   void setLink(long index, int link) {
     long word = address(index) + 1;
     long old = scratch.get(word);
-    scratch.set(word, (old & IN_TRACK) | Heard.of(link << 1, Heard.time(old)));
+    scratch.set(word, (old & IN_TRACK) | PackedPoint.of(link << 1, PackedPoint.time(old)));
   }
 
   /** Brings the group's tracks up to date. */
@@ -293,16 +296,16 @@ final class HoldLog {
     Arrays.sort(ends, 0, pending);
     long track = NULL;
     for (int i = 0, next = 0; i < pending; i++) {
-      int holder = Heard.timeline(starts[i]);
-      if (i == 0 || holder != Heard.timeline(starts[i - 1])) {
+      int holder = PackedPoint.timeline(starts[i]);
+      if (i == 0 || holder != PackedPoint.timeline(starts[i - 1])) {
         track = tracks.findOrCreate(group, holder);
         succession.admit(track);
       }
       while (next < pending && (ends[next] == 0 || ends[next] <= starts[i])) {
         next++;
       }
-      boolean ended = next < pending && Heard.timeline(ends[next]) == holder;
-      enter(track, Heard.time(starts[i]), ended ? Heard.time(ends[next]) : 0);
+      boolean ended = next < pending && PackedPoint.timeline(ends[next]) == holder;
+      enter(track, PackedPoint.time(starts[i]), ended ? PackedPoint.time(ends[next]) : 0);
     }
   }
 
@@ -330,7 +333,7 @@ final class HoldLog {
   }
 
   private boolean isAbove(long point, ToLongFunction<Timeline> floor) {
-    return Heard.time(point) > floor.applyAsLong(run.numbered(Heard.timeline(point)));
+    return PackedPoint.time(point) > floor.applyAsLong(run.numbered(PackedPoint.timeline(point)));
   }
 
   /** Moves the log to a new group, without the holds that had ended by the floor. */

@@ -3,7 +3,7 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
 import java.util.List;
@@ -53,8 +53,8 @@ record KnownLifetime(long aliveMicros, Answer mayBeLater) {
           Math.max(0, dead.known() - 1),
           dead.known() + 1,
           heard -> {
-            if (Heard.timeline(heard) == sender.number()) {
-              latest[0] = Math.max(latest[0], Heard.time(heard));
+            if (PackedPoint.timeline(heard) == sender.number()) {
+              latest[0] = Math.max(latest[0], PackedPoint.time(heard));
             }
           });
     }

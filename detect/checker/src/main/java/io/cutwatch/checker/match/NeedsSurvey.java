@@ -120,7 +120,7 @@ public final class NeedsSurvey {
         return null;
       }
       if (through.containsKey(timeline.history())) {
-        readBytes.put(timeline.history(), timeline.supply().storedBytesRead());
+        readBytes.put(timeline.history(), timeline.readProgress().storedBytesRead());
       }
       if (timeline.hasEnded()) {
         ended.add(timeline.history());
@@ -139,7 +139,7 @@ public final class NeedsSurvey {
       Timeline timeline = run.timeline(spared.getKey());
       Cutoff floor = base.cutoff(timeline.history());
       double density =
-          (timeline.supply().storedBytesRead() - floor.offset())
+          (timeline.readProgress().storedBytesRead() - floor.offset())
               / (timeline.known() - floor.time() + 1.0);
       long cut = Math.max(floor.time(), Math.min(time, spared.getValue()));
       freed += density * (cut - floor.time());

@@ -1,7 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Window;
@@ -48,15 +48,15 @@ final class Newcomer {
     return handoffs.follows(process, start, lastReceive, timeline, time);
   }
 
-  /** The point is a {@link Heard} word, here and in the next. */
+  /** The point is a {@link PackedPoint} word, here and in the next. */
   boolean follows(long point) {
-    return follows(Heard.timeline(point), Heard.time(point));
+    return follows(PackedPoint.timeline(point), PackedPoint.time(point));
   }
 
   /** As {@link Handoffs#plainlyFollows}. */
   boolean plainlyFollows(long point) {
-    Timeline other = run.numbered(Heard.timeline(point));
-    return handoffs.plainlyFollows(process(), start, other, Heard.time(point));
+    Timeline other = run.numbered(PackedPoint.timeline(point));
+    return handoffs.plainlyFollows(process(), start, other, PackedPoint.time(point));
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */

@@ -241,7 +241,7 @@ public final class Proof {
       Answer further = past.contains(timeline, Math.max(seen + 1, timeline.timeAfter(position)));
       if (further != Answer.YES) {
         Timeline awaited = further == Answer.LATE ? past.awaited() : null;
-        premature |= awaited != null && awaited.supply().unreadBytes() > 0;
+        premature |= awaited != null && awaited.readProgress().unreadBytes() > 0;
         boolean inGap = seen > 0 && timeline.breaks().lastMissing(seen) == seen;
         return further == Answer.NO && !inGap ? position : upperBound(member);
       }

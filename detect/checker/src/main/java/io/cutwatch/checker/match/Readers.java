@@ -1,6 +1,6 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 
 /**
  * Compares a writer with all earlier readers of its key, at the cost of one question for each
@@ -44,13 +44,13 @@ final class Readers {
         if (!newcomer.follows(end)) {
           return false;
         }
-        newcomer.missed(group, Heard.timeline(end), Heard.time(end));
+        newcomer.missed(group, PackedPoint.timeline(end), PackedPoint.time(end));
       } else if (log.startOf(index) != 0) {
         // The writer's own hold is open, so it stays uncovered.
         log.moveToEnd(index);
       }
     }
-    log.setCover(Heard.of(newcomer.timeline(), newcomer.start()), count);
+    log.setCover(PackedPoint.of(newcomer.timeline(), newcomer.start()), count);
     return true;
   }
 
@@ -70,9 +70,9 @@ final class Readers {
     boolean possible = true;
     for (long index = log.count() - 1; index >= first && possible; index--) {
       long start = log.startOf(index);
-      if (start != 0 && Heard.timeline(start) != writer) {
+      if (start != 0 && PackedPoint.timeline(start) != writer) {
         long end = log.endOf(index);
-        possible = end != 0 && Heard.time(end) < newcomer.start();
+        possible = end != 0 && PackedPoint.time(end) < newcomer.start();
       }
     }
     return possible;

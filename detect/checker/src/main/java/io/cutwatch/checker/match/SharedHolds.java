@@ -1,6 +1,6 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.scratch.Prefetch;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
@@ -99,7 +99,7 @@ final class SharedHolds {
     }
     BitSet passed = (BitSet) done.clone();
     for (long index = log.count() - 1; index >= first; index--) {
-      int holder = Heard.timeline(log.startOf(index));
+      int holder = PackedPoint.timeline(log.startOf(index));
       if (log.startOf(index) != 0 && !passed.get(holder)) {
         passed.set(holder);
         action.accept(groups.track(group, holder));

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -94,26 +94,26 @@ final class SkipAhead {
   /** Meets again whoever is in the cone. A head's end may have been read only since. */
   private void sweep(Starts starts) {
     for (StreamedIntervals part : parts) {
-      meet(Heard.of(part.timeline().number(), starts.reached(part.timeline())));
+      meet(PackedPoint.of(part.timeline().number(), starts.reached(part.timeline())));
     }
     effort.spend(parts.size());
     sweepAt = effort.total() + (long) SWEEP_EFFORT * parts.size();
   }
 
   private void meet(long point) {
-    int timeline = Heard.timeline(point);
-    if (timeline < leastEnds.length && Heard.time(point) >= leastEnds[timeline]) {
+    int timeline = PackedPoint.timeline(point);
+    if (timeline < leastEnds.length && PackedPoint.time(point) >= leastEnds[timeline]) {
       met.addLong(point);
     }
   }
 
   private void dropThrough(long point) {
-    StreamedIntervals part = partOn[Heard.timeline(point)];
-    while (part.findHead() && !part.isOpen() && part.end() <= Heard.time(point)) {
+    StreamedIntervals part = partOn[PackedPoint.timeline(point)];
+    while (part.findHead() && !part.isOpen() && part.end() <= PackedPoint.time(point)) {
       effort.spend(DROP_EFFORT);
       part.drop();
     }
-    leastEnds[Heard.timeline(point)] = part.end();
+    leastEnds[PackedPoint.timeline(point)] = part.end();
     if (!elimination.findHead(part) && !part.isPaused()) {
       starved = part;
     }

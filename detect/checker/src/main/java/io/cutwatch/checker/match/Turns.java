@@ -2,7 +2,7 @@ package io.cutwatch.checker.match;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.index.Heard;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Allocator;
@@ -24,7 +24,7 @@ import org.agrona.collections.LongHashSet;
  * up to date in batches, or when something needs them.
  *
  * <pre>
- * in the group:    turns so far, {@link Heard latest holder and start}, its end (0 if open), notes
+ * in the group:    turns so far, {@link PackedPoint latest holder and start}, its end (0 if open), notes
  * notes or chunk:  the chunk before, then earlier turns
  * earlier turn:    holder, length, time from its end to the next start
  * </pre>
@@ -85,7 +85,7 @@ final class Turns {
       count = 0;
     }
     scratch.set(group + COUNT, count + 1);
-    scratch.set(group + LATEST, Heard.of(holder, time));
+    scratch.set(group + LATEST, PackedPoint.of(holder, time));
     scratch.set(group + LATEST_END, 0);
     open.add(group);
     return true;
@@ -98,7 +98,8 @@ final class Turns {
 
   /** Ends the latest turn, and returns true, if that is this holder's. */
   boolean end(long group, int holder, long time) {
-    if (scratch.get(group + COUNT) == 0 || Heard.timeline(scratch.get(group + LATEST)) != holder) {
+    if (scratch.get(group + COUNT) == 0
+        || PackedPoint.timeline(scratch.get(group + LATEST)) != holder) {
       return false;
     }
     if (open.remove(group)) {
@@ -112,11 +113,12 @@ final class Turns {
     if (scratch.get(group + COUNT) == 0) {
       return succession.followsAll(group);
     }
-    return Heard.timeline(scratch.get(group + LATEST)) == process || followsLatest(group, true);
+    return PackedPoint.timeline(scratch.get(group + LATEST)) == process
+        || followsLatest(group, true);
   }
 
   private boolean followsLatest(long group, boolean rivals) {
-    int holder = Heard.timeline(scratch.get(group + LATEST));
+    int holder = PackedPoint.timeline(scratch.get(group + LATEST));
     long end = scratch.get(group + LATEST_END);
     boolean follows = end != 0 && newcomer.follows(holder, end);
     if (follows && rivals) {
@@ -129,7 +131,7 @@ final class Turns {
   private boolean noteLatest(long group, long number, long nextStart) {
     long latest = scratch.get(group + LATEST);
     long end = scratch.get(group + LATEST_END);
-    long length = end - Heard.time(latest);
+    long length = end - PackedPoint.time(latest);
     long pause = nextStart - end;
     if (length >>> LENGTH_BITS != 0 || pause >>> PAUSE_BITS != 0) {
       return false;
@@ -143,7 +145,7 @@ final class Turns {
     }
     scratch.set(
         notes + 1 + number % PER_CHUNK,
-        Heard.of(Heard.timeline(latest), length << PAUSE_BITS | pause));
+        PackedPoint.of(PackedPoint.timeline(latest), length << PAUSE_BITS | pause));
     return true;
   }
 
@@ -166,11 +168,11 @@ final class Turns {
     readTurns(group, starts, ends);
     long track = NULL;
     for (int i = 0; i < count; i++) {
-      int holder = Heard.timeline(starts[i]);
-      if (i == 0 || holder != Heard.timeline(starts[i - 1])) {
+      int holder = PackedPoint.timeline(starts[i]);
+      if (i == 0 || holder != PackedPoint.timeline(starts[i - 1])) {
         track = tracks.findOrCreate(group, holder);
       }
-      tracks.addInterval(track, Heard.time(starts[i]), ends[i]);
+      tracks.addInterval(track, PackedPoint.time(starts[i]), ends[i]);
       if (i == count - 2) {
         succession.leaveOnly(track, ends[i]);
       }
@@ -181,7 +183,7 @@ final class Turns {
     return true;
   }
 
-  /** Each start is a {@link Heard} word, with its holder. */
+  /** Each start is a {@link PackedPoint} word, with its holder. */
   private void readTurns(long group, long[] starts, long[] ends) {
     int last = starts.length - 1;
     starts[last] = scratch.get(group + LATEST);
@@ -189,8 +191,10 @@ final class Turns {
     long chunk = scratch.get(group + NOTES);
     for (int i = last - 1; i >= 0; i--) {
       long turn = scratch.get(chunk + 1 + i % PER_CHUNK);
-      ends[i] = Heard.time(starts[i + 1]) - (turn & ((1L << PAUSE_BITS) - 1));
-      starts[i] = Heard.of(Heard.timeline(turn), ends[i] - (Heard.time(turn) >>> PAUSE_BITS));
+      ends[i] = PackedPoint.time(starts[i + 1]) - (turn & ((1L << PAUSE_BITS) - 1));
+      starts[i] =
+          PackedPoint.of(
+              PackedPoint.timeline(turn), ends[i] - (PackedPoint.time(turn) >>> PAUSE_BITS));
       if (i % PER_CHUNK == 0) {
         chunk = scratch.get(chunk);
       }
@@ -205,7 +209,7 @@ final class Turns {
   }
 
   private boolean outlasts(long start, long end, ToLongFunction<Timeline> floor) {
-    return end == 0 || end > floor.applyAsLong(run.numbered(Heard.timeline(start)));
+    return end == 0 || end > floor.applyAsLong(run.numbered(PackedPoint.timeline(start)));
   }
 
   /** Moves the turns that {@link #outlast} the floor, which are the last, to a new group. */
@@ -220,7 +224,7 @@ final class Turns {
     }
     for (int i = first; i < count; i++) {
       if (i > first) {
-        noteLatest(to, i - first - 1, Heard.time(starts[i]));
+        noteLatest(to, i - first - 1, PackedPoint.time(starts[i]));
       }
       scratch.set(to + LATEST, starts[i]);
       scratch.set(to + LATEST_END, ends[i]);

@@ -147,7 +147,9 @@ final class WatchContext {
   private static boolean mayHaveUnseenEnd(Intervals head) {
     Timeline process = head.timeline();
     return head.isOpen()
-        && (!head.isSearchedWhole() || process.supply().unreadBytes() > 0 || process.isAwaited());
+        && (!head.isSearchedWhole()
+            || process.readProgress().unreadBytes() > 0
+            || process.isAwaited());
   }
 
   /** If another checker has committed this match, notes it as detected: it then needs no proof. */

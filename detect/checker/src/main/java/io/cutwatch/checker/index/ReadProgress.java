@@ -6,7 +6,7 @@ import io.cutwatch.probe.internal.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
 /** How many of a history's bytes there are, how many have been read, and whether more may come. */
-public final class Supply {
+public final class ReadProgress {
   private static final long UNLISTED = -1;
 
   private long confirmed;
@@ -34,7 +34,7 @@ public final class Supply {
   /** Bytes from the store that have yet to be read. Only a history in a backlog has any. */
   @Nullable ReadAhead readAhead;
 
-  Supply(long preludeBytes, long baseOffset) {
+  ReadProgress(long preludeBytes, long baseOffset) {
     prelude = preludeBytes;
     shift = preludeBytes - baseOffset;
   }

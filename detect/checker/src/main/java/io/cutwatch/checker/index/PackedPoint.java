@@ -3,10 +3,10 @@ package io.cutwatch.checker.index;
 import io.cutwatch.history.HistoryDecoder;
 
 /** Packs a timeline's number and one of its times into a word. */
-public final class Heard {
+public final class PackedPoint {
   public static final int MAX_TIMELINES = 1 << (Long.SIZE - HistoryDecoder.TIME_BITS);
 
-  private Heard() {}
+  private PackedPoint() {}
 
   public static long of(int timeline, long time) {
     return (long) timeline << HistoryDecoder.TIME_BITS | time;
