@@ -202,11 +202,17 @@ public class Tail extends AtomicInteger {
   final void commitShort(long head, long number, long key) {
     long word = Varints.pair(head, number);
     int count = Varints.pairLength(head, number);
-    if (key == NO_KEY && blockEnd - length >= Long.BYTES) {
+    long rest = key;
+    if (key >>> (Varints.SHORT_BITS - 1) == 0 && count <= Long.BYTES - Varints.SHORT_BYTES) {
+      word |= (long) Varints.shortWord((int) key << 1) << (count << 3);
+      count += Varints.shortLength((int) key << 1);
+      rest = NO_KEY;
+    }
+    if (rest == NO_KEY && blockEnd - length >= Long.BYTES) {
       WORDS.set(map, address(), word);
       length += count;
     } else {
-      appendAnywhere(word, count, key);
+      appendAnywhere(word, count, rest);
     }
     WORDS.set(map, spareAt, time);
     publish();
@@ -214,13 +220,11 @@ public class Tail extends AtomicInteger {
 
   /** The same for a record that has also moved the position and the wall time. */
   final void commitShortEvent(long head, long number, long key) {
-    for (int copy = 0; copy < 2; copy++) {
-      WORDS.set(map, spareAt + POSITION, position);
-      WORDS.set(map, spareAt + WALL, wall);
-      if (copy == 0) {
-        commitShort(head, number, key);
-      }
-    }
+    WORDS.set(map, spareAt + POSITION, position);
+    WORDS.set(map, spareAt + WALL, wall);
+    commitShort(head, number, key);
+    WORDS.set(map, spareAt + POSITION, position);
+    WORDS.set(map, spareAt + WALL, wall);
   }
 
   /** Appends the low bytes of a word, and then any key. */

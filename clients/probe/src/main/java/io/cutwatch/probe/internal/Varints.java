@@ -8,6 +8,8 @@ final class Varints {
   /** A short number has at most this many bits, and takes up to three bytes. */
   static final int SHORT_BITS = 21;
 
+  static final int SHORT_BYTES = 3;
+
   /** The most bits of a number whose varint fits in a word. */
   static final int WORD_BITS = 56;
 
@@ -36,11 +38,11 @@ final class Varints {
     return 1 + (int) ((((word & TOP_BITS) >>> 7) * BYTES) >>> 56);
   }
 
-  private static int shortLength(int value) {
+  static int shortLength(int value) {
     return 1 + ((0x7f - value) >>> 31) + ((0x3fff - value) >>> 31);
   }
 
-  private static int shortWord(int value) {
+  static int shortWord(int value) {
     return spread(value) + (0x8080 >>> (24 - (shortLength(value) << 3)));
   }
 
