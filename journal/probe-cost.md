@@ -231,3 +231,95 @@ On a tmpfs and a loaded machine, the old code fell from 107 opens a second to 18
 
 A file for each name would take a disk block each, and could not be deleted safely while a namesake opens. One file would grow by 16 bytes for every process, all read at each open.
 Ids derived from names would repeat once an ended history is deleted.
+
+## A fourth attempt: one object, and no late compiling
+
+The aim was still 0.3 core. **It is missed**: the rise is 0.6 core in short phases, and 1.0 by pairs of runs. All figures are from virtual machines on AMD EPYC (Zen 5).
+
+### Where it went
+
+`perf` over all 180 workers of `soak --scale 0.3 --alternate`, in cores at scale 1:
+
+| suspect | finding |
+| --- | --- |
+| page faults | 43 a second on the whole machine |
+| mapping, the probe's thread | not in the profile |
+| the probe's compiled code | 0.5, half of it in the receive. A first load from each object costs about 300 ns |
+| **compiling** | 0.25 to 0.4 from 8 to 13 s, which is the window of a pair. Each method that is compiled late costs a JVM 1 to 2 ms |
+
+The late methods were the eight of a keyed change, which a replica makes three times a second, and a dozen at a block's end. Every helper that interpreted code calls is compiled alone.
+
+Samples mislead, as before: they move between instructions while the total stays. So `measuring/experiments/side-by-side/turns.py` now runs all versions in every worker, in turns, and times
+the ticks. Its error is about 0.012 core. Leaving parts out gave the bounds:
+
+| left out | cores saved |
+| --- | --- |
+| all stores to the spool | 0.15 |
+| flag changes | 0.10 |
+| the peer table | 0.09 |
+| the lock | 0.015 |
+| all but making stamps | 0.32 |
+
+The other 0.25 is making stamps and carrying 16 more bytes. By estimate a tick runs 25,000 instructions in the probe (0.14 core), reads a dozen cold lines (0.15) and fetches over 100 lines of code, partly
+overlapped. Seven accesses to buffers are a third of the instructions: each is 290 bytes of code with four taken branches. So 0.3 is below what this compiler and these formats allow.
+
+### Options
+
+At scale 0.25, against the code before, unless a row says "more".
+
+| option | cores | kept |
+| --- | --- | --- |
+| lock, tail, writer and probe in one object, storing with the buffer's `putLong` | -0.01 | |
+| the same, with one shared method for a `VarHandle` store | -0.05 | |
+| the same, with the stores inlined | -0.04 to -0.05 | yes |
+| the peer table half full, not a quarter | -0.02 more | yes |
+| less arithmetic for a stamp's form | -0.015 more | yes |
+| reading the buffer in the receive's own method; one loop for both copies of the state | -0.01 more each | yes |
+| the spool's stores in the receive's own method | 0 more | no |
+| the wall clock's fields in the probe | 0 to -0.01 more | no |
+| touching the table and the buffer first; and both pages too | -0.01; +0.05 more | no |
+| **all that was kept** | **-0.08** | |
+| `sun.misc.Unsafe` for the spool; and for the caller's buffers too | -0.05; -0.10 more | no |
+
+`Unsafe` is the only large gain left. It was refused because Java 24 warns in the application's log when it is used, so it would need a second path, and a mistake in it would crash the application.
+A lock biased to one thread was not built: no lock at all gains little, and revoking a bias needs a fence that Java does not promise.
+
+Against late compiling, a block now starts in one method with no helpers of its own, and the first probe of a JVM [rehearses](#the-first-calls). Three runs of `race.py`, side by side at scale 0.1:
+
+| the compiler's cores | no library | before | after |
+| --- | --- | --- | --- |
+| 8 to 13 s | 0.09-0.17 | 0.36-0.39 | 0.18-0.20 |
+| 13 to 18 s | 0.02-0.13 | 0.24-0.26 | 0.04-0.05 |
+| 18 to 38 s | 0.05-0.06 | 0.19-0.20 | 0.05 |
+
+Fewer methods alone gave 0.19, 0.11 and 0.06 in one run. What the rehearsal adds is moved to the process's start, not saved.
+
+### Result
+
+Old and new in turn. The soaks at scale 1 had a quiet machine of 32 cores, and the rest one of 8.
+
+| | before | after |
+| --- | --- | --- |
+| rise, `soak --alternate 40` | 0.78, 0.68, 0.72 | 0.62, 0.63, 0.60 |
+| rise, `soak --pairs 3 --seconds 5`; single pairs ranged from 0 to 3.6 | 1.12, 1.42, 1.41 | 1.02, 1.01, 1.01 |
+| rise, `--scale 0.3 --alternate 60`, at scale 1 | 0.47, 0.79, 0.69 | 0.58, 0.67, 0.46 |
+| 25 cold receives, µs | 6.3, 5.7, 5.6 | 5.2, 5.1, 4.6 |
+| a cold flag change, µs | 3.1, 3.5, 3.3 | 1.9, 1.8, 1.9 |
+| closed loop's loss, eight in a write, no shipper | 3.8, 3.4% | 3.8, 3.2% |
+
+The closed loop still misses 2%. Of a loss of 2.9%, 0.6 remains with a probe that only leaves room for 16 bytes, and 1.5 with one that ignores flags.
+
+## The first calls
+
+The audit saw a p99.9 of 1 to 5.6 ms for a call on a busy machine. Its six application processes were run alone for 6 s, on three cores shared with six busy loops. It was no regression: of about
+90,000 calls, 33 and 51 took over 1 ms in 0.1.0 (direct and vector), and 77 and 44 since. Nearly all were among a process's first 10,000, where calls load classes, run in the interpreter and wake the compiler,
+and so lose their core. A scenario that restarts processes has more such calls.
+
+So the first probe of a JVM now makes each usual call 260 times on two probes in memory, which takes about 30 ms in `Probe.open`.
+
+| runs in turn | calls over 1 ms, without | with | p99.9 in µs, without | with |
+| --- | --- | --- | --- | --- |
+| direct | 32, 57, 81 | 20, 32, 13 | 189, 640, 945 | 128, 223, 94 |
+| vector, with a first version of 400 rounds | 92, 69 | 9, 13 | 976, 690 | 61, 86 |
+
+A wrong guess: that rehearsing on heap buffers would slow the calls on direct ones. No difference showed.

@@ -54,8 +54,7 @@ It needs no new format, because a late thread can do no harm:
 
 `RacingTest` stops a thread at each step while others go round the slots. `testing/races` has the jcstress tests.
 
-The price is throughput under contention. Each call moves about six cache lines between cores, so with no work between calls the median
-is 0.9 to 1.6 µs against 0.15, and the target is **missed** there: losers retry, and nothing makes that fair. A probe never goes back to the lock.
+The price is throughput under contention. Each call moves about six cache lines between cores, so calls [take turns](#taking-turns). A probe never goes back to the lock.
 
 What still locks, and so can wait: a block's first record (one in 8 KiB), a new peer or flag, a table's growth, damage, a gap, a close, and every call
 with vector stamps.
@@ -73,6 +72,23 @@ Each on a loaded machine, one run, with no work between calls:
 | 200 spins | 1.6 | 0.4 | 116 |
 
 A wrong start: with 64 threads from the first instant the compiler got no core, and the profiling code's counters gave a p99.9 of 76 ms. The benchmark warms up with four.
+
+## Taking turns
+
+With no work between calls, losers starved: each retry met a winner that had the lines. A longer pause after every loss raised throughput and p99.9 alike, as above.
+Now a call gives way once, for a fixed number of spins. If it loses again it sets a hint, at which new calls give way to it. Whoever has given way clears the hint, so a
+descheduled setter costs each thread one pause at most.
+
+| no work between calls; one run each on a loaded machine | million calls/s | p50, µs | p99.9, µs |
+| --- | --- | --- | --- |
+| 8 spins after every loss | 1.0 | 1.4 | 84 |
+| giving way for 60 spins | 2.1 | 0.4 | 11 |
+| 200 | 2.8 | 0.2 | 14 |
+| 500 | 3.9 | 0.2 | 22 |
+
+100 was chosen, since a spin is several times longer on some processors. Three runs in turn on a machine of 8 cores gave a p99.9 of 12, 12 and 9 µs against 211, 86 and 58, and
+2.3 to 2.9 million calls a second against 0.9 to 1.4. With 2 µs of work they gave 5 to 16 µs against 11 to 19. On a machine at load 33 the worst was 50 µs.
+In one earlier run the old code took only 14 µs, probably because its three cores shared a cache.
 
 ## Files
 

@@ -37,6 +37,20 @@ Three things were not obvious at first:
 - A header that says "ended and released" may be on disk while a later restart is not. After a power loss that would pass for a whole
   history. The first version had this hole; a restart now syncs the header.
 
+## A forked child with no spool
+
+A Python child opens its spool at its first record, and that can fail: the disk is full, or the child has changed its user. It only logged. Since it has its parent's name, the roster looked
+whole, and a watch that its flags would have matched could end `never-held`.
+
+| option | why not |
+| --- | --- |
+| Always raise, as `open_probe` does | A handler that catches everything hides it, and a full disk would fail the application's requests |
+| Create the spool at each fork | Two syncs for every fork, even of children that never call the probe |
+| Leave a file as a mark | What refused the spool refuses that too |
+| **Mark the parent's header, which the child still has mapped** | Chosen. Whoever closes or seals the parent's history writes a gap first |
+
+The ender sets a field of its own before it looks, so a child that is too late knows it, and only then raises. Both fields were unused bytes, so the format keeps its version. An older shipper's seal ignores the mark.
+
 ## Tuning the calls
 
 The machine was shared and saturated (load 80 to 380 on 32 cores), and means moved by half between runs. So variants were run alternately and
