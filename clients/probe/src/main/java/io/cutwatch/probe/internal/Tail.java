@@ -220,11 +220,13 @@ public class Tail extends AtomicInteger {
 
   /** The same for a record that has also moved the position and the wall time. */
   final void commitShortEvent(long head, long number, long key) {
-    WORDS.set(map, spareAt + POSITION, position);
-    WORDS.set(map, spareAt + WALL, wall);
-    commitShort(head, number, key);
-    WORDS.set(map, spareAt + POSITION, position);
-    WORDS.set(map, spareAt + WALL, wall);
+    for (int copy = 0; copy < 2; copy++) { // A loop is less code for a cold process to fetch.
+      WORDS.set(map, spareAt + POSITION, position);
+      WORDS.set(map, spareAt + WALL, wall);
+      if (copy == 0) {
+        commitShort(head, number, key);
+      }
+    }
   }
 
   /** Appends the low bytes of a word, and then any key. */
