@@ -27,6 +27,8 @@ its own past 256 KiB, since Java cannot punch a hole. A transfer only stops the 
 
 ## Freeing what is behind the cut
 
+[Freeing in place](freeing.md) has since replaced the successor.
+
 | option | outcome |
 | --- | --- |
 | Collect each structure in place | Not built. Every matcher would need a collector, and parts with several terms would still need the base's counts. It would save only the reading of the seconds between the cut and the live edge |

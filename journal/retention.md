@@ -1,6 +1,6 @@
 # Trimming history
 
-[Successors and layered counts](resuming.md) have since replaced the restarts and the count tables below.
+[Freeing in place](freeing.md) and [layered counts](resuming.md) have since replaced the restarts and the count tables below.
 
 ## The problem
 
