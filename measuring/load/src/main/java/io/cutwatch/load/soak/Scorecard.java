@@ -16,7 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Holds one run's detections and verdicts to the generator's record. Thread-safe. */
+/**
+ * Holds one run's detections and verdicts to the generator's record. Thread-safe.
+ *
+ * <p>The subscriber waits for its lock, and that wait would count as the debugger's delay. So
+ * nothing that is called while the service runs may look up every plant.
+ */
 final class Scorecard {
   private static final int MAX_PROBLEMS = 10;
 
@@ -25,6 +30,8 @@ final class Scorecard {
   private final Map<Long, List<Mark>> halfMade = new HashMap<>();
   private final Map<Match, Long> setMicros = new HashMap<>();
   private final Map<Match, Long> reportedMicros = new HashMap<>();
+  private final Set<Match> unreported = new HashSet<>();
+  private final List<Delay> delays = new ArrayList<>();
   private final Map<Long, Match> bySequence = new HashMap<>();
   private final Set<Long> retracted = new HashSet<>();
   private final Set<Match> notFoundLive = new HashSet<>();
@@ -51,8 +58,20 @@ final class Scorecard {
   }
 
   private void expect(Plants.Plant plant) {
-    setMicros.put(
-        Match.of(plant), plant.marks().stream().mapToLong(Mark::micros).max().orElseThrow());
+    Match match = Match.of(plant);
+    setMicros.put(match, plant.marks().stream().mapToLong(Mark::micros).max().orElseThrow());
+    unreported.add(match);
+    timeIfReported(match);
+  }
+
+  /** A report may come before the record of its plant, or after. */
+  private void timeIfReported(Match match) {
+    Long set = setMicros.get(match);
+    Long reported = reportedMicros.get(match);
+    if (set != null && reported != null) {
+      unreported.remove(match);
+      delays.add(new Delay(set, reported));
+    }
   }
 
   /** The processes that started while the service ran. */
@@ -69,23 +88,23 @@ final class Scorecard {
       falseAlarms += mistake(() -> "no valid proof: " + detection);
     } else if (reportedMicros.putIfAbsent(match, micros) != null) {
       falseAlarms += mistake(() -> "reported twice: " + match);
+    } else {
+      timeIfReported(match);
     }
   }
 
   /** Whether no plant is half made, and each has been reported. */
   synchronized boolean caughtUp() {
-    return reportedMicros.keySet().containsAll(setMicros.keySet()) && halfMade.isEmpty();
+    return unreported.isEmpty() && halfMade.isEmpty();
   }
 
   synchronized int unreported() {
-    return (int) setMicros.keySet().stream().filter(m -> !reportedMicros.containsKey(m)).count();
+    return unreported.size();
   }
 
   /** The service is about to stop, so what is still unreported was not found live. */
   synchronized void endLive() {
-    setMicros.keySet().stream()
-        .filter(m -> !reportedMicros.containsKey(m))
-        .forEach(notFoundLive::add);
+    notFoundLive.addAll(unreported);
   }
 
   /** Compares all the detections that one node ends up with to those that the subscriber got. */
@@ -104,15 +123,7 @@ final class Scorecard {
   }
 
   synchronized List<Delay> delays() {
-    List<Delay> delays = new ArrayList<>();
-    setMicros.forEach(
-        (match, set) -> {
-          Long reported = reportedMicros.get(match);
-          if (reported != null) {
-            delays.add(new Delay(set, reported));
-          }
-        });
-    return delays;
+    return List.copyOf(delays);
   }
 
   /** Call it once, when the record is complete and the report is final. */

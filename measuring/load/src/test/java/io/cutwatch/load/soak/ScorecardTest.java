@@ -68,6 +68,18 @@ class ScorecardTest {
   }
 
   @Test
+  void eachPlantIsTimedOnceWhetherItsReportOrItsRecordComesFirst() {
+    card.reported(report(1, "18", 3, Map.of("x", 19L, "y", 10L)), 8_000);
+    assertThat(card.delays()).isEmpty();
+    card.record(List.of(new Mark(18, "x", 3, 2_000), new Mark(18, "y", 5, 6_000)));
+    assertThat(card.unreported()).isOne();
+    card.reported(right(2), 9_000);
+    card.reported(right(3), 20_000);
+    assertThat(card.unreported()).isZero();
+    assertThat(card.delays()).containsExactly(new Delay(6_000, 8_000), new Delay(4_000, 9_000));
+  }
+
+  @Test
   void rightDetectionPassesAndIsTimedFromTheLaterSet() {
     assertThat(card.caughtUp()).isFalse();
     card.reported(right(1), 9_000);
