@@ -71,8 +71,8 @@ to happen. Votes now wait for the batch.
 
 ## A thousand a second
 
-In `--shape buggy` the second racer trailed by less than the first's pacing, so it proposed too: about 85 commits a second, against 57 now that it waits a round while the first is at work.
-The ledger's threads went from 0.38 to 0.35 cores. The median delay rose from 24 to 29 ms, since two paced proposers had halved the wait. An interval of 12 ms would cost about 0.2 cores, so it stays at 20.
+In `--shape buggy` the second racer trailed by less than the first's pacing, so it proposed too: about 85 commits a second by the count of wake-ups, against 57 now that it waits a round while the first is at work.
+The ledger's threads went from 0.38 to 0.35 cores. The median delay rose from 24 to 29 ms, probably since two paced proposers had halved the wait. An interval of 12 ms would cost about 0.2 cores, so it stays at 20.
 
 ## A flood
 
@@ -88,6 +88,11 @@ The ledger's threads went from 0.38 to 0.35 cores. The median delay rose from 24
 
 **Wrong guess.** The look-ups under one lock were taken for the cause, and were a tenth of the CPU. The flood was slow because checking and committing took turns. The neighbour was late because
 its few bytes lay behind 30 MB of pages, of which a step read 128 KiB. Reading more in a step made that worse: 1,204 and 1,466 ms.
+
+Alternately on a virtual machine of 8 cores, `82dc4aa` took 34 to 39 s with a p99 of 485 to 753 ms, in four runs. `a52bdb3` took 15, 26 and 26 s, with 72, 164 and 103 ms.
+A build just after the last row still had 659 to 1,056 ms there, all in the first three seconds; which later change cured that is not known.
+The audit's `flood` had a p99 of 118 ms with `direct`, and 134 with `vector`. One play with `vector` had 19 s, when the recorder had 3 GiB of touched heap in place of its 8:
+its streams fell to 9,000 events a second, as [they had before](audit.md). A faster flood leaves a slow subscriber further behind.
 
 Both racers still prove most of a flood, since the second stays ahead of the commits.
 
@@ -133,7 +138,7 @@ An observer whose voter is paused still waits 450 ms for it.
 **Under overload** a live leader often took longer than those waits. A follower now waits twice as long as the slowest recent answer, which halves every 5 s. An answer after over 300 ms is taken for a pause, and
 teaches nothing. In the audit's `spread-node-paused`, which pauses four nodes in turn, on three cores shared with nine busy loops and another scenario, there were 8 early elections before and 4 after.
 
-The stalls of 3 to 4 s that the audit twice saw with a paused node did not come back: not on a calm machine (at most 0.4 s), nor in those starved runs, before or after (1.1 to 1.6 s). Their cause is unknown.
+The stalls of 3 to 4 s that the audit twice saw with a paused node did not come back: not on a calm machine (at most 0.5 s), nor in those starved runs, before or after (1.1 to 1.6 s). Their cause is unknown.
 
 ## Readers
 
