@@ -278,7 +278,9 @@ At scale 0.25, against the code before, unless a row says "more".
 | the spool's stores in the receive's own method | 0 more | no |
 | the wall clock's fields in the probe | 0 to -0.01 more | no |
 | touching the table and the buffer first; and both pages too | -0.01; +0.05 more | no |
-| **all that was kept** | **-0.08** | |
+| a key of up to 20 bits in the same word as its record, which saves 5 ns in a hot loop | 0 more | yes |
+| both copies of the state without the loop, which saves 4 ns in a hot loop | +0.015 more | no |
+| **all that was kept**, in two runs | **-0.06, -0.08** | |
 | `sun.misc.Unsafe` for the spool; and for the caller's buffers too | -0.05; -0.10 more | no |
 
 `Unsafe` is the only large gain left. It was refused because Java 24 warns in the application's log when it is used, so it would need a second path, and a mistake in it would crash the application.
@@ -306,6 +308,9 @@ Old and new in turn. The soaks at scale 1 had a quiet machine of 32 cores, and t
 | 25 cold receives, µs | 6.3, 5.7, 5.6 | 5.2, 5.1, 4.6 |
 | a cold flag change, µs | 3.1, 3.5, 3.3 | 1.9, 1.8, 1.9 |
 | closed loop's loss, eight in a write, no shipper | 3.8, 3.4% | 3.8, 3.2% |
+
+JMH could not tell the versions apart, as the machine's speed varied by half: a receive took 25, 23 and 37 ns before, and 25, 34 and 32 after; a flag change 50, 57, 70 and 65, 52, 65; a keyed
+one 61, 59, 90 and 65, 59, 74. Timed in turns in one JVM on a loaded machine, a receive went from 40 to 38 ns, a flag change from 75 to 73, a keyed one from 87 to 80, and a send from 8 to 6.
 
 The closed loop still misses 2%. Of a loss of 2.9%, 0.6 remains with a probe that only leaves room for 16 bytes, and 1.5 with one that ignores flags.
 
