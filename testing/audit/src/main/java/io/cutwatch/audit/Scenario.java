@@ -150,10 +150,10 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               replay("spread-", Shape.spread(4), List.of("long-pause", "every-copy-gone")),
               replay("spread-", Shape.spread(3), List.of("surplus-dropped")),
               replay("trimmed-", Shape.TRIMMED, REPLAYED),
-              replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back", "upgrade-live")),
+              replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back")),
               replay(
                   "spread-", Shape.spread(4), List.of("upgrade-live", "damaged-in-gap", "deaths")),
-              replay("trimmed-", Shape.TRIMMED_LOOSELY, List.of("deaths")),
+              replay("trimmed-", Shape.TRIMMED_LOOSELY, List.of("deaths", "upgrade-live")),
               replay("full-", Shape.USUAL.atFullRateFor(90), AT_FULL_RATE),
               replay("full-trimmed-", Shape.TRIMMED.atFullRateFor(90), ONE_NODE),
               replay("full-spread-", Shape.spread(4).atFullRateFor(90), List.of("node-killed")))
