@@ -65,15 +65,16 @@ Without that rule, 80 ms and the second racer's round would together pass the 15
 ## 9,000 histories
 
 `DataPathLoad 9000 3 3 15000000 25 tls`, two runs each, in turn. A limit of 20,000 open files allowed no more probes in one JVM.
+The generator fell behind: it made 11M to 12.5M messages a second, which were 24 to 28 MB of history. The soak at this scale makes 43 MB, so what follows the bytes will be 1.6 times as much there.
 
 | | before: tick of 40 ms | after: 10 ms |
 | --- | --- | --- |
 | a prompt store | 0.44-0.49 | 0.52 |
 | the third store | 0.37-0.40 | 0.39 |
-| three shippers | 0.50-0.60 | 0.99-1.06 (0.68 in an earlier run) |
+| three shippers | 0.50-0.60 | 0.99-1.06 (0.83-1.14 in three more runs) |
 | age of a page's oldest byte when it is confirmed, p50 and p99 | 53 and 77 ms | 17 and 38 ms |
 
-Four times the pieces cost the stores little more, so the tick no longer follows the spools. Half of a store is now by the byte: 0.09 in the kernel's writes, mostly to fresh pages, 0.11 in transposing, 0.04 in TLS.
+The shippers pay for the shorter tick, nearly all in misses on the spools. Four times the pieces cost the stores little more, so the tick no longer follows the spools. Half of a store is now by the byte: 0.09 in the kernel's writes, mostly to fresh pages, 0.11 in transposing, 0.04 in TLS.
 
 ## Ten hosts on their own machines
 
