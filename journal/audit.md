@@ -260,6 +260,7 @@ and nothing checked that the new probe reads the old stamps. Both checks are bac
 | `damaged-in-gap`, `vector`: 90 matches of other hosts missed | once every stamp is tainted, any lost record may hold damage. The architecture page says so; the guarantees did not | the scenario excuses the whole outage, and the page has the exception |
 | `trimmed-deaths`, `vector`: a stranger's gap | a process was dead for 8.3 s under a retention of 6 s, which is the documented case | that scenario has a retention of 15 s |
 | `trimmed-upgrade-live`, `vector`: the same | on a crowded machine its six restarts took up to 11 s | the same |
+| `every-copy-gone`: a gap "no process has declared the flag" | the new check for unfounded gaps refused it, but the declarations were lost too. Its advice, to check the spelling, misleads there | that scenario allows it |
 | `spread-upgrade-live` never began | the release calls a share a lane | the wait takes both names |
 | `spread-members-change`: a spare could not listen | another scenario had taken its ports, which looked free | scenarios reserve their ports |
 | three jobs on eight cores, or two `full-` scenarios | a light scenario takes about 1.7 cores, and 4 while its nodes start. Two standard loads never caught up | two jobs, and a `full-` scenario counts as both |
