@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,14 @@ final class Offers {
             waiting.add(new News(partition, List.copyOf(offers.latestBySlot), nowMillis));
           }
           offers.lacking.values().removeIf(holding -> !isLacking(partition, holding));
+          if (!partition.belongsHere) {
+            // The bytes after a hole may have come since the peer's last offer.
+            partition.coverage.withHoles().stream()
+                .map(history -> of(partition, history))
+                .filter(Objects::nonNull)
+                .filter(holding -> isLacking(partition, holding))
+                .forEach(holding -> offers.lacking.put(holding.history(), holding));
+          }
         });
     while (!waiting.isEmpty() && nowMillis - waiting.element().atMillis() >= GRACE_MILLIS) {
       News news = waiting.remove();
@@ -88,9 +97,15 @@ final class Offers {
     }
   }
 
+  /**
+   * A store offers a history only up to its first hole. So it also fills the holes in a group that
+   * has moved away, while it has the next byte that the peer needs: that may be the only copy.
+   */
   private static boolean isLacking(Partition partition, Message.Holding holding) {
-    return partition.belongsHere
-        && partition.coverage.firstMissing(holding.history(), holding.start()) < holding.length();
+    Coverage own = partition.coverage;
+    return own.firstMissing(holding.history(), holding.start()) < holding.length()
+        && (partition.belongsHere
+            || own.firstMissing(holding.history(), holding.length()) > holding.length());
   }
 
   Map<Partition, OfPartition> byPartition() {

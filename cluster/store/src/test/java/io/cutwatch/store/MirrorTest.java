@@ -98,6 +98,25 @@ class MirrorTest {
     assertThat(node.lengths(RUN)).isEmpty();
   }
 
+  @Test
+  void itFillsAHoleOfItsOwnOnlyIfTheOwnersNeedTheBytesAfterIt() {
+    var afterAHole = new Stretch(stream, 2, 1, List.of(page(history, 50, 10, 0)));
+    node.shipper(new SteppedStore.TestLink()).received(new Message.Pages(List.of(afterAHole)));
+    offer(60);
+    assertThat(fetchedRanges()).isEmpty();
+
+    offer(55);
+
+    assertThat(fetchedRanges()).containsExactly(new Message.Range(history, 0, 50));
+  }
+
+  private List<Message.Range> fetchedRanges() {
+    return owners.stream()
+        .flatMap(owner -> node.linkTo(owner).sent(Message.FetchBytes.class).stream())
+        .flatMap(fetch -> fetch.ranges().stream())
+        .toList();
+  }
+
   private void offer(long length) {
     var holding = new Message.Holding(history, 0, length, length, 0);
     owners.forEach(
