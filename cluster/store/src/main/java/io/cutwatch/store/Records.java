@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the file that it overwrites.
  */
 final class Records {
-  static final int VERSION = 2;
+  /** Format 2 had another layout of pages. No release wrote it, so it is refused. */
+  static final int VERSION = 3;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_BODY_BYTES = 64 << 20;

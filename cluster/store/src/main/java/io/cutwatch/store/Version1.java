@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns the files of store format 1 into those of format 2. That format has a file for each
+ * Turns the files of store format 1 into the present format's. That format has a file for each
  * history, a manifest of their lengths, and a log of pieces.
  *
  * <p>What a manifest calls confirmed goes into segments. The rest becomes the pages of a new
