@@ -60,7 +60,8 @@ That halves the calls, but puts the two syncs in a row. The delay came out the s
 missed it is not waited for during the next eight entries. Ratis refuses entries that a follower has committed, so a lost answer would have left the leader without its acknowledgement: the appender now takes that refusal for one.
 
 Reading Ratis for this showed that it accepts a batch under its lock and appends it afterwards. A vote in between could elect a candidate that lacks an entry which is then acknowledged. It was never seen
-to happen. Votes now wait for the batch.
+to happen. Votes now wait for the batch. So does an election that a member is asked to start:
+had it won first, the late batch would have replaced the entries of its own term.
 
 | not built | why |
 | --- | --- |

@@ -210,7 +210,7 @@ final class Voter implements AutoCloseable {
             .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto());
     return followedLeader().isPresent()
         && last.equals(lastLogged())
-        && server.startLeaderElection(handOver.build()).getServerReply().getSuccess();
+        && answers.stand(handOver.build()).getServerReply().getSuccess();
   }
 
   long durable() {

@@ -7,6 +7,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 
@@ -42,7 +43,7 @@ public final class RaftAnswers implements Acceptor.Handler {
       case START_ELECTION -> {
         var request = StartLeaderElectionRequestProto.parseFrom(frame.body());
         checkRecipient(request.getServerRequest());
-        yield server.startLeaderElection(request).toByteArray();
+        yield stand(request).toByteArray();
       }
       default -> throw new IOException("not a message of Raft: " + frame.kind());
     };
@@ -69,6 +70,17 @@ public final class RaftAnswers implements Acceptor.Handler {
   private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     synchronized (appending) {
       return server.requestVote(request);
+    }
+  }
+
+  /**
+   * Starts an election, but not during a batch: if this member won before that batch reached its
+   * log, the batch would replace the entries of its own term.
+   */
+  public StartLeaderElectionReplyProto stand(StartLeaderElectionRequestProto request)
+      throws IOException {
+    synchronized (appending) {
+      return server.startLeaderElection(request);
     }
   }
 

@@ -13,6 +13,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
@@ -26,23 +28,32 @@ class RaftAnswersTest {
       RaftRpcRequestProto.newBuilder().setReplyId(SELF.toByteString()).build();
   private final List<String> events = new CopyOnWriteArrayList<>();
   private final RaftAnswers answers = new RaftAnswers(server(), 0);
-  private final FutureTask<byte[]> vote = new FutureTask<>(this::askForVote);
+  private FutureTask<byte[]> duringBatch;
 
   /** Or the vote could go by a log that lacks what is then acknowledged. */
   @Test
   void aVoteWaitsForABatchThatIsBeingAppended() throws Exception {
+    var request = RequestVoteRequestProto.newBuilder().setServerRequest(header);
+    sendDuringBatch(new Frame(Frame.Kind.VOTE, request.build().toByteArray()));
+    assertThat(events).containsExactly("appended", "voted");
+  }
+
+  /** Or the batch could replace what this member appends as the next leader. */
+  @Test
+  void standingForElectionWaitsForABatchThatIsBeingAppended() throws Exception {
+    var request = StartLeaderElectionRequestProto.newBuilder().setServerRequest(header);
+    sendDuringBatch(new Frame(Frame.Kind.START_ELECTION, request.build().toByteArray()));
+    assertThat(events).containsExactly("appended", "stood");
+  }
+
+  private void sendDuringBatch(Frame frame) throws Exception {
+    duringBatch = new FutureTask<>(() -> answers.answer(frame));
     var batch =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(header)
             .addEntries(LogEntryProto.getDefaultInstance());
     answers.answer(new Frame(Frame.Kind.APPEND, batch.build().toByteArray()));
-    vote.get();
-    assertThat(events).containsExactly("appended", "voted");
-  }
-
-  private byte[] askForVote() throws Exception {
-    var request = RequestVoteRequestProto.newBuilder().setServerRequest(header);
-    return answers.answer(new Frame(Frame.Kind.VOTE, request.build().toByteArray()));
+    duringBatch.get();
   }
 
   private RaftServer server() {
@@ -52,18 +63,22 @@ class RaftAnswersTest {
             new Class<?>[] {RaftServer.class},
             (server, method, arguments) ->
                 switch (method.getName()) {
-                  case "appendEntries" -> appendWhileAVoteComes();
+                  case "appendEntries" -> appendWhileAFrameComes();
                   case "requestVote" -> {
                     events.add("voted");
                     yield RequestVoteReplyProto.getDefaultInstance();
+                  }
+                  case "startLeaderElection" -> {
+                    events.add("stood");
+                    yield StartLeaderElectionReplyProto.getDefaultInstance();
                   }
                   default -> SELF;
                 });
   }
 
-  private AppendEntriesReplyProto appendWhileAVoteComes() throws InterruptedException {
-    Thread voting = Daemons.start("voting", vote);
-    while (voting.isAlive() && voting.getState() != Thread.State.BLOCKED) {
+  private AppendEntriesReplyProto appendWhileAFrameComes() throws InterruptedException {
+    Thread sender = Daemons.start("sender", duringBatch);
+    while (sender.isAlive() && sender.getState() != Thread.State.BLOCKED) {
       Thread.sleep(1);
     }
     events.add("appended");
