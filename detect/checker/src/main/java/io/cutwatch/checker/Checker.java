@@ -319,7 +319,7 @@ public final class Checker {
    */
   public NeedsSurvey survey(long goneBeforeMicros) {
     return new NeedsSurvey(
-        run, watches.all().flatMap(watch -> watch.shares.stream()).toList(), goneBeforeMicros);
+        run, bases().newest(), watches.all().flatMap(watch -> watch.shares.stream()).toList(), goneBeforeMicros);
   }
 
   private List<Gap> gaps() {

@@ -33,6 +33,7 @@ public final class NeedsSurvey {
   private static final double LEFT_OVER = 1.0 / 8;
 
   private final RunIndex run;
+  private final Base newest;
   private final long goneBeforeMicros;
   private final Queue<WatchChecker> unasked;
   private final Map<Long, Long> through = new HashMap<>();
@@ -50,8 +51,15 @@ public final class NeedsSurvey {
 
   private int tries;
 
-  /** A process that ended before {@code goneBeforeMicros} is not expected back. */
-  public NeedsSurvey(RunIndex run, Collection<WatchChecker> watches, long goneBeforeMicros) {
+  /**
+   * Begins a survey.
+   *
+   * @param newest the checker's newest base
+   * @param goneBeforeMicros a process that ended before this is not expected back
+   */
+  public NeedsSurvey(
+      RunIndex run, Base newest, Collection<WatchChecker> watches, long goneBeforeMicros) {
+    this.newest = newest;
     this.run = run;
     this.goneBeforeMicros = goneBeforeMicros;
     unasked = new ArrayDeque<>(watches);
@@ -127,17 +135,19 @@ public final class NeedsSurvey {
       }
     }
     long time = consistentThrough();
-    boolean enough = bases.size() == 1 && leavesLittle(time, bases.iterator().next());
+    // For a late watch the base is made from the oldest. Only a search is sure to pass the newest.
+    boolean anyLate = bases.stream().anyMatch(base -> base.number() != newest.number());
+    boolean enough = !bases.isEmpty() && !anyLate && leavesLittle(time);
     return run.hasHoles() ? null : new Needs.TimeCut(time, readBytes, ended, enough);
   }
 
   /** The estimate takes the bytes of each history to be spread evenly over its Lamport times. */
-  private boolean leavesLittle(long time, Base base) {
+  private boolean leavesLittle(long time) {
     double freed = 0;
     double left = 0;
     for (Map.Entry<Long, Long> spared : through.entrySet()) {
       Timeline timeline = run.timeline(spared.getKey());
-      Cutoff floor = base.cutoff(timeline.history());
+      Cutoff floor = newest.cutoff(timeline.history());
       double density =
           (timeline.readProgress().storedBytesRead() - floor.offset())
               / (timeline.known() - floor.time() + 1.0);

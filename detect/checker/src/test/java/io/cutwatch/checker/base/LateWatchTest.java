@@ -1,0 +1,95 @@
+package io.cutwatch.checker.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A run is not trimmed while it has a watch that its newest base was made without. */
+class LateWatchTest implements Findings {
+  private static final String CONDITION = "lock[$k]@$x AND lock[$k]@$y";
+
+  private final ScriptedProbe a = ScriptedProbe.open("run", "a", 1, StampKind.DIRECT, 0);
+  private final ScriptedProbe b = ScriptedProbe.open("run", "b", 2, StampKind.DIRECT, 0);
+  private final ScriptedProbe idle = ScriptedProbe.open("run", "idle", 3, StampKind.DIRECT, 0);
+  private final Map<Long, byte[]> histories = new HashMap<>();
+  private final Checker checker =
+      Checker.at(
+          Base.START, new Checker.Resources(this::read, new MemoryPageFile(), 32 << 20), this);
+  private long nowNanos;
+
+  @Test
+  void aBaseCanFollowWhenEveryWatchIsLateAndAProcessIsIdle() {
+    idle.probe().flag("other").set(true);
+    checker.addWatch(new WatchSpec("first", CONDITION, null));
+    Base newest = MemoryBase.START.next(goOnAndCut(), Map.of("first", 0L)).base();
+    checker.rebase(new KeptBases(Base.START, newest));
+
+    checker.removeWatch("first");
+    checker.addWatch(new WatchSpec("late", CONDITION, null));
+    BaseMaker maker = goOnAndCut();
+
+    assertThat(maker.advances()).isTrue();
+    assertThat(maker.reaches(newest)).isTrue();
+  }
+
+  private BaseMaker goOnAndCut() {
+    for (int key = 0; key < 1_000; key++) {
+      takeTurn(a, b, key);
+      takeTurn(b, a, key);
+    }
+    Map<Long, Long> lengths = new HashMap<>();
+    for (ScriptedProbe probe : List.of(a, b, idle)) {
+      histories.put(probe.id(), probe.bytes());
+      lengths.put(probe.id(), probe.length());
+      checker.historyGrew(probe.id(), probe.length(), 0);
+    }
+    for (int quiet = 0; quiet < 10; ) {
+      nowNanos += 100_000_000;
+      quiet = checker.step(nowNanos) ? 0 : quiet + 1;
+    }
+    NeedsSurvey survey = checker.survey(Long.MIN_VALUE);
+    Needs needs = survey.step();
+    while (needs == null) {
+      needs = survey.step();
+    }
+    return new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
+  }
+
+  private static void takeTurn(ScriptedProbe holder, ScriptedProbe next, int key) {
+    holder.probe().keyedFlag("lock").set(key, true);
+    holder.probe().keyedFlag("lock").set(key, false);
+    next.probe().accept(holder.probe().stamp());
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    System.arraycopy(histories.get(history), (int) offset, into, 0, length);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    throw new AssertionError("the holders take turns");
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    throw new AssertionError("the run is not finished");
+  }
+}
