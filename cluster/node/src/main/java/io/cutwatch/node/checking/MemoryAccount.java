@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -21,6 +22,8 @@ public final class MemoryAccount {
 
   /** However few a run's processes, they may be very busy. */
   private static final int LEAST_WEIGHT = 600;
+
+  private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final long totalBytes;
   private long termsLeft;
@@ -77,7 +80,10 @@ public final class MemoryAccount {
     private final Runnable changed;
     private int processes;
     private long terms;
-    private boolean lacksTerms;
+
+    /** With so many terms free, a watch that had to wait would fit. */
+    private long awaitedTerms = NOT_WAITING;
+
     private volatile long bytes;
 
     private Grant(Runnable changed) {
@@ -100,31 +106,46 @@ public final class MemoryAccount {
       }
     }
 
-    /** Changes how many {@link WatchSizes terms} it has, and returns that: as many as there are. */
-    long reserveTerms(long wanted) {
+    /**
+     * Replaces its {@link WatchSizes terms} by those of each of these watches that fits, in their
+     * order, and returns which do. It keeps none for one that must wait, or runs could starve each
+     * other.
+     */
+    BitSet reserveTerms(long... sizes) {
       synchronized (MemoryAccount.this) {
         long before = terms;
-        terms = Math.min(wanted, before + termsLeft);
-        termsLeft += before - terms;
-        lacksTerms = terms < wanted;
-        if (terms < before) {
-          admitted.stream().filter(other -> other.lacksTerms).forEach(other -> other.changed.run());
+        termsLeft += terms;
+        terms = 0;
+        long leastLacking = NOT_WAITING;
+        var fitting = new BitSet();
+        for (int i = 0; i < sizes.length; i++) {
+          if (sizes[i] <= termsLeft) {
+            fitting.set(i);
+            terms += sizes[i];
+            termsLeft -= sizes[i];
+          } else {
+            leastLacking = Math.min(leastLacking, sizes[i] - termsLeft);
+          }
         }
-        return terms;
+        awaitedTerms = leastLacking == NOT_WAITING ? NOT_WAITING : termsLeft + leastLacking;
+        if (terms < before) {
+          admitted.stream().filter(Grant::couldHaveMoreTerms).forEach(other -> other.changed.run());
+        }
+        return fitting;
       }
     }
 
-    /** Whether the checker lacks terms, and another checker has given some back. */
+    /** Whether other checkers have given back enough terms for a watch that waits. */
     boolean couldHaveMoreTerms() {
       synchronized (MemoryAccount.this) {
-        return lacksTerms && termsLeft > 0;
+        return termsLeft >= awaitedTerms;
       }
     }
 
     void giveBack() {
       synchronized (MemoryAccount.this) {
         bytes = 0;
-        reserveTerms(0);
+        reserveTerms();
         if (admitted.remove(this) || waiting.remove(this)) {
           divide();
         }
@@ -134,7 +155,7 @@ public final class MemoryAccount {
     /** Whether another checker waits for memory. */
     boolean isCoveted() {
       synchronized (MemoryAccount.this) {
-        return !waiting.isEmpty() || admitted.stream().anyMatch(g -> g.lacksTerms && g != this);
+        return !waiting.isEmpty() || admitted.stream().anyMatch(g -> g != this && g.awaitedTerms != NOT_WAITING);
       }
     }
 

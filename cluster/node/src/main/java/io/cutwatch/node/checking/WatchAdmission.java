@@ -3,7 +3,9 @@ package io.cutwatch.node.checking;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.node.peers.Job;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,18 +46,18 @@ final class WatchAdmission {
       sizer = new WatchSizes(given);
       sizes.clear();
     }
-    long wanted = run.watches().stream().mapToLong(this::sizeOf).sum();
-    long left = memory.reserveTerms(wanted);
+    List<RunWatch> watches =
+        run.watches().stream()
+            .sorted(Comparator.comparing(watch -> !JobPlacement.needsChecking(watch)))
+            .toList();
+    BitSet fitting = memory.reserveTerms(watches.stream().mapToLong(this::sizeOf).toArray());
     admitted.clear();
     waiting = 0;
-    for (boolean open : new boolean[] {true, false}) {
-      for (RunWatch watch : run.watches()) {
-        if (JobPlacement.needsChecking(watch) == open && sizeOf(watch) <= left) {
-          left -= sizeOf(watch);
-          admitted.add(watch.id());
-        } else if (open && JobPlacement.needsChecking(watch)) {
-          waiting++;
-        }
+    for (int i = 0; i < watches.size(); i++) {
+      if (fitting.get(i)) {
+        admitted.add(watches.get(i).id());
+      } else if (JobPlacement.needsChecking(watches.get(i))) {
+        waiting++;
       }
     }
     if (sizes.size() > 2 * run.watches().size()) {

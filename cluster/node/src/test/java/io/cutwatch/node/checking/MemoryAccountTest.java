@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {
   private static final long TOTAL_BYTES = 512L << 20;
+  private static final long TERMS = 2 * TOTAL_BYTES / WatchSizes.HEAP_BYTES_PER_TERM;
 
   private final MemoryAccount account = new MemoryAccount(TOTAL_BYTES);
   private int changes;
@@ -47,6 +48,34 @@ class MemoryAccountTest {
       assertThat(open.stream().mapToLong(Grant::bytes).sum()).isLessThanOrEqualTo(TOTAL_BYTES);
     }
     assertThat(open).anyMatch(grant -> grant.bytes() == 0);
+  }
+
+  @Test
+  void aWatchThatCannotFitKeepsNoTermsFromOtherRuns() {
+    Grant huge = ask(10);
+    assertThat(huge.reserveTerms(TERMS + 1, 5).stream()).containsExactly(1);
+
+    assertThat(ask(10).reserveTerms(TERMS - 5).stream()).containsExactly(0);
+    assertThat(huge.couldHaveMoreTerms()).isFalse();
+  }
+
+  @Test
+  void ofTwoRunsThatWaitForTermsOneGoesOnWhenAThirdEnds() {
+    Grant ending = ask(10);
+    Grant first = ask(10);
+    Grant second = ask(10);
+    ending.reserveTerms(TERMS * 6 / 10);
+    assertThat(first.reserveTerms(TERMS * 8 / 10).stream()).isEmpty();
+    assertThat(second.reserveTerms(TERMS * 7 / 10).stream()).isEmpty();
+    assertThat(List.of(first, second)).noneMatch(Grant::couldHaveMoreTerms);
+
+    ending.giveBack();
+    assertThat(List.of(first, second)).allMatch(Grant::couldHaveMoreTerms);
+    assertThat(second.reserveTerms(TERMS * 7 / 10).stream()).containsExactly(0);
+    assertThat(first.couldHaveMoreTerms()).isFalse();
+
+    second.giveBack();
+    assertThat(first.couldHaveMoreTerms()).isTrue();
   }
 
   private Grant ask(int processes) {
