@@ -25,6 +25,7 @@ class BadBytesTest {
     "up@p0 AND up@p1",
     "ALL NOT up@p* WITHIN 1ms",
     "lock[$k]@$a AND lock[$k]@$b",
+    "lock[$k]@$a AND lock[$k]@$b AND lock[$k]@$c",
     "lock[$k]@$a AND up@$b AND NOT up@$a WITHIN 5us"
   };
   private static final long LAST_TIME = (1L << HistoryDecoder.TIME_BITS) - 1;
