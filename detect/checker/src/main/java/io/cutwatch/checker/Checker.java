@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * which their bytes arrive or its tasks run. If a call throws, the checker must be discarded.
  */
 public final class Checker {
-
   private final TaskRunner runner;
   private final ScratchFile file;
   private final RunIndex run;
@@ -319,7 +318,10 @@ public final class Checker {
    */
   public NeedsSurvey survey(long goneBeforeMicros) {
     return new NeedsSurvey(
-        run, bases().newest(), watches.all().flatMap(watch -> watch.shares.stream()).toList(), goneBeforeMicros);
+        run,
+        bases().newest(),
+        watches.all().flatMap(watch -> watch.shares.stream()).toList(),
+        goneBeforeMicros);
   }
 
   private List<Gap> gaps() {

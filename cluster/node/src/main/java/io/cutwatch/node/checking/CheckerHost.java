@@ -108,8 +108,7 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
     wanted.removeAll(checkers.jobs());
     ending.keySet().forEach(each -> wanted.remove(each.job));
     for (Run run : runs) {
-      wanted.stream().filter(job -> job.run().equals(run.name())).forEach(job -> begin(job));
-
+      wanted.stream().filter(job -> job.run().equals(run.name())).forEach(this::begin);
       checkers.of(run.name()).forEach(each -> each.runIsNow(run, isFirst.test(each.job)));
     }
     Set<String> inUse =

@@ -155,7 +155,8 @@ public final class MemoryAccount {
     /** Whether another checker waits for memory. */
     boolean isCoveted() {
       synchronized (MemoryAccount.this) {
-        return !waiting.isEmpty() || admitted.stream().anyMatch(g -> g != this && g.awaitedTerms != NOT_WAITING);
+        return !waiting.isEmpty()
+            || admitted.stream().anyMatch(g -> g != this && g.awaitedTerms != NOT_WAITING);
       }
     }
 

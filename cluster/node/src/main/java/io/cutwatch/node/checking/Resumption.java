@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public interface Resumption {
   /** The saved state of all of a node's jobs. Thread-safe. */
   interface Keeper {
-
     /** {@code wake} has the job take a step, even from a rest. */
     Resumption of(Job job, Runnable wake);
 

@@ -227,7 +227,6 @@ final class RunChecker implements Agent {
   }
 
   private long check(CheckSession open, long nowNanos) throws IOException {
-
     if (stopping) {
       return beginToLeave(open, nowNanos);
     }
@@ -261,14 +260,12 @@ final class RunChecker implements Agent {
   }
 
   private long askForMemory() {
-
     processes = Math.max(processes, rosterSize);
     memory.ask(processes);
     return memory.bytes();
   }
 
   private void fitMemory(CheckSession open) {
-
     long granted = memory.bytes();
     int before = processes;
     boolean readmit = memory.couldHaveMoreTerms();

@@ -94,7 +94,7 @@ public final class Standby {
     review(new HealthRound(nodes -> peers.ask(nodes, Peer::health)), nowNanos);
   }
 
-  void review(HealthRound survey, long nowNanos) {
+  void review(HealthRound round, long nowNanos) {
     Map<Job, Decision> revised = new HashMap<>();
     Set<Job> nowUncovered = new HashSet<>();
     List<Runnable> judgements = new ArrayList<>();
@@ -105,14 +105,14 @@ public final class Standby {
         int rank = plan.rank(job, self);
         List<Address> ahead = plan.ranking(job).subList(0, Math.min(rank, MAX_ASKED));
         if (rank > 0 && last.role() != Role.WATCHING) {
-          survey.expect(ahead);
-          judgements.add(() -> addIfUncovered(job, survey.states(job, ahead), nowUncovered));
+          round.expect(ahead);
+          judgements.add(() -> addIfUncovered(job, round.states(job, ahead), nowUncovered));
         }
         if (rank < JobPlacement.RACERS) {
           revised.put(job, new Decision(Role.RACING, nowNanos, false));
         } else if (isDue(last, rank - JobPlacement.RACERS, nowNanos)) {
-          survey.expect(plan.racers(job));
-          judgements.add(() -> revised.put(job, judge(job, last, ahead, survey, nowNanos)));
+          round.expect(plan.racers(job));
+          judgements.add(() -> revised.put(job, judge(job, last, ahead, round, nowNanos)));
         } else {
           revised.put(job, last);
         }
@@ -136,10 +136,10 @@ public final class Standby {
   }
 
   private static Decision judge(
-      Job job, Decision last, List<Address> ahead, HealthRound survey, long nowNanos) {
-    List<NodeState> states = survey.states(job, ahead.subList(0, JobPlacement.RACERS));
+      Job job, Decision last, List<Address> ahead, HealthRound round, long nowNanos) {
+    List<NodeState> states = round.states(job, ahead.subList(0, JobPlacement.RACERS));
     if (Collections.frequency(states, NodeState.KEEPING_UP) < JobPlacement.RACERS) {
-      states = survey.states(job, ahead);
+      states = round.states(job, ahead);
     }
     boolean needed = JobPlacement.mustCheck(job, states);
     boolean covered = Collections.frequency(states, NodeState.KEEPING_UP) >= JobPlacement.RACERS;

@@ -10,7 +10,6 @@ import java.util.Set;
 
 /** Allows, in one watch's detections, for the history that has been trimmed up to a base. */
 public final class DetectionAdjuster {
-
   private final Base base;
   private final WatchCoverage coverage;
 

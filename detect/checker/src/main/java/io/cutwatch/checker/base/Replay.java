@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one history forward, and keeps its tables. The getters describe the last record read. */
 final class Replay {
-
   private static final int RECEIVES_AT_ONCE = 32;
 
   final HistoryDecoder record = new HistoryDecoder();

@@ -242,7 +242,7 @@ final class Intake {
     all.add(1, () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs()));
     all.add(1, () -> run.landmarks().update(read, sample, run.liveCount(), run.all().size()));
     tasks.runAll(all);
-    run.skimmed(words);
+    run.decoded(words);
   }
 
   private void adjustSpan(long backlogBytesRead, long passBytes) {

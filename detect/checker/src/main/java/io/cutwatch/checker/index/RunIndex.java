@@ -117,7 +117,7 @@ public final class RunIndex {
   }
 
   /** Decode tasks have added so many words to the windows. */
-  void skimmed(long words) {
+  void decoded(long words) {
     budget.wrote(words);
     changed();
   }

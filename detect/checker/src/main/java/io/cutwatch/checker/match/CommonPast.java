@@ -35,7 +35,7 @@ final class CommonPast implements TrimBounds.Search {
   private final RunIndex run;
   private final Pattern pattern;
   private final BitSet flags;
-  private final TrimBounds spare;
+  private final TrimBounds bounds;
   private final Cone past;
   private final List<Timeline> parties;
 
@@ -55,27 +55,27 @@ final class CommonPast implements TrimBounds.Search {
       Pattern pattern,
       BitSet flags,
       ToLongFunction<Timeline> seen,
-      TrimBounds spare) {
+      TrimBounds bounds) {
     this.watch = watch;
     this.pattern = pattern;
     this.flags = flags;
-    this.spare = spare;
+    this.bounds = bounds;
     run = watch.run();
     past = watch.handoffs().cones().create();
-    Participants roles = watch.origin().roles();
-    parties = run.opened().stream().filter(roles::includes).toList();
+    Participants participants = watch.origin().participants();
+    parties = run.opened().stream().filter(participants::includes).toList();
     parties.forEach(party -> seenThrough.put(party, seen.applyAsLong(party)));
     parties.stream()
         .filter(this::mayStartInTime)
-        .forEach(party -> spare.keepFor(null, party, seen(party)));
+        .forEach(party -> bounds.keepFor(null, party, seen(party)));
     List<Timeline> sources =
         sources().stream()
-            .filter(p -> !roles.isSolo() && (!spare.isGone(p) || seen(p) < p.known()))
+            .filter(p -> !participants.isSolo() && (!bounds.isGone(p) || seen(p) < p.known()))
             .filter(this::mayStartInTime)
             .toList();
     unaskedSources = new ArrayDeque<>(sources);
     if (!sources.isEmpty()) {
-      pivot = spare.pivots().among(sources, run.frontier());
+      pivot = bounds.pivots().among(sources, run.frontier());
       slowest = pivot;
       point = seen(pivot);
       startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
@@ -96,7 +96,7 @@ final class CommonPast implements TrimBounds.Search {
     } else if (!unlimitedParties.isEmpty()) {
       limit(unlimitedParties.remove());
     } else {
-      spare.keepSignsOfLife(parties, watch.limits());
+      bounds.keepSignsOfLife(parties, watch.limits());
       return false;
     }
     return true;
@@ -105,7 +105,7 @@ final class CommonPast implements TrimBounds.Search {
   private void askNextSource(Timeline chosen) {
     Timeline source = unaskedSources.remove();
     long heard =
-        spare.pivots().heard(chosen, watch.origin().floor(chosen), source, seen(source), past);
+        bounds.pivots().heard(chosen, watch.origin().floor(chosen), source, seen(source), past);
     if (heard < point) {
       point = heard;
       slowest = source;
@@ -120,7 +120,7 @@ final class CommonPast implements TrimBounds.Search {
   private void limit(Timeline party) {
     past.reaches(party, watch.origin().floor(party) + 1);
     long dead = Math.max(past.reached(party), lastTooEarly(party));
-    spare.keepFor(slowest, party, beforeNextChange(party, dead));
+    bounds.keepFor(slowest, party, beforeNextChange(party, dead));
   }
 
   private long seen(Timeline party) {

@@ -27,18 +27,18 @@ final class CutFollowers {
   private final RunIndex run;
   private final Handoffs handoffs;
   private final Base base;
-  private final Participants roles;
+  private final Participants participants;
   private final List<Point> witnesses = new ArrayList<>();
   private int cutoffsRead;
 
   /** The cutoff that the last point lacked. The next most likely lacks it too. */
   private int lacked;
 
-  CutFollowers(RunIndex run, Handoffs handoffs, Base base, Participants roles) {
+  CutFollowers(RunIndex run, Handoffs handoffs, Base base, Participants participants) {
     this.run = run;
     this.handoffs = handoffs;
     this.base = base;
-    this.roles = roles;
+    this.participants = participants;
   }
 
   Answer follows(Timeline process, long time) {
@@ -94,7 +94,7 @@ final class CutFollowers {
       int index = (lacked + i) % cutoffs.size();
       Cutoff cutoff = cutoffs.get(index);
       Timeline other = run.timeline(cutoff.history());
-      if (other != own && cutoff.lastEvent() > 0 && roles.includes(other)) {
+      if (other != own && cutoff.lastEvent() > 0 && participants.includes(other)) {
         Answer answer = past.contains(other, cutoff.lastEvent());
         if (answer != Answer.YES) {
           lacked = index;

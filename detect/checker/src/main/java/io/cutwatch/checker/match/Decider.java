@@ -107,12 +107,12 @@ final class Decider implements Decisions {
   }
 
   @Override
-  public @Nullable ToLongFunction<Timeline> need(TrimBounds spare) {
-    return keepHeads(spare) ? indexedThrough : null;
+  public @Nullable ToLongFunction<Timeline> need(TrimBounds bounds) {
+    return keepHeads(bounds) ? indexedThrough : null;
   }
 
   /** Keeps the heads of the instances that wait for history. False if there are too many to say. */
-  private boolean keepHeads(TrimBounds spare) {
+  private boolean keepHeads(TrimBounds bounds) {
     return retries.allQueuedMatch(
         pendingInstance -> {
           effort.spend(INSTANCE_EFFORT);
@@ -121,7 +121,7 @@ final class Decider implements Decisions {
             List<TrackedIntervals> parts = resume(instance, pendingInstance);
             Timeline awaited = elimination.awaited();
             if (!elimination.isUnprovable(parts)) {
-              spare.keepHeads(parts, Intervals::findHead, watch, awaited);
+              bounds.keepHeads(parts, Intervals::findHead, watch, awaited);
             }
           }
           return !effort.exhausted();
@@ -174,8 +174,12 @@ final class Decider implements Decisions {
         return;
       }
     }
-    long pendingInstance =
-        known != NULL ? known : pendingInstances.create(instance, binding, parts.size());
+    long pendingInstance = known;
+    if (known == NULL) {
+      pendingInstance = pendingInstances.create(instance, binding, parts.size());
+      // An entry that is used again still has the tries of the instance before.
+      retries.renew(pendingInstance);
+    }
     pendingInstances.suspend(pendingInstance, parts);
     if (outcome == Outcome.INTERRUPTED) {
       retries.makeReady(pendingInstance);

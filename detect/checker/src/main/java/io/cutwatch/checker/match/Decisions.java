@@ -29,7 +29,7 @@ interface Decisions {
    * Keeps what the instances that wait need. Returns for each process the time up to which its
    * starts can bring no further match, or null if there are too many to say.
    */
-  @Nullable ToLongFunction<Timeline> need(TrimBounds spare);
+  @Nullable ToLongFunction<Timeline> need(TrimBounds bounds);
 
   /** Whether no instance waits for history, or for its turn. */
   boolean isIdle();

@@ -67,11 +67,11 @@ final class DormantMatcher implements Matcher {
   }
 
   @Override
-  public boolean need(TrimBounds spare) {
+  public boolean need(TrimBounds bounds) {
     if (!isWoken()) {
       var flags = new BitSet();
       pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
-      spare.searchLater(new CommonPast(watch, pattern, flags, Timeline::known, spare));
+      bounds.searchLater(new CommonPast(watch, pattern, flags, Timeline::known, bounds));
     }
     return !woken;
   }

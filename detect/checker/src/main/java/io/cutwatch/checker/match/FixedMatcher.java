@@ -136,7 +136,7 @@ final class FixedMatcher implements Matcher {
   }
 
   @Override
-  public boolean need(TrimBounds spare) {
+  public boolean need(TrimBounds bounds) {
     if (!done) {
       // Dropping is put off while a part has no interval. The next step looks at the outcome.
       elimination.resume(parts, Long.MAX_VALUE, true);
@@ -148,8 +148,8 @@ final class FixedMatcher implements Matcher {
       proof = null;
       Timeline other = starved != null ? starved.timeline() : elimination.awaited();
       if (!elimination.isUnprovable(parts)) {
-        spare.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
-        spare.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits());
+        bounds.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
+        bounds.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits());
       }
     }
     return true;

@@ -19,7 +19,7 @@ final class LastStartSearch {
   /** The demands' intervals, and the local parts that they make. */
   record Match(List<Selection.Candidate> chosen, List<TrackedIntervals> parts) {}
 
-  /** What the searchs of one matcher share. */
+  /** What the searches of one matcher share. */
   static final class Tools {
     final WatchContext watch;
     final Newcomer last;

@@ -17,7 +17,7 @@ interface Matcher {
   boolean isSettled();
 
   /** Says which history it still needs, or returns false if it cannot say just now. */
-  boolean need(TrimBounds spare);
+  boolean need(TrimBounds bounds);
 
   /** The watch has a later base, and so what ended in its cut can be freed. */
   default void rebased() {}

@@ -74,24 +74,24 @@ public final class NeedsSurvey {
       return new Needs(
           through, timeCut(), List.copyOf(coverages.values()), holds.stream().distinct().toList());
     }
-    TrimBounds spare = searching;
-    if (spare == null) {
+    TrimBounds bounds = searching;
+    if (bounds == null) {
       searching = ask(watch);
-    } else if (!watch.search(spare, SLICE_EFFORT)) {
-      conclude(watch, spare);
+    } else if (!watch.search(bounds, SLICE_EFFORT)) {
+      conclude(watch, bounds);
     }
     return null;
   }
 
   /** Null if the watch is to be asked again. */
   private @Nullable TrimBounds ask(WatchChecker watch) {
-    var spare =
+    var bounds =
         new TrimBounds(
             run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros, pivots);
     Base base = watch.origin().base();
     boolean ready = bases.contains(base) || hasRead(base);
     WatchCoverage coverage =
-        ready ? watch.need(spare, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
+        ready ? watch.need(bounds, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
     if (coverage != null) {
       coverages.merge(watch.assignment().key(), coverage, WatchCoverage::and);
       bases.add(base);
@@ -99,25 +99,25 @@ public final class NeedsSurvey {
       return null;
     } else {
       unsure.add(watch.assignment().key());
-      spare.keepAll("too much of it waits for history or for the ledger");
+      bounds.keepAll("too much of it waits for history or for the ledger");
     }
     tries = 0;
-    return spare;
+    return bounds;
   }
 
-  private void conclude(WatchChecker watch, TrimBounds spare) {
-    through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, spare, history)));
-    if (spare.oldestHold() != null) {
-      holds.add(spare.oldestHold());
+  private void conclude(WatchChecker watch, TrimBounds bounds) {
+    through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, bounds, history)));
+    if (bounds.oldestHold() != null) {
+      holds.add(bounds.oldestHold());
     }
     unasked.remove();
     searching = null;
   }
 
   /** No watch needs what is in its base's cut, even if its cursors have yet to leave that. */
-  private long sparedBy(WatchChecker watch, TrimBounds spare, long history) {
+  private long sparedBy(WatchChecker watch, TrimBounds bounds, long history) {
     Timeline timeline = run.timeline(history);
-    return Math.max(watch.origin().floor(timeline), spare.through(timeline));
+    return Math.max(watch.origin().floor(timeline), bounds.through(timeline));
   }
 
   private Needs.@Nullable TimeCut timeCut() {

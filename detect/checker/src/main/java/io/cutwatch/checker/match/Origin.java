@@ -41,7 +41,7 @@ final class Origin {
   private final Handoffs handoffs;
   private final Arming arming;
   private final Condition condition;
-  private final Participants roles;
+  private final Participants participants;
   private Base base;
   private WatchCoverage coverage;
   private Strangers strangers;
@@ -55,7 +55,7 @@ final class Origin {
     this.handoffs = handoffs;
     this.arming = arming;
     this.condition = condition;
-    roles = new Participants(run, condition);
+    participants = new Participants(run, condition);
     moveTo(base);
   }
 
@@ -63,7 +63,7 @@ final class Origin {
   void moveTo(Base later) {
     base = later;
     coverage = base.coverage(arming);
-    strangers = new Strangers(run, handoffs, base, arming, roles);
+    strangers = new Strangers(run, handoffs, base, arming, participants);
     numbers = new IntervalNumbers(base, condition);
     floors = new long[0];
   }
@@ -72,8 +72,8 @@ final class Origin {
     return base;
   }
 
-  Participants roles() {
-    return roles;
+  Participants participants() {
+    return participants;
   }
 
   /** An interval that had ended by this time is in no match that has yet to be reported. */
@@ -187,11 +187,11 @@ final class Origin {
   /** A process of the roster that has yet to appear, and that a variable might bind; or empty. */
   String awaited() {
     List<String> roster = run.facts().roster();
-    if (roster == null || !roles.isOpenToAll()) {
+    if (roster == null || !participants.isOpenToAll()) {
       return "";
     }
     return roster.stream()
-        .filter(roles::admits)
+        .filter(participants::admits)
         .filter(name -> run.named(name).stream().allMatch(this::mayBeDeclaring))
         .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)))
         .map(name -> "process " + name + " to appear")
@@ -202,14 +202,14 @@ final class Origin {
   /** A history's header can arrive before the flags that were declared just after it. */
   private boolean mayBeDeclaring(Timeline process) {
     return process.known() == 0
-        && !roles.includes(process)
+        && !participants.includes(process)
         && !process.hasEnded()
         && !process.isSpent()
         && process.lastAliveWall() - process.wallAt(0) < DECLARING_MICROS;
   }
 
   /** What the next base is to remember; null while that cannot be said. */
-  @Nullable WatchCoverage coverage(TrimBounds spare, boolean skipped, List<Gap> unseenDeaths) {
+  @Nullable WatchCoverage coverage(TrimBounds bounds, boolean skipped, List<Gap> unseenDeaths) {
     if (strangers.isUndecided()) {
       return null;
     }
@@ -219,6 +219,6 @@ final class Origin {
         Stream.concat(strangers.missed().stream(), unseenDeaths.stream()).distinct().toList(),
         coverage.blindMicros(),
         skipped,
-        strangers.vouched(spare));
+        strangers.vouched(bounds));
   }
 }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * entry:  low half of the id, is pending, four words for {@link RetryQueues}, parts, high half, size,
- *            each part's place, then its {@link StoredBindings binding}
+ *         each part's place, then its {@link StoredBindings binding}
  * </pre>
  *
  * <p>A closed entry is used again for another of its size. It may still be in a retry queue, so it

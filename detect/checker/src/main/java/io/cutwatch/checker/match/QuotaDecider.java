@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class QuotaDecider implements Decisions {
   private static final int INSTANCE_EFFORT = 40;
 
-  // The words of a entry: a moment, and whether a match waits for the other processes.
+  // The words of an entry: a sweep position, and whether a match waits for the other processes.
   private static final int WALL = 0;
   private static final int TIME = 1;
   private static final int HAS_MATCH = 2;
@@ -232,7 +232,7 @@ final class QuotaDecider implements Decisions {
   }
 
   @Override
-  public @Nullable ToLongFunction<Timeline> need(TrimBounds spare) {
+  public @Nullable ToLongFunction<Timeline> need(TrimBounds bounds) {
     Map<Timeline, Long> untried = new HashMap<>();
     boolean said =
         retries.allQueuedMatch(

@@ -14,7 +14,7 @@ final class SettledTracks {
   private static final int MAX_TRACKS = 16_384;
 
   private final Long2LongHashMap risesByFlag = new Long2LongHashMap(0);
-  private final Long2LongHashMap risesWhenExhausted = new Long2LongHashMap(-1);
+  private final Long2LongHashMap risesWhenSettled = new Long2LongHashMap(-1);
 
   void countRise(int flag) {
     risesByFlag.put(flag, risesByFlag.get(flag) + 1);
@@ -22,15 +22,15 @@ final class SettledTracks {
 
   /** {@code key} stands for a track as one trigger, and {@code others} are the other triggers. */
   boolean isStill(long key, Atom[] others) {
-    long then = risesWhenExhausted.get(key);
+    long then = risesWhenSettled.get(key);
     return then >= 0 && then == rises(others);
   }
 
   void add(long key, Atom[] others) {
-    if (risesWhenExhausted.size() == MAX_TRACKS) {
-      risesWhenExhausted.clear();
+    if (risesWhenSettled.size() == MAX_TRACKS) {
+      risesWhenSettled.clear();
     }
-    risesWhenExhausted.put(key, rises(others));
+    risesWhenSettled.put(key, rises(others));
   }
 
   private long rises(Atom[] atoms) {

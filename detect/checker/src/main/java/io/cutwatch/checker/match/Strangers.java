@@ -38,7 +38,7 @@ final class Strangers {
   private final Base base;
   private final Arming arming;
   private final WatchCoverage coverage;
-  private final Participants roles;
+  private final Participants participants;
   private final BitSet cleared = new BitSet();
   private final BitSet reported = new BitSet();
   private final Set<Gap> missed = new LinkedHashSet<>();
@@ -52,12 +52,12 @@ final class Strangers {
   private boolean undecided;
   private long lookedVersion = -1;
 
-  Strangers(RunIndex run, Handoffs handoffs, Base base, Arming arming, Participants roles) {
+  Strangers(RunIndex run, Handoffs handoffs, Base base, Arming arming, Participants participants) {
     this.run = run;
-    followers = new CutFollowers(run, handoffs, base, roles);
+    followers = new CutFollowers(run, handoffs, base, participants);
     this.arming = arming;
     coverage = base.coverage(arming);
-    this.roles = roles;
+    this.participants = participants;
     this.base = base;
   }
 
@@ -112,7 +112,7 @@ final class Strangers {
   /** Whether nothing in the cut can match, or all of it is a gap already. */
   private boolean isMoot() {
     return base.isEmpty()
-        || roles.isSolo()
+        || participants.isSolo()
         || !base.trimmedUnwatched().concerns(arming.spec())
         || coverage.missed().contains(base.trimmedUnwatched());
   }
@@ -123,16 +123,16 @@ final class Strangers {
   }
 
   /** For the next base: {@link WatchCoverage#vouched}, if the watch spares no more than it must. */
-  Map<Long, Long> vouched(TrimBounds spare) {
+  Map<Long, Long> vouched(TrimBounds bounds) {
     boolean moot = isMoot();
     Map<Long, Long> vouched = new HashMap<>();
-    for (Timeline process : run.opened().stream().filter(roles::includes).toList()) {
+    for (Timeline process : run.opened().stream().filter(participants::includes).toList()) {
       if (moot
           || !isStranger(process)
           || reported.get(process.number())
           || isPastTrimmed(process)) {
         vouched.put(
-            process.history(), spare.isGone(process) ? process.known() : WatchCoverage.FOR_GOOD);
+            process.history(), bounds.isGone(process) ? process.known() : WatchCoverage.FOR_GOOD);
       } else if (coverage.vouched().containsKey(process.history())) {
         vouched.put(process.history(), vouchedThrough(process));
       }
@@ -147,7 +147,7 @@ final class Strangers {
   private boolean isStranger(Timeline process) {
     return !cleared.get(process.number())
         && vouchedThrough(process) != WatchCoverage.FOR_GOOD
-        && roles.includes(process);
+        && participants.includes(process);
   }
 
   private long vouchedThrough(Timeline process) {
@@ -178,10 +178,10 @@ final class Strangers {
     if (process.known() <= after) {
       return NO_START;
     }
-    if (roles.holdsUnraised(process)) {
+    if (participants.holdsUnraised(process)) {
       return Math.max(0, after);
     }
-    List<Integer> flags = roles.raisedFlags(process);
+    List<Integer> flags = participants.raisedFlags(process);
     if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {
       return NO_START;
     }

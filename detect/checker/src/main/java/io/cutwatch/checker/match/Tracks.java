@@ -43,7 +43,7 @@ final class Tracks {
   private final Allocator space;
   private final Groups groups;
   private final Lists times;
-  private final HashIndex trackCursor;
+  private final HashIndex shelves;
   private final boolean shelveLowered;
 
   Tracks(Shard shard, Allocator space, Groups groups, boolean shelveLowered) {
@@ -53,7 +53,7 @@ final class Tracks {
     this.shelveLowered = shelveLowered;
     scratch = shard.scratch();
     times = new Lists(scratch, space, Arena.TRACKS, 1);
-    trackCursor = new HashIndex(scratch);
+    shelves = new HashIndex(scratch);
   }
 
   long findOrCreate(long group, int timeline) {
@@ -129,10 +129,10 @@ final class Tracks {
   private long shelf(Timeline timeline, int flag) {
     // The mix is one to one, so equal hashes mean the same shelf.
     long hash = Hashes.mix((long) timeline.number() << Integer.SIZE | flag);
-    long shelf = trackCursor.find(hash, any -> true);
+    long shelf = shelves.find(hash, any -> true);
     if (shelf == NULL) {
       shelf = scratch.allocate(Arena.INDEX, 2);
-      trackCursor.add(hash, shelf);
+      shelves.add(hash, shelf);
     }
     return shelf;
   }
@@ -183,10 +183,10 @@ final class Tracks {
   }
 
   void save(Saver out) {
-    trackCursor.save(out);
+    shelves.save(out);
   }
 
   void load(Loader in) {
-    trackCursor.load(in);
+    shelves.load(in);
   }
 }

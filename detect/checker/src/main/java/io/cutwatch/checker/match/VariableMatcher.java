@@ -254,10 +254,10 @@ final class VariableMatcher implements Matcher {
   }
 
   @Override
-  public boolean need(TrimBounds spare) {
-    ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(spare) : null;
+  public boolean need(TrimBounds bounds) {
+    ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(bounds) : null;
     if (decidedThrough != null) {
-      spare.searchLater(new CommonPast(watch, pattern, flags, decidedThrough, spare));
+      bounds.searchLater(new CommonPast(watch, pattern, flags, decidedThrough, bounds));
     }
     return decidedThrough != null;
   }

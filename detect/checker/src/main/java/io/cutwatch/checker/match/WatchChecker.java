@@ -230,29 +230,29 @@ public final class WatchChecker {
   }
 
   /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
-  @Nullable WatchCoverage need(TrimBounds spare, long allowedEffort) {
+  @Nullable WatchCoverage need(TrimBounds bounds, long allowedEffort) {
     if (closed) {
       return null;
     }
     effort.allow(allowedEffort);
     String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
     if (!awaited.isEmpty()) {
-      spare.keepAll("it waits for " + awaited);
-    } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(spare))) {
+      bounds.keepAll("it waits for " + awaited);
+    } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(bounds))) {
       return null;
     }
-    return origin.coverage(spare, context.hasSkipped(), context.deaths().gaps());
+    return origin.coverage(bounds, context.hasSkipped(), context.deaths().gaps());
   }
 
   /**
    * Goes on with the searches that {@link #need} has left, and returns whether any is left still.
    */
-  boolean search(TrimBounds spare, long allowedEffort) {
+  boolean search(TrimBounds bounds, long allowedEffort) {
     effort.allow(allowedEffort);
     boolean more = true;
     while (more && !effort.exhausted()) {
       effort.spend(SEARCH_EFFORT);
-      more = spare.searchSome();
+      more = bounds.searchSome();
     }
     return more;
   }
