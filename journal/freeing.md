@@ -34,7 +34,7 @@ The price: a checker with no snapshot anywhere reads one to two retentions, not 
 **Whole counts.** A base used to count what its preludes did not show, so a number depended on which prelude the checker had read. Format 3 counts all intervals that start in the cut,
 and a track counts from the floor. That also spared counting each prelude down again. Older bases are read by replaying the prelude, until the next base.
 
-**One pass.** The first pass only found the cut. All records up to one Lamport time are a consistent cut, and the checker knows such a time. It offers that cut if the run has no damage or loss,
+**One pass.** The first pass only found the cut. All records up to one Lamport time are a consistent cut, and the checker knows such a time. It offers that cut if the run has no damage or loss, if no watch is late (that cut never passes the newest base in an idle history),
 and if the largest cut would free at most an eighth more. The quicker first pass that took the time as a hint was deleted. Numeric keys are counted without making their text.
 
 **The survey.** Its pause was 600 cone searches in one call, repeated for each shard of each watch. The searches are now shared, and sliced. The longest pause fell from 182 ms to 6 to 15 ms, which includes changing the bases.
