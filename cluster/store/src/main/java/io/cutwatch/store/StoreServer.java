@@ -29,6 +29,7 @@ public final class StoreServer implements AutoCloseable {
   private final StoreThread thread;
   private final List<ThreadWorker> workers = new ArrayList<>();
   private final Store store;
+  private final Prefetches prefetches;
   private final Address address;
 
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
@@ -43,6 +44,7 @@ public final class StoreServer implements AutoCloseable {
     try {
       var world = new Store.Environment(Clock.SYSTEM, disk, thread, this::newWorker, thread);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
+      prefetches = new Prefetches(store);
       address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));
     } catch (IOException | RuntimeException e) {
       closeParts();
@@ -124,13 +126,18 @@ public final class StoreServer implements AutoCloseable {
     } catch (UncheckedIOException notHere) {
       for (int done = 0; done < length; done += Message.MAX_FETCH_BYTES) {
         int count = Math.min(length - done, Message.MAX_FETCH_BYTES);
-        CompletableFuture<byte[]> fetched = store.fetch(run, history, offset + done, count);
+        CompletableFuture<byte[]> fetched = prefetches.fetch(run, history, offset + done, count);
         if (fetched == null) {
           throw notHere;
         }
         System.arraycopy(await(fetched), 0, into, done, count);
       }
     }
+  }
+
+  /** Starts to fetch the bytes of a coming {@link #read}, if they are not here. Does not block. */
+  public void prefetch(String run, long history, long offset, int length) {
+    prefetches.start(run, history, offset, Math.min(length, Message.MAX_FETCH_BYTES));
   }
 
   private static byte[] await(CompletableFuture<byte[]> fetched) {

@@ -86,6 +86,30 @@ class MirrorTest {
   }
 
   @Test
+  void prefetchesOverlapUpToALimitAndServeTheirReads() {
+    offer(100_000_000);
+    Prefetches prefetches = new Prefetches(node.store);
+
+    for (long megabyte = 0; megabyte < 100; megabyte++) {
+      prefetches.start(RUN, history, megabyte * 1_000_000, 4_000);
+    }
+    CompletableFuture<byte[]> read = prefetches.fetch(RUN, history, 0, 4_000);
+    node.work();
+
+    assertThat(read).isNotDone();
+    assertThat(fetchedRanges()).hasSize(Prefetches.MAX_OPEN * owners.size());
+    for (String owner : owners) {
+      for (Message.FetchBytes fetch : node.linkTo(owner).sent(Message.FetchBytes.class)) {
+        Message.Range range = fetch.ranges().get(0);
+        node.fromPeer(
+            owner, new Message.Bytes(fetch.id(), page(history, range.offset(), range.length(), 0)));
+      }
+    }
+    assertThat(read).isCompleted();
+    node.assertServes(RUN, history, 1_000_000, 4_000);
+  }
+
+  @Test
   void itStopsListingBytesThatNoStoreHas() {
     offer(1_000);
     assertThat(node.lengths(RUN)).containsEntry(history, 1_000L);

@@ -9,4 +9,7 @@ public interface HistorySource {
    * @throws java.io.UncheckedIOException if it cannot; the checker is then unusable
    */
   void read(long history, long offset, byte[] into, int length);
+
+  /** Says that this read is coming, so that a source which asks another node can start it now. */
+  default void prefetch(long history, long offset, int length) {}
 }

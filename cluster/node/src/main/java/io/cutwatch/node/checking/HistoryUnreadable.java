@@ -19,11 +19,19 @@ final class HistoryUnreadable extends UncheckedIOException {
 
   /** A source whose failures can be told from those of the scratch file. */
   static HistorySource thrownBy(Histories histories, String run) {
-    return (history, offset, into, length) -> {
-      try {
-        histories.read(run, history, offset, into, length);
-      } catch (UncheckedIOException e) {
-        throw new HistoryUnreadable(e);
+    return new HistorySource() {
+      @Override
+      public void read(long history, long offset, byte[] into, int length) {
+        try {
+          histories.read(run, history, offset, into, length);
+        } catch (UncheckedIOException e) {
+          throw new HistoryUnreadable(e);
+        }
+      }
+
+      @Override
+      public void prefetch(long history, long offset, int length) {
+        histories.prefetch(run, history, offset, length);
       }
     };
   }

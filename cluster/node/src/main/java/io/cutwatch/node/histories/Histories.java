@@ -19,6 +19,9 @@ public interface Histories extends AutoCloseable {
   /** Throws an {@link java.io.UncheckedIOException} if the bytes are not here just now. */
   void read(String run, long history, long offset, byte[] into, int length);
 
+  /** Says that this read is coming. Does not block. */
+  default void prefetch(String run, long history, long offset, int length) {}
+
   StoreStatus status();
 
   @Override

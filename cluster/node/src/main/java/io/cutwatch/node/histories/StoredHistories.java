@@ -122,6 +122,11 @@ public final class StoredHistories implements Histories, LedgerListener {
   }
 
   @Override
+  public void prefetch(String run, long history, long offset, int length) {
+    store.prefetch(run, history, offset, length);
+  }
+
+  @Override
   public StoreStatus status() {
     return store.status();
   }

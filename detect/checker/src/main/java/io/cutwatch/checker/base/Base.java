@@ -157,6 +157,18 @@ public final class Base {
     }
   }
 
+  /** Tells the source of its part in a coming {@link #read}. */
+  public void prefetch(HistorySource stored, long history, long offset, int length) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    if (entry == null) {
+      stored.prefetch(history, offset, length);
+    } else if (offset + length > entry.preludeBytes()) {
+      long early = Math.max(0, entry.preludeBytes() - offset);
+      long from = entry.cutoff().offset() + offset + early - entry.preludeBytes();
+      stored.prefetch(history, from, (int) (length - early));
+    }
+  }
+
   /** Whether the base was made with this arming, which therefore needs nothing in the cut. */
   public boolean covers(Arming arming) {
     Contents.WatchEntry entry = entryOf(arming);

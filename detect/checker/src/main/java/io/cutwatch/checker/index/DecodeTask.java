@@ -28,6 +28,8 @@ final class DecodeTask implements Runnable {
   /** So many timelines, with the ends of their windows, fit a core's own cache. */
   private static final int BAND_TIMELINES = 64;
 
+  private static final int PREFETCHES = 16;
+
   /** Pieces with the number of each one's timeline. */
   record Page(Pieces pieces, int[] numbers, long bytes) {}
 
@@ -115,14 +117,7 @@ final class DecodeTask implements Runnable {
         readShort(timeline);
       }
     }
-    backlogBytesRead = 0;
-    for (Timeline timeline : work.backlog()) {
-      while (isOwn(timeline.number())
-          && isDue(timeline)
-          && backlogBytesRead < work.backlogBytes()) {
-        backlogBytesRead += readBacklog(timeline);
-      }
-    }
+    readBacklog();
     resolve();
     work = Work.NONE;
   }
@@ -195,15 +190,46 @@ final class DecodeTask implements Runnable {
     read(timeline, shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
   }
 
-  private int readBacklog(Timeline timeline) {
-    ReadProgress readProgress = timeline.readProgress();
-    ReadAhead ahead = readProgress.readAhead;
-    if (ahead == null) {
-      ahead = new ReadAhead(work.readAheadBytes());
-      readProgress.readAhead = ahead;
+  /** Fetches are put off until they can overlap, since each may wait for another node. */
+  private void readBacklog() {
+    backlogBytesRead = 0;
+    List<Timeline> spent = new ArrayList<>();
+    for (Timeline timeline : work.backlog()) {
+      if (isOwn(timeline.number())) {
+        readFetched(timeline, spent);
+      }
     }
-    int from = ahead.fill(run.source(), timeline);
-    return read(timeline, ahead.bytes, from, ahead.length(), work.untilTime());
+    int prefetched = 0;
+    for (int next = 0; next < spent.size() && backlogBytesRead < work.backlogBytes(); next++) {
+      for (; prefetched < Math.min(spent.size(), next + PREFETCHES); prefetched++) {
+        readAhead(spent.get(prefetched)).prefetch(run.source(), spent.get(prefetched));
+      }
+      Timeline timeline = spent.get(next);
+      readAhead(timeline).fetch(run.source(), timeline);
+      readFetched(timeline, spent);
+    }
+  }
+
+  /** Reads what is due of a history's fetched bytes, and lists it as spent if they run out. */
+  private void readFetched(Timeline timeline, List<Timeline> spent) {
+    while (isDue(timeline) && backlogBytesRead < work.backlogBytes()) {
+      ReadAhead ahead = readAhead(timeline);
+      if (ahead.isSpent(timeline)) {
+        spent.add(timeline);
+        return;
+      }
+      backlogBytesRead +=
+          read(
+              timeline, ahead.bytes, ahead.firstUnread(timeline), ahead.length(), work.untilTime());
+    }
+  }
+
+  private ReadAhead readAhead(Timeline timeline) {
+    ReadProgress readProgress = timeline.readProgress();
+    if (readProgress.readAhead == null) {
+      readProgress.readAhead = new ReadAhead(work.readAheadBytes());
+    }
+    return readProgress.readAhead;
   }
 
   /**

@@ -12,22 +12,29 @@ final class ReadAhead {
     bytes = new byte[capacity];
   }
 
-  /**
-   * Makes sure of some bytes that have not been tried, and returns the index of the first unread.
-   */
-  int fill(HistorySource source, Timeline timeline) {
-    ReadProgress readProgress = timeline.readProgress();
-    if (readProgress.triedBytes() >= start + length) {
-      fetch(source, timeline);
-    }
-    return (int) (readProgress.readBytes() - start);
+  /** Whether it has no bytes that have not been tried. */
+  boolean isSpent(Timeline timeline) {
+    return timeline.readProgress().triedBytes() >= start + length;
+  }
+
+  int firstUnread(Timeline timeline) {
+    return (int) (timeline.readProgress().readBytes() - start);
+  }
+
+  /** Tells the source what {@link #fetch} will read. */
+  void prefetch(HistorySource source, Timeline timeline) {
+    source.prefetch(timeline.history(), timeline.readProgress().readBytes(), nextLength(timeline));
   }
 
   /** Replaces the bytes by the first that are unread. */
   void fetch(HistorySource source, Timeline timeline) {
     start = timeline.readProgress().readBytes();
-    length = (int) Math.min(bytes.length, timeline.readProgress().unreadBytes());
+    length = nextLength(timeline);
     source.read(timeline.history(), start, bytes, length);
+  }
+
+  private int nextLength(Timeline timeline) {
+    return (int) Math.min(bytes.length, timeline.readProgress().unreadBytes());
   }
 
   int length() {

@@ -354,8 +354,17 @@ public final class RunIndex {
 
   /** By a {@link ReadProgress}'s offsets. The base's prelude lies just before the base's cut. */
   HistorySource source() {
-    return (history, offset, into, length) ->
+    return new HistorySource() {
+      @Override
+      public void read(long history, long offset, byte[] into, int length) {
         base().read(store, history, offset - timeline(history).preludeOffset(), into, length);
+      }
+
+      @Override
+      public void prefetch(long history, long offset, int length) {
+        base().prefetch(store, history, offset - timeline(history).preludeOffset(), length);
+      }
+    };
   }
 
   BlockCache cache() {
