@@ -7,12 +7,14 @@ import java.util.List;
 
 /**
  * A run as the node that checks it sees it: every confirmed byte, whichever stores keep it. It
- * hands pages to the listener. Of the bytes that do not belong here it holds only the last few
- * seconds, in memory. For the store's thread, except where noted.
+ * hands pages to the listener. Of the bytes that do not belong here it holds only the latest, in
+ * memory. For the store's thread, except where noted.
  */
 final class Mirror {
-  static final long CACHE_BYTES = 32 << 20;
-  private static final long MAX_CACHE_MILLIS = 5_000;
+  private static final long MIN_CACHE_BYTES = 32 << 20;
+  private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long CACHE_BYTES_PER_HISTORY = 48 << 10;
+  private static final long MAX_CACHE_MILLIS = 20_000;
 
   /** What the listener has been told, and the pages that wait behind a hole. For any thread. */
   final Coverage coverage = new Coverage();
@@ -110,10 +112,21 @@ final class Mirror {
     cache.read(read);
   }
 
+  /**
+   * A checker of many histories starts seconds behind, and each search that looks behind the cache
+   * waits for another node. So the cache grows with the run. Any thread may call this.
+   */
+  long cacheCapacity() {
+    long wanted = Math.min(MAX_CACHE_BYTES, CACHE_BYTES_PER_HISTORY * coverage.size());
+    return Math.max(MIN_CACHE_BYTES, wanted);
+  }
+
   /** Transposes the cache's new pages, and drops its older half if it is full or old. */
   void tend(long nowMillis) {
     cache.transpose();
-    if (cache.bytes() > CACHE_BYTES || nowMillis >= ageAtMillis) {
+    Memtable older = cache.frozen();
+    long newerBytes = cache.bytes() - (older == null ? 0 : older.size());
+    if (2 * newerBytes > cacheCapacity() || nowMillis >= ageAtMillis) {
       ageAtMillis = nowMillis + MAX_CACHE_MILLIS;
       cache.dropFrozen();
       cache.freeze();

@@ -68,7 +68,8 @@ final class RemoteRead {
     if (peer != null) {
       // The cache must hold what is read ahead for every history at once.
       long ahead =
-          Math.min(READ_AHEAD_BYTES, Mirror.CACHE_BYTES / 4 / Math.max(1, mirror.coverage.size()));
+          Math.min(
+              READ_AHEAD_BYTES, mirror.cacheCapacity() / 4 / Math.max(1, mirror.coverage.size()));
       int length = (int) Math.max(range.length(), Math.min(ahead, offered(peer)));
       open++;
       peer.fetchBytes(
