@@ -16,6 +16,7 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | adapters | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels | |
 | | [ownership](ownership.md) | where the stamp of a Kafka or Curator handover is kept | |
 | shipper and store | [pages](pages.md) | one page a tick for a whole host, in streams | |
+| | [tick-cost](tick-cost.md) | what a tick costs a store and a shipper, and how long it is | |
 | | [data-path](data-path.md) | stores count the copies themselves, and share one log between histories | its files, by [pages](pages.md) |
 | | [cheaper-data-path](cheaper-data-path.md) | a lazy third copy, the tick, and placement by group | its work for each history, by [pages](pages.md) |
 | | [retention](retention.md) | trimming behind a base | its restarts and count tables, by [resuming](resuming.md) |
@@ -24,10 +25,15 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [completing-clocks](completing-clocks.md) | a backward search, out of six ways | its guess at hand-offs, by [searching-from-both-ends](searching-from-both-ends.md) |
 | | [searching-from-both-ends](searching-from-both-ends.md) | a hand-off is sought from both ends, and not guessed | |
 | | [windows](windows.md) | the index keeps recent history decoded, in windows | |
+| | [landmarks](landmarks.md) | most hand-offs are proved with no search | |
+| | [cold-ticks](cold-ticks.md) | a checker's time goes on cache misses after each sleep | |
+| | [shared-holds](shared-holds.md) | locks with many readers, and semaphores | |
+| | [keeping-up](keeping-up.md), [cost-of-a-proof](cost-of-a-proof.md) | wide watches that do not hold, and the clocks of many detections | |
 | | [shards](shards.md) | shards on threads, which read one index | |
 | | [wide-cuts](wide-cuts.md) | one sweep for all the clocks of a wide cut | |
 | | [checker-cost](checker-cost.md) | wide watches, keys and pauses | its index, by [windows](windows.md); its second checker, by [node-loop](node-loop.md); its checkpoints, by [resuming](resuming.md) |
 | | [resuming](resuming.md) | bases are durable, and snapshots are a cache | |
+| | [freeing](freeing.md) | a checker frees trimmed state as it runs | |
 | | [rearming](rearming.md) | an earlier arming is still checked for the history of its time | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
@@ -36,6 +42,7 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [finishing](finishing.md) | every host lists its histories before `never-held` | |
 | | [access](access.md) | one credential for a cluster | |
 | | [tuning](tuning.md) | a node's compilers and heap | its heap, by [node-loop](node-loop.md) |
+| | [jvm](jvm.md) | the JVM's flags, tried one by one | |
 | ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets | |
 | | [commits](commits.md) | batches, packed detections, early elections, and a budget for requests | |
 | | [many-detections](many-detections.md), [many-hosts](many-hosts.md) | a million detections, and a thousand hosts | |

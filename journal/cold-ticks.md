@@ -30,6 +30,18 @@ A prototype of 40 lines read the same recording with flat arrays, no checks and 
 So searching the stored bytes in place could save at most 1.3 ms of the 3.7 that a tick takes, less what each search would then decode. It would give up the senders' lists, on which
 hand-offs through queues depend. A dense log would save 0.06 ms.
 
+## Against a search in place
+
+The design's study skims the stored bytes and searches them backwards with no index, for the lock watch alone. Both ran warm, on one thread and the same recordings. Nanoseconds a message:
+
+| recording | the study | the product, all watches |
+| --- | --- | --- |
+| standard | 28 | 137 |
+| queued | about 610 | 190 |
+| brokered | 32, and 42 ms for each detection's clocks: about 1,200 in all | 228 |
+
+The search in place wins fivefold where a hand-off is a few messages long, and loses three to fivefold elsewhere. So the index stays, and the standard load pays for it.
+
 ## What was tried
 
 | change | alone | kept |

@@ -16,7 +16,7 @@ The figures are from the replays of [windows](windows.md), in nanoseconds of CPU
 | **Forwards from the end and backwards from the start, until they meet** | Chosen. Two random sets among *n* processes meet at about √*n* each, whatever the chain's length or its waits |
 
 Each side takes the point with the most time left to the far end. On `queued`, the checker takes 250 to 300 ns, and a search four turns or fewer.
-So the options were not raced against each other, as had been planned.
+[Landmarks](landmarks.md) were built later, and [cold-ticks](cold-ticks.md#against-a-search-in-place) has the race against a search of the stored bytes.
 
 It gives up after 24 + √*n* turns, and the cone then decides. So it changes no answer, which `CausalityTest` holds against whole vector clocks.
 
