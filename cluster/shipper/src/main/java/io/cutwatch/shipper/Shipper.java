@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Ships the spools of a host, on a thread of its own. Thread-safe. */
 public final class Shipper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
-  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int WINDOW_BYTES = 8 << 20;
   private static final int ENDED_KEPT = 128;
 
   private final Runnable unlock;
