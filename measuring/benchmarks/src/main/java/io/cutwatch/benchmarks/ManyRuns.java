@@ -63,9 +63,9 @@ public final class ManyRuns {
     void tick(int keysPerTick, boolean plant) {
       for (int i = 0; i < keysPerTick; i++) {
         handOver(plant && i == 0);
-}
-// Or every interval of the taker could still match, and a retention could trim none.
-giver.accept(taker.stamp());
+      }
+      // Or every interval of the taker could still match, and a retention could trim none.
+      giver.accept(taker.stamp());
     }
   }
 
