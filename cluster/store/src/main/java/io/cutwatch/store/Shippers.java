@@ -17,8 +17,10 @@ final class Shippers {
   /** Each host's tick has a fixed cost, there and here, so each bound passed doubles the tick. */
   private static final int[] HOSTS_PER_TICK = {16, 192};
 
-  /** A checker pays for each history at each tick, so more spools than this double it too. */
-  private static final int SPOOLS_PER_TICK = 5_000;
+  /** A checker pays for each history at each tick, so these bounds double it too. */
+  private static final int[] SPOOLS_PER_CORE = {640, 1_600, 4_000};
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /** From this tick on, hosts are so many that their frames would queue if they came together. */
   private static final int STAGGERED_TICK_MILLIS = 40;
@@ -64,13 +66,20 @@ final class Shippers {
   }
 
   void hintsChanged() {
-    long doublings = Arrays.stream(HOSTS_PER_TICK).filter(most -> sessions.size() > most).count();
-    if (sessions.stream().mapToLong(ShipperSession::spools).sum() > SPOOLS_PER_TICK) {
-      doublings = Math.max(1, doublings);
-    }
-    var next = new Message.Hints(store.repairer.mirroredRuns(), SHORTEST_TICK_MILLIS << doublings);
+    long spools = sessions.stream().mapToLong(ShipperSession::spools).sum();
+    int tickMillis = tickMillis(sessions.size(), spools / CORES);
+    var next = new Message.Hints(store.repairer.mirroredRuns(), tickMillis);
     shown &= next.equals(hints);
     hints = next;
+  }
+
+  static int tickMillis(int hosts, long spoolsPerCore) {
+    return SHORTEST_TICK_MILLIS
+        << Math.max(passed(HOSTS_PER_TICK, hosts), passed(SPOOLS_PER_CORE, spoolsPerCore));
+  }
+
+  private static long passed(int[] bounds, long count) {
+    return Arrays.stream(bounds).filter(bound -> count > bound).count();
   }
 
   void tick() {

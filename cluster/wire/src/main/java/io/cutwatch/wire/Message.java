@@ -33,7 +33,7 @@ public sealed interface Message {
    * What a shipper paces itself by. It changes no answer.
    *
    * @param mirroredRuns those that the store's node reads as they come
-   * @param tickMillis how often the store would have pages, given how many hosts it has
+   * @param tickMillis how often the store would have pages, given its hosts and their spools
    */
   record Hints(List<String> mirroredRuns, int tickMillis) implements Message {
     /** Every tick is this doubled a few times, so that the ticks of all hosts fall together. */

@@ -23,9 +23,7 @@ import java.util.stream.IntStream;
  * variable, and some of the other watches whole. Immutable.
  */
 public final class Split {
-  /**
-   * A run of 10,030 busy processes took 39 cores, and one that is spread too little never heals.
-   */
+  /** This allows for busy processes, since a run's spread cannot be raised later. */
   private static final int PROCESSES_PER_CORE = 300;
 
   private final int spread;
