@@ -103,6 +103,19 @@ The paused process is a replica. A paused coordinator would soon hold the lock o
 half made, so the service itself would stop testing anything. Senders shed by connection, since one limit for all of a
 sender's peers would let a single paused peer stop the rest.
 
+## Release 0.2.0 on many machines
+
+Release 0.2.0 ran 10,030 processes and 200 watches over sockets on up to 301 machines. In each run, a checking node's machine was destroyed at full load. All 1,202 plants were right and live.
+The first commit below was never on main.
+
+| commit | machines | nodes | hosts | messages/s | delay p50, p99, ms | longest after the loss | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `11d7feb` | 30 | 12 | 17 of 8 cores | 6.0M | 549, 1,228 | 1,555 | 46.6 |
+| `11d7feb` | 102 | 11 | 90 of 2 cores | 3.0M | 808, 1,680 | 1,602 | 45.6 |
+| `1f33586` | 301 | 10 | 290 of 1 core | 2.0M | 1,105, 1,720 | 1,982 | 46.9 |
+
+With no loss it held 6.5M on twelve nodes, at a p50 of 424 ms, and fell behind at 9M. It also ran the standard load for [two hours of faults](two-hours.md#the-previous-engines-run).
+
 ## Messages in memory
 
 On sockets, 15M messages a second need over 100 cores, nearly all for the kernel and for waking 10,000 threads. The in-memory

@@ -40,7 +40,7 @@ Three nodes then held 6M messages a second, where they had held 3M. The first 30
 
 ## Small nodes
 
-Twelve nodes of 2 cores hold less than three do. With 10,030 histories a tick is 10,030 pieces at any rate, and following them takes 0.4 cores of each node's store thread.
+Twelve nodes of 2 cores held less than three did. With 10,030 histories a tick is 10,030 pieces at any rate, and following them takes 0.4 cores of each node's store thread.
 A checker that starts behind then reads three quarters of the run from other nodes, and that is slower than the run grows:
 
 | tried | result |
@@ -48,7 +48,8 @@ A checker that starts behind then reads three quarters of the run from other nod
 | One round trip for each read | at 3M, no plant was found in 45 s. The checker's threads mostly waited |
 | **16 fetches of the backlog open at once** | still none at 3M. Searches that miss their windows now did the waiting, and other checkers stepped in and took the memory |
 | **And a mirror's cache of 48 KiB a history**, not 32 MiB in all | at 1.5M, one share of six kept up |
+| **And a tick of 80 ms**, chosen by the spools for each core | 1.5M holds, at a p50 of 155 ms. At 3M some shares fall behind |
 
-Neither was timed alone on larger nodes. Next to try: have a checker that is behind skip the live pages, and keep what it has fetched on disk until its windows have passed it.
+Twelve nodes of 8 cores, with the first two changes, held 15M where they had held 9M. None was timed alone there. Next to try: have a checker that is behind skip the live pages, and keep what it has fetched on disk until its windows have passed it.
 
 **What is left.** The phases do not overlap, and each waits for its slowest task. Shares on other nodes still read every history, so more nodes divide the matching and not the reading.

@@ -21,7 +21,7 @@ later lost on separate machines to a single checker in a lane of its own, which 
   the heap. The lane runs the same matcher as a single checker, for every kind of watch.
 
 This race has one watch, and hops of at most 1 ms. The token was not tried on separate machines. There a single checker kept up with an `ALL` over
-10,030 processes at 6.5M messages a second, and not at 9M: see [Scaling](../docs/scaling.md). Beyond that, the token is the design to take up again.
+10,030 processes at 6.5M messages a second, and not at 9M: see [load](load.md#release-020-on-many-machines). Beyond that, the token is the design to take up again.
 
 ## A lost token
 
