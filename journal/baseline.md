@@ -8,7 +8,7 @@ the standard load. Later versions are timed against it with `soak`.
 ```
 
 These figures were taken on `7cf69fe`, an ancestor with the same workload, before some tuning of the
-checker. [Performance](../docs/performance.md) has the runs of `96b6c8e` itself, alternated with today's
+checker. [Stamps](stamps.md) has the runs of `96b6c8e` itself, alternated with later
 code. One quiet machine of 32 cores, 600 JVMs, seeds 1, 2 and 3:
 
 | field | measured | target |

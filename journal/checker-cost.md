@@ -82,3 +82,30 @@ after every 32.
 
 Catching up is still short of five times the live rate. The profile is flat: a third is reading, and most
 of the rest is one cache miss after another in showing that a lock's holder follows the last.
+
+## The previous engine on awkward shapes
+
+On a virtual machine of 32 cores unless it says otherwise; "shared" means that it was busy with other work.
+
+`measuring/benchmarks/run checker SHAPE 30` replays a simulated run through one checker with 256 MiB, and checks every answer. Each process sends
+2,500 messages a second, under a lock watch and an `ALL` watch. Speeds are times the live rate, for a second of the whole JVM's CPU.
+The six shapes ran at once, at `00a534b`.
+
+| shape | live | from a backlog (target 5) | 0.1.0, from a backlog | heap, MiB |
+| --- | --- | --- | --- | --- |
+| `mesh`: 600 processes, all pairs | 3.3-3.6 | 3.4-4.0 | 3.1-3.2 | 188 |
+| `groups` that never talk | 3.4-3.6 | 3.2-3.8 | 3.0-3.5 | 177 |
+| `late`: 1% of messages arrive as the run ends | 3.2-3.5 | 3.5-4.0 | 3.0-3.3 | 187 |
+| `silent`: keys whose last holder went silent at the start | 3.4-3.7 | 3.8-4.1 | 3.5-3.8 | 178 |
+| `keys`: every lock on a new key, 1.5M in all | 2.7-3.0 | 2.8-3.2 | 2.3-2.4 | 298 |
+| `wide`: 10,000 processes, 25M messages/s, for 2 s | 0.09-0.11 | 0.07-0.14 | 0.06-0.07 | 479 |
+
+So catching up **misses** its target. One checker holds 4 to 6 million messages a second at 600 processes, and cannot keep up with
+`wide`.
+
+On real nodes, with a process silent until the end (shared, one run each):
+
+| command | earliest match found | verdict after the end | peak resident (limit 1.5 GiB) | disk, all nodes |
+| --- | --- | --- | --- | --- |
+| `measuring/benchmarks/pile 100000000 1`: 100M intervals, three nodes | yes | 2 s | 1.18 GiB | 8 GB |
+| `measuring/benchmarks/pile 50000000 50000000 1`: 50M keys at a million a second, one node | yes | 225 s | 1.17 GiB | 5.6 GB |

@@ -60,3 +60,16 @@ A table of keys that outgrows memory costs a page read and a page write for each
 - **Ended processes cost nothing under a retention.** Each new process was compared with every history in the base. At 30,000, delay was 2 to 14 s. One point that follows the whole cut now serves as a witness for the others.
 - **A transfer may take any time.** Its donor reused no page, yet stored a snapshot every 30 s, and grew by 1.3 GB each time. It now stores none until the transfer ends.
 - **The collector leaks.** Scratch grew by 300 bytes for each key, for ever. The benchmark's giver never heard from its taker, so the cut was rightly held back.
+
+## Earlier pairs with and without a retention
+
+These are from virtual machines of 8 cores, and `long-run` from one of 4. Each is one run unless it says otherwise. Every answer was right.
+
+`soak --transport memory --pairs 0 --seed 7`, with `--retain 30` and without, in turn:
+
+| warm-up and window | cores with | cores without | p50 and p99 with, ms | without |
+| --- | --- | --- | --- | --- |
+| 45 s, 90 s | 1.39, 1.37, 1.34 | 1.37, 1.17, 1.22 | 15-16, 25-26 | 15-19, 23-33 |
+| 120 s, 150 s | 1.39, 1.34 | 1.24, 1.23 | 16-18, 26-34 | 16, 26 |
+
+By the medians of all five pairs, a retention costs 11% more CPU. That **misses** the target of under 10%.

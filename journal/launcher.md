@@ -46,3 +46,26 @@ inlining saved a sixth to a fifth of the CPU on the larger traces, and no clear 
   largest trace, which was not worth the code.
 - `cluster up` took an answer on a node's port as proof that the node was ready. With another cluster
   on those ports it reported success. It now checks first that the ports are free.
+
+## Commands on the previous engine
+
+On a virtual machine of 32 cores unless it says otherwise; "shared" means that it was busy with other work.
+
+Wall time in seconds at `00a534b`, with the previous engine, start-up included: the median of three runs, and their range. Traces are from
+`measuring/benchmarks/make-trace.py PROCESSES MESSAGES`, and the columns give those two numbers.
+
+| `./cutwatch` | 6, 100 | 600, 150,000 | 600, 1,500,000 | the last in 0.1.0 |
+| --- | --- | --- | --- | --- |
+| `check TRACE --watches measuring/benchmarks/check-watches.yaml --json` | 0.79 (0.72-0.87) | 1.99 (1.83-2.12) | 7.6 (7.2-8.1) | 8.6 (8.3-9.4) |
+| the same with `--stamps vector` | 0.75 (0.72-0.76) | 7.1 (6.6-7.2) | not run | |
+| `check --cluster`, with the one watch `lock[$key]@$a`: 14, 36,877 and 396,501 detections | 1.24 (1.22-1.24) | 3.2 (3.2-3.7) | 14.8 (14.6-15.2) | 16.2 (15.8-17.4) |
+| `report RUN` of that | 0.61 (0.60-0.67) | 0.61 (0.60-0.62) | 0.62 (0.55-0.69) | 0.56 (0.53-0.61) |
+| `report RUN --json`: 5 kB, 14 MB and 153 MB | 0.66 (0.64-0.70) | 1.38 (1.33-1.46) | 5.5 (5.4-6.2) | 5.2 (5.2-5.5) |
+
+`./cutwatch --version` takes 0.39 s (0.37-0.42), and `cluster up` 2.9 s (2.8-2.9). A node touches most of its initial heap as it
+starts. `CUTWATCH_JAVA_OPTS=-XX:-AlwaysPreTouch` skips that, for a longer tail of delays in
+a node's first minutes.
+
+On the shared machine, with the largest trace: `verify RUN` takes 34 s for those 396,501 detections (one run), and
+12 to 13 s for the 622 of `lock[$k]@p1 AND busy@p2`. `check` of a generated ShiViz log of 7 hosts and 1,256,700 events
+(281 MB), with one keyed flag and one watch, takes 22 to 25 s and 0.54 GB.

@@ -57,3 +57,25 @@ Acknowledging all shippers at once took a store's thread 12 ms in the kernel alo
 A variable binds a process that has a history but is not on the roster. Leaving it out would make an answer depend
 on whether the roster came at the start or at the finish, after detections that cannot be retracted. It would also
 hide a real overlap. So it stays, and `status` and the report name such processes.
+
+## The control plane of the previous engine
+
+`CrowdMeasurement NODES HOSTS` gives each host a shipper and ten processes with short histories, under 200 watches.
+All of it ran on one shared machine, at a load average of 170 to 300. One run each, in seconds.
+
+| step | 5 nodes, 1,000 hosts | 60 nodes, 100 hosts |
+| --- | --- | --- |
+| all nodes start and found a cluster | 4.2 | 24.4 |
+| all shippers start and register; all restart | 13.9; 6.5 | 2.7; 1.8 |
+| then, a detection over every process | 4.9 | 0.2 |
+| `status`; `/metrics`, each the second time | 1.5; 1.4 | 0.4; 0.4 |
+| from the finish to the verdicts (target 10) | 5.9 | 6.0 |
+| the same with every process missing | 0.8 | 1.1 |
+
+```sh
+./cutwatch --version && mvn -q -pl cluster/server -am test-compile
+java -Xmx12g -Dcutwatch.launcher=target/launcher/latest/bin/cutwatch \
+  -cp "cluster/server/target/test-classes:target/launcher/latest/lib/*" io.cutwatch.server.CrowdMeasurement 5 1000
+```
+
+The 60 nodes had `CUTWATCH_JAVA_OPTS="-XX:-AlwaysPreTouch -XX:ActiveProcessorCount=2 -Xms160m"`.

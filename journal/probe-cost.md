@@ -328,3 +328,65 @@ So the first probe of a JVM now makes each usual call 260 times on two probes in
 | vector, with a first version of 400 rounds | 92, 69 | 9, 13 | 976, 690 | 61, 86 |
 
 A wrong guess: that rehearsing on heap buffers would slow the calls on direct ones. No difference showed.
+
+## Calls, tails and memory on other days
+
+On a virtual machine of 32 cores unless it says otherwise; "shared" means that it was busy with other work.
+
+`measuring/benchmarks/run -prof gc` (JMH, 600 processes, a real spool). The first four rows are at `33bd5dd`, on a virtual machine of 8 cores whose
+speed varied by half: the median and range of three runs of three forks. The rest, and 0.1.0, are from other days: the median and range of three forks at `00a534b`.
+
+| call | target, ns | ns | 0.1.0 | bytes allocated |
+| --- | --- | --- | --- | --- |
+| direct: send, with nothing heard since the last | 25 | 6.0 (5.4-6.0) | 7.9 (7.8-8.5) | 0 |
+| direct: receive that writes a record | 25, **missed** in two runs | 32 (25-34) | 32 (30-35) | 0 |
+| flag change, of which about half is reading the clock | 60, **missed** in two runs | 65 (52-65) | 52 (51-54) | 0 |
+| keyed flag change | 60, **missed** in two runs | 65 (59-74) | 63 (62-64) | 0 |
+| vector, whole stamp: send | | 4,670 (4,660-4,780) | | under 1 |
+| vector, whole stamp: receive with no news | | 7,020 (6,590-7,470) | | under 1 |
+| vector, on a channel: send plus receive, with no change | | 49 (45-54) | | 0 |
+| vector, on a channel: flag change plus send plus receive | | 805 (649-970) | | under 1 |
+| a plain 600-entry vector clock, which records nothing: send | | 73 (71-76) | | 0 |
+| the same: receive | | 235 (232-253) | | 0 |
+| a Flight Recorder event | | 64 (60-166) | | 40 |
+| an OpenTelemetry span | | 293 (280-329) | | 454 |
+
+`measuring/benchmarks/run crowd` times calls from 64 busy threads on one probe and 3 cores (`a50d78f`, three runs). The target is 50 µs at p99.9.
+
+| work between rounds of four calls | million calls/s | p50, µs | p99.9, µs |
+| --- | --- | --- | --- |
+| 20 µs | 0.5-0.6 | 0.2-0.4 | 4-7 |
+| 2 µs | 1.4-3.3 | 0.2-0.6 | 5-16 |
+| none | 2.3-2.9 | 0.2-0.3 | 9-12 |
+
+The latency figures below are at `741101e`, and the others at `a50d78f`.
+
+`measuring/benchmarks/run latency 20` times single calls from four threads, 198,000 a second for 20 s, with no shipper running. That
+ends before the kernel writes the spool back. The target is 50 µs at p99.9.
+
+| stamps | p50, ns | p99, µs | p99.9, µs | p99.99, µs | longest, ms |
+| --- | --- | --- | --- | --- | --- |
+| direct | 70-80 | 0.9-1.0 | 2.1-2.2 | 14-19 | 3.5-4.4 |
+| vector, two processes | 100-110 | 1.1-1.3 | 2.7-2.9 | 45-56 | 1.3-4.3 |
+
+`measuring/benchmarks/run closed-loop` saturates one thread with 200-byte requests and responses over loopback, and does no other work. It alternates
+400 pairs of turns without and with direct stamps. The target is to lose at most 2%, which is **missed** when eight requests share a write.
+
+| requests in a write | median loss, no shipper | with a shipper and a node |
+| --- | --- | --- |
+| 1 | 1.0-1.3% | 1.1-1.3% |
+| 8 | 2.7-3.4% | 3.0-3.5% |
+
+A process that wakes for a few messages pays more for each, as its caches are cold. With the quick compiler and emptied caches
+(`measuring/benchmarks/run cold`), 25 receives take 4.6-5.2 µs, 25 sends 1.3-1.4 µs, and a lone flag change 1.8-1.9 µs.
+
+`measuring/benchmarks/run memory` gives a probe's live heap and resident spool. The target is 4 MiB.
+
+| stamps | 600 peers, 200 true keys | every table at its bound |
+| --- | --- | --- |
+| direct | 0.1 MiB | 2.8 MiB |
+| vector | 0.2 MiB | 3.7 MiB |
+
+A JVM also pays once for the classes, compiled code and thread that its probes share: 9.6 MiB in a program that has used nothing
+else of the JDK. The journal has [what a worker of the standard load pays](probe-cost.md#memory), and
+[the parts of the application's rise](probe-cost.md#a-fourth-attempt-one-object-and-no-late-compiling).

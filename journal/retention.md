@@ -89,3 +89,22 @@ checker that still kept up.
 Now a base must free four times what it leaves to be read again, unless that is slight. And the base of the only checker that keeps up is
 dropped four retentions late at most. With a pause of 340 s, the longest delay of the run was then 376 ms. A factor of one was not enough on paper:
 a base half way through a pause of fifteen minutes leaves more than the grace to catch up on.
+
+## Disk on the previous engine
+
+`soak --scale 0.1 --per-jvm 20 --pairs 0 --seed 4`, for 32 minutes with `--retain 120` (at `4521a38`, before a rebase) and for 38 without (at `08acd96`),
+side by side, one run each (shared). Each cell is the most MiB that `du` found in any node's directory, looking every few seconds.
+
+| minutes | store | checker's scratch | ledger | whole node | whole node, no retention |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 4 | 79 | 19 | 23 | 105 | 162 |
+| 4 to 8 | 84 | 23 | 49 | 140 | 274 |
+| 8 to 12 | 83 | 26 | 78 | 168 | 384 |
+| 12 to 16 | 82 | 26 | 109 | 211 | 489 |
+| 16 to 20 | 88 | 35 | 154 | 245 | 605 |
+| 20 to 24 | 90 | 32 | 157 | 242 | 687 |
+| 24 to 28 | 81 | 27 | 174 | 270 | 764 |
+| 28 to 32 | 82 | 27 | 173 | 265 | 880 |
+
+The store and the scratch file are level from the start. The ledger rises until its log is first cut, and after that only as
+coordinators lock accounts for the first time, which the load's 200,000 accounts bound. The debugger took 0.56 cores, against 0.53.

@@ -19,7 +19,7 @@ No run had a false alarm or a wrong verdict.
 | `buggy`, two runs | 4.08, 4.50 | 17,447, 13,985 | 45,978, 47,096 | 1,023, 1,627 |
 | `cells`, two runs | 2.93, 3.25 | 35, 39 | 71, 113 | 0 |
 
-[Performance](../docs/performance.md#other-shapes) has the same for the new engine. It wins where the old one had guessed or grown old.
+[The last section](#the-new-engine-before-it-was-tuned) has the same for the new engine as it then was. It wins where the old one had guessed or grown old.
 **On the standard load it does not.** In six pairs on the same machine it took 4 to 20% more CPU, for about 2 ms less at the median.
 
 ## Where the standard load's CPU goes
@@ -60,3 +60,50 @@ Other flags gained nothing that showed: the serial collector 3 to 6%, and full p
 - Dividing the reading among nodes. Six shares spend more on reading the same history than on matching.
 - Freeing history in place. A successor that catches up from each base is why a retention costs so much.
 - `quorums` spends a fifth of its time writing evicted scratch pages, since each reader of each key has a track.
+
+## The new engine before it was tuned
+
+On a virtual machine of 32 cores unless it says otherwise; "shared" means that it was busy with other work.
+
+600 processes on sockets, three nodes and a shipper on that one machine: `./cutwatch soak --seconds 60 --pairs 1 --seed 31`, three times at `b098668`, in turn with
+release 0.2.0 (`7494040`). In the first run of 0.2.0, the host was somewhat short of CPU.
+
+| what | target | measured | | 0.2.0 |
+| --- | --- | --- | --- | --- |
+| messages a second | 1.5M | 1.5M for a minute | met | the same |
+| thousands a second for each core, everything counted | 1,500 | 633; 751; 643 | **missed** | 682; 483; 671 |
+| cores of the nodes and the shipper | 0.6 | 1.59; 1.50; 1.46 | **missed** | 1.67; 1.35; 1.26 |
+| the application's rise, cores | 0.3 | 0.78; 0.49; 0.88 | **missed** | 0.54; 1.76; 0.98 |
+| delay, p50 | 10 ms | 17.3; 17.5; 16.2 | **missed** | 22.4; 19.7; 18.7 |
+| delay, p99 | 25 ms | 28; 27; 28 | **missed** | 47; 35; 34 |
+| delay, p99.9 | | 50; 57; 61 | | 109; 119; 67 |
+| traffic | 0.2 | 0.129 | met | 0.129 |
+| a node, resident | 1.5 GiB | 1.23 GiB | met | 1.18 |
+| a shipper, resident | 128 MiB | 107 MiB | met | 97 |
+| disk, for each copy | 6 bytes a message | 2.9 | met | 2.9 |
+| final verdicts | 10 s | 0.10 to 0.11 s | met | 0.14 |
+
+So on this load the delay is lower than in 0.2.0, and the nodes take about a tenth more CPU. Each rise is from one pair with a window of 10 s, and makes most of the
+spread in the figure for each core. Checkers' scratch files are not in the disk figure: [Deploying](../docs/deploying.md#sizing) has them. [Scaling](../docs/scaling.md) has this load on separate machines.
+
+### While nodes fail
+
+`./cutwatch soak --transport memory --seconds 40 --warm-up 20 --pairs 0 --faults nodes --seed 7`, at `b098668`: four runs with six faults each, on machines of 8 cores.
+`fault_delay_p99_ms` was 96, 105, 147 and 152, against a target of 150. The longest delay was 348 ms, and the debugger took 3.3 to 3.9 cores.
+
+### Other shapes
+
+`./cutwatch soak --transport memory --shape SHAPE --seconds 40 --warm-up 20 --pairs 0 --seed 7`, at `b098668`, each alone on a machine of 8 cores. The same run differs by
+30% between such machines. The targets are 1.5 cores and a p99 of 50 ms, and **every shape misses them**, but for the standard load's p99.
+
+| shape | runs | cores of nodes and shipper | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| `standard`, for comparison | 1 | 2.1 | 19 | 41 |
+| `queued` | 1 | 3.0 | 26 | 102 |
+| `brokered` | 1 | 2.4 | 23 | 54 |
+| `quorums` | 4 of 5 | 3.5-3.6 | 19-21 | 105-213 |
+| `churning` | 1 | 2.4 | 26 | 58 |
+| `buggy` | 1 | 3.7 | 33 | 314 |
+| `cells --scale 3`: 1,800 processes, 900,000 messages a second | 1 | 2.7 | 24 | 89 |
+
+In its fifth run, `quorums` fell behind by up to 77 s, and 92 plants came only after the service had stopped.

@@ -101,3 +101,13 @@ The machines' clocks differed by 5 to 40 ms, so hosts did not tick together. A s
 | telling the trailing racer's node only every third tick | might save 0.02, but that node is the one that must notice when the first stalls. Not built |
 | each host sends to one store, which forwards | halves a shipper's writes, but puts a pause into that store's failure. Not built |
 | the optimising compiler for Netty, the channels, the store and the shipper after 1,000 calls, not 100,000 | a minute into a soak the four took 0.32-0.33 cores against 0.37-0.40, but the compilers 0.05 more, and the shipper 9 MiB more. A long run gets there by itself in a quarter of an hour, so the launcher is unchanged |
+
+## Shippers and stores alone
+
+[`DataPathLoad`](../measuring/experiments/data-path/README.md) runs shippers and stores alone, on one machine of 8 cores, with the launcher's JVM flags.
+
+| arguments | what | result |
+| --- | --- | --- |
+| `600 1 3 1500000 25` | the standard load's histories | two stores 0.13 cores each, the third 0.06, the shipper 0.11 |
+| `9000 3 3 15000000 25 tls` | three large hosts. The generator reached 11M messages a second | two stores 0.52 each, the third 0.39, each shipper 0.34. Bytes are confirmed within 17 ms at the median, and 38 at p99 |
+| `2000 1 3 1000000 15`, in release 0.1.0 | one shipper with 2,000 spools | 121 MiB resident, of the 128 allowed |
