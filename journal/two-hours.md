@@ -37,7 +37,7 @@ The node that makes the base asks the other racer, so one of the two normally co
 
 One guess was that a single search took most of that second, so that slicing between searches would not help. In four synthetic runs with a paused or unheard process,
 summaries bounded every search: the costliest survey took 13.9M of effort, in slices of at most 0.23M. `SurveyEffortTest` keeps one such case.
-At scale 0.05 the stall showed on neither build, so the cure has not been confirmed at full scale.
+At scale 0.05 the stall showed on neither build. At full scale on one machine, at `1ba5aa6`, `soak --seconds 440 --pause 400 --retain 80` had a longest delay of 410 ms. The old build was not run there.
 
 ### Other findings
 
