@@ -222,6 +222,25 @@ The guess that checkpoints caused them was wrong.
   the fix for long pauses passed it. With 1,200 and 3 s, that build failed twice in two runs, though on disk and not on delay: it had
   trimmed 12 and 36 MB of about 250.
 
+## The first check of the new engine
+
+These are with `--seed 20270108`, on a virtual machine of 32 cores that other work overloaded, mostly at a load average of 80 to 250.
+`direct` played all scenarios but `ten-minutes-down`: at `6342d8f`, and the upgrades and those that missed a limit again at `e370d37` or just before it.
+`vector` played 11 of them. No run had a false, doubled or retracted detection, or a false `never-held`. None missed a match, except where its watch named a gap.
+
+| | `direct` | `vector` |
+| --- | --- | --- |
+| right answers | 78 of 78 | 11 of 11 |
+| also within every limit, in some play | 76, of which 20 only when played again | 7 |
+
+| scenario | the limit that it still missed |
+| --- | --- |
+| `flood` | a p99 of 9.8 s and 6.1 s, and a node of 1,640 MiB and 1,542 MiB. At a load average of about 20 (`a420730`, seed 897438), `direct` passed and `vector` had a p99 of 2.6 s |
+| `spread-process-killed`; with `vector`, `medley` and `host-lost` | a probe call's p99.9 of 1.0 to 5.6 ms, once at a load average under 30 |
+| with `vector`, `disk-full` and `all-disks-full`, each played once | a p99 of 1.3 s; a probe call's p99.9 of 1.5 ms |
+
+Twice a paused node held detections up for 3 to 4 s, in `spread-node-paused` and `trimmed-node-paused`. The cause is not known, and both passed when played again.
+
 ## Closing the audit's holes
 
 The audit ran at 8,000 messages a second, judged delay by a p99 alone, and left out several uses of watches and probes. These are the promises of the
@@ -265,3 +284,19 @@ and nothing checked that the new probe reads the old stamps. Both checks are bac
 | `spread-members-change`: a spare could not listen | another scenario had taken its ports, which looked free | scenarios reserve their ports |
 | three jobs on eight cores, or two `full-` scenarios | a light scenario takes about 1.7 cores, and 4 while its nodes start. Two standard loads never caught up | two jobs, and a `full-` scenario counts as both |
 | two judges of `flood` or `ten-minutes-down` at once | the kernel killed the audit on a machine of 32 GB, three times | they are played apart, and the judge keeps no note for a receive |
+
+### What the wider audit found
+
+The whole audit at `82dc4aa` (seed 20270201, three jobs on each machine of 8 cores) ended 147 plays, and 119 passed. No answer was wrong. Two broke the limit on a node's memory, and the others
+a limit on time, or met the clash of ports. The other plays were lost when the kernel killed the audit, or were made on later commits. Subsets then followed the product.
+
+| scenario | first seen | later |
+| --- | --- | --- |
+| `full-trimmed-node-killed` | `35f8330`: 5.1 cores with no fault, and stalls of up to 8.9 s | `5fd354b`: longest 328 ms. `2cf47d2`: 173 ms |
+| `full-all-killed`, after 24 s down | `35f8330`: level 36 s after the restart, at 2.6 times the live rate | `5fd354b`: 40 s. `4e77d41`: 22 s. `2cf47d2`: within the allowance |
+| the load's shipper, after a backlog | `35f8330`: 132 MiB | 137, 140, and 158 at `2cf47d2`. Within the limit at `5e90631`, in one play |
+| a node in `ten-minutes-down` | `82dc4aa`, `vector`: 1,775 MiB | `6892a95`, `direct`: 1,383. `2cf47d2`: 2,842 |
+| `trimmed-rearmed` | passed three times | `2cf47d2`: history was trimmed too young |
+
+The early trim has a likely cause, found by reading. A base's age counted from the start of the try that made it, before the checkers were asked what they could spare.
+A slow answer gives a cut that is younger than that by the wait.
