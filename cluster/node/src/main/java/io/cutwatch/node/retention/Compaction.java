@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ final class Compaction {
   private final StoredBase parent;
   private final StoredBase newest;
   private final long goneBeforeMicros;
-  private final long nowMicros;
+  private final LongSupplier wallMicros;
+  private long cutMicros;
 
   Compaction(Retainer.Parts parts, Run run, Retention retention, long nowMicros) {
     ledger = parts.ledger();
@@ -53,7 +55,8 @@ final class Compaction {
     plans = parts.plans();
     store = parts.store();
     this.run = run;
-    this.nowMicros = nowMicros;
+    wallMicros = parts.scheduler()::wallMicros;
+    cutMicros = nowMicros;
     parent = retention.startFor(run.watches());
     newest = retention.newest();
     goneBeforeMicros = nowMicros - 1_000 * retention.retainMillis();
@@ -95,6 +98,11 @@ final class Compaction {
     return holds.stream().distinct().toList();
   }
 
+  /** All history in the cut is older than this. Before there is a cut, it is the try's start. */
+  long cutMicros() {
+    return cutMicros;
+  }
+
   /**
    * From a checker that goes by the newest base, and has just these watches. A survey slows it, so
    * this node's own, which is mostly the first racer, is asked last.
@@ -122,6 +130,8 @@ final class Compaction {
     Map<Long, Long> lengths =
         peers.histories(run.name(), peers.addresses()).stream()
             .collect(Collectors.toMap(Peer.Held::history, Peer.Held::length));
+    // The surveys and the turn may have taken seconds, and the cut may hold what came meanwhile.
+    cutMicros = wallMicros.getAsLong();
     HistorySource stored = this::read;
     Base from = Bases.open(ledger.view(), run.name(), parent);
     // For a late watch the parent is the oldest base, but checkers never go back behind a cut.
@@ -139,7 +149,7 @@ final class Compaction {
       var draft = new Draft(ledger, run.name());
       Set<Long> sources = maker.write(watchIds, draft::append);
       long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
-      draft.commit(parent.number(), lastWatchId, nowMicros, sources);
+      draft.commit(parent.number(), lastWatchId, cutMicros, sources);
     }
     return maker.holds();
   }

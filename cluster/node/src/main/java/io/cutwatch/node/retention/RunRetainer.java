@@ -41,7 +41,7 @@ final class RunRetainer {
   private volatile boolean making;
   private volatile Held held = Held.NOTHING;
 
-  /** What held back a try at a base, which began at this time, after the base with this number. */
+  /** What held back a try at a base, as of this time, after the base with this number. */
   private record Held(long micros, long after, List<Needs.Hold> holds) {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
@@ -109,11 +109,12 @@ final class RunRetainer {
 
   private void make(Run run, Retention retention, long nowMicros) {
     try {
-      List<Needs.Hold> holds = new Compaction(parts, run, retention, nowMicros).make(turn);
+      var compaction = new Compaction(parts, run, retention, nowMicros);
+      List<Needs.Hold> holds = compaction.make(turn);
       if (holds == null) {
         notBeforeMicros = Math.min(notBeforeMicros, nowMicros + ASK_AGAIN_MICROS);
       } else {
-        held = new Held(nowMicros, retention.newest().number(), holds);
+        held = new Held(compaction.cutMicros(), retention.newest().number(), holds);
       }
     } catch (RuntimeException e) {
       String reason = "the last try at a base failed: " + e.getMessage();
