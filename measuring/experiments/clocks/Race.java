@@ -1,6 +1,7 @@
 package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.node.snapshots.DiskPageFile;
+import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -53,7 +54,8 @@ public final class Race {
             race.shipments, recording.lengths().size(), e.getMessage());
       }
     } finally {
-      scratch.delete();
+      scratch.close();
+      Directories.deleteTree(directory.resolve("scratch"));
     }
   }
 
