@@ -1,7 +1,7 @@
 # What a tick costs
 
 **Problem.** On the standard load the three stores and the shipper took 0.54 to 0.63 cores, which is all that the whole cluster may. At 10,030 processes the tick had to be slowed to 40 ms.
-The aim was 0.04 cores for each of the four, and 0.2 for a store at 10,030 processes. **Both are missed**: the cost fell by a quarter, and the slowed tick is gone.
+The aim was 0.04 cores for each of the four, and 0.2 for a store at 10,030 processes. **Both are missed**: the cost fell by a quarter. The stores no longer need a slowed tick, but [checkers of large runs](shards.md#small-nodes) still do.
 
 All figures are from virtual machines whose hosts were busy. The same run differs by 30% within minutes, so versions ran in turn or at the same time. Cores are those of the
 store's and the shipper's threads, from `schedstat`. "Before" is `82dc4aa`.
