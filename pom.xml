@@ -51,6 +51,8 @@
     <!-- A module's test classes are shared among this many JVMs: one for each four cores, and at
          least one, so that the clusters which they start do not starve each other. -->
     <forkCount>0.25C</forkCount>
+    <!-- The tags of tests that are left out. .ci/run leaves out none. -->
+    <test.excluded>slow,root</test.excluded>
   </properties>
 
   <dependencyManagement>
@@ -122,6 +124,12 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -140,6 +148,7 @@
           <version>3.5.3</version>
           <configuration>
             <argLine>${test.jvm.flags}</argLine>
+            <excludedGroups>${test.excluded}</excludedGroups>
             <environmentVariables>
               <CUTWATCH_JAVA_OPTS>${test.jvm.flags}</CUTWATCH_JAVA_OPTS>
             </environmentVariables>
