@@ -20,9 +20,9 @@ public final class Codec {
   private static final String UNKNOWN_VERSION =
       "not a version of the ledger's format that this program knows";
 
-  private static final byte VERSION = 5;
+  private static final byte VERSION = 6;
 
-  /** What version 4 lacks, such as a watch's earlier armings, keeps its initial value. */
+  /** What an older version lacks, such as a watch's earlier armings, keeps its initial value. */
   private static final byte OLDEST_VERSION = Version3.NUMBER;
 
   private static final ObjectMapper MAPPER =
