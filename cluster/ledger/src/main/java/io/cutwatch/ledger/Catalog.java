@@ -16,6 +16,7 @@ final class Catalog {
   final TreeSet<String> deletedRuns = new TreeSet<>();
   final TreeSet<String> hosts = new TreeSet<>();
   final Map<String, Member> members = new TreeMap<>();
+  final TreeSet<String> leaving = new TreeSet<>();
 
   /** The latest requests, oldest first, each with its refusal or the empty string. */
   final Map<UUID, String> outcomes = new LinkedHashMap<>();
@@ -53,6 +54,38 @@ final class Catalog {
   void forget(String host) {
     if (!hosts.remove(host)) {
       throw new BadInputException("the cluster has no host " + Names.excerpt(host));
+    }
+  }
+
+  void putMember(Member member) {
+    members.put(member.name(), member);
+    leaving.remove(member.name());
+  }
+
+  void beginLeave(String name) {
+    requireMember(name);
+    if (members.keySet().stream().allMatch(each -> each.equals(name) || leaving.contains(each))) {
+      throw new BadInputException(name + " is the only node that would stay");
+    }
+    leaving.add(name);
+  }
+
+  void endLeave(String name) {
+    if (members.containsKey(name) && !leaving.contains(name)) {
+      throw new BadInputException(name + " has joined again, so it stays");
+    }
+    members.remove(name);
+    leaving.remove(name);
+  }
+
+  void removeMember(String name) {
+    requireMember(name);
+    members.remove(name);
+  }
+
+  private void requireMember(String name) {
+    if (!members.containsKey(name)) {
+      throw new BadInputException(name + " is not a member of the cluster");
     }
   }
 

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Trim.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
+  @JsonSubTypes.Type(Command.BeginLeave.class),
+  @JsonSubTypes.Type(Command.EndLeave.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
 })
 public sealed interface Command {
@@ -184,8 +186,15 @@ public sealed interface Command {
   /** As {@link PutMembers}, for one node. Logs that release 0.1.0 wrote hold it. */
   record PutMember(Member member) implements Command {}
 
-  /** Adds nodes, all at once. */
+  /** Adds nodes, all at once. One that was leaving stays. */
   record PutMembers(List<Member> members) implements Command {}
 
+  /** Marks a member as leaving, so that its copies and its vote go to others. */
+  record BeginLeave(String name) implements Command {}
+
+  /** Removes a member. Refused unless it is still leaving. */
+  record EndLeave(String name) implements Command {}
+
+  /** Removes a member at once. Logs that releases up to 0.3.0 wrote hold it. */
   record RemoveMember(String name) implements Command {}
 }

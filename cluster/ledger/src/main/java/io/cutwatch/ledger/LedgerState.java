@@ -141,12 +141,16 @@ public final class LedgerState implements LedgerView {
       change(new Command.PutMembers(List.of(put.member())), news);
     } else if (command instanceof Command.PutMembers put) {
       put.members().forEach(member -> Refusals.checkName("node", member.name()));
-      put.members().forEach(member -> catalog.members.put(member.name(), member));
+      put.members().forEach(catalog::putMember);
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.RemoveMember remove) {
-      if (catalog.members.remove(remove.name()) == null) {
-        throw new BadInputException(remove.name() + " is not a member of the cluster");
-      }
+      catalog.removeMember(remove.name());
+      news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.BeginLeave leave) {
+      catalog.beginLeave(leave.name());
+      news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.EndLeave leave) {
+      catalog.endLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);
@@ -298,6 +302,11 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized List<Member> members() {
     return List.copyOf(catalog.members.values());
+  }
+
+  @Override
+  public synchronized Set<String> leaving() {
+    return Set.copyOf(catalog.leaving);
   }
 
   // Detections never change, so they are read and decoded without the lock.

@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import io.cutwatch.model.BadInputException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one node's copy of the ledger. Thread-safe; what it returns never changes. */
@@ -43,6 +44,9 @@ public interface LedgerView {
 
   /** The nodes of the cluster, by name. */
   List<Member> members();
+
+  /** The members that are handing their copies and their votes to the others. */
+  Set<String> leaving();
 
   /** The run's detections from sequence {@code after + 1} on, those of removed watches included. */
   List<RecordedDetection> detections(String run, long after, int limit);

@@ -10,8 +10,16 @@ import java.util.List;
  * @param runs deleted runs included; a run that is not listed has not started yet
  */
 public record ClusterView(String cluster, long version, List<Member> members, List<Run> runs) {
-  /** A node, and where its store listens. */
-  public record Member(String id, Address store) {}
+  /**
+   * A node, and where its store listens.
+   *
+   * @param leaving no group belongs on it any more, but the others still fetch from it
+   */
+  public record Member(String id, Address store, boolean leaving) {
+    public Member(String id, Address store) {
+      this(id, store, false);
+    }
+  }
 
   /** A run, and the hosts that have yet to list their histories since it finished. */
   public record Run(String name, RunState state, List<String> awaitedHosts) {}

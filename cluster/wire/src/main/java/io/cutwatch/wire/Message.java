@@ -9,7 +9,7 @@ import java.util.List;
  * shipper:  Ship, then Pages, Request, SpoolUse
  *   store:  Welcome, then View, Hints, Lag, Positions, Reply
  * follower: Follow, then Follow, FetchPages, FetchBytes
- *   store:  Welcome, then Positions, Holdings, Pages, Bytes
+ *   store:  Welcome, then Positions, Holdings, AllTold, Pages, Bytes
  * </pre>
  */
 public sealed interface Message {
@@ -78,6 +78,9 @@ public sealed interface Message {
 
   /** The confirmed bytes that a store has of those histories of one group that have changed. */
   record Holdings(String run, int group, List<Holding> holdings) implements Message {}
+
+  /** The store has sent all its {@link Holdings} for the members with this fingerprint. */
+  record AllTold(long placement) implements Message {}
 
   /** Asks for confirmed bytes, in the order of the histories' ids. */
   record FetchBytes(long id, String run, List<Range> ranges) implements Message {}

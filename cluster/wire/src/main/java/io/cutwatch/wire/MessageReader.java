@@ -62,6 +62,7 @@ public final class MessageReader {
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
       case HOLDINGS ->
           new Message.Holdings(in.text(), in.upTo(Placement.GROUPS - 1), in.list(this::holding));
+      case ALL_TOLD -> new Message.AllTold(in.signed());
       case FETCH_BYTES -> new Message.FetchBytes(in.number(), in.text(), in.list(this::range));
       case BYTES -> new Message.Bytes(in.number(), Stretch.page(in));
       case REGISTER -> new Message.Request(in.number(), new HostRequest.Register(in.text()));
@@ -101,7 +102,7 @@ public final class MessageReader {
   }
 
   private ClusterView.Member member() {
-    return new ClusterView.Member(in.text(), new Address(in.text(), in.upTo(MAX_PORT)));
+    return new ClusterView.Member(in.text(), new Address(in.text(), in.upTo(MAX_PORT)), in.flag());
   }
 
   private ClusterView.Run run() {

@@ -22,7 +22,8 @@ enum MessageType {
   HOLDINGS(22),
   FETCH_BYTES(23),
   BYTES(24),
-  LAG(25);
+  LAG(25),
+  ALL_TOLD(26);
 
   private static final MessageType[] ALL = values();
 

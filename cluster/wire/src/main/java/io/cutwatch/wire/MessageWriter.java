@@ -7,7 +7,7 @@ package io.cutwatch.wire;
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private final Encoder out;
 
@@ -32,6 +32,8 @@ public final class MessageWriter {
       type(MessageType.FETCH_PAGES).list(m.positions(), this::position);
     } else if (message instanceof Message.Holdings m) {
       type(MessageType.HOLDINGS).text(m.run()).number(m.group()).list(m.holdings(), this::holding);
+    } else if (message instanceof Message.AllTold m) {
+      type(MessageType.ALL_TOLD).signed(m.placement());
     } else if (message instanceof Message.FetchBytes m) {
       type(MessageType.FETCH_BYTES).number(m.id()).text(m.run());
       out.list(m.ranges(), r -> out.number(r.history()).number(r.offset()).number(r.length()));
@@ -74,7 +76,9 @@ public final class MessageWriter {
 
   private void view(ClusterView view) {
     type(MessageType.VIEW).text(view.cluster()).signed(view.version());
-    out.list(view.members(), m -> out.text(m.id()).text(m.store().host()).number(m.store().port()));
+    out.list(
+        view.members(),
+        m -> out.text(m.id()).text(m.store().host()).number(m.store().port()).flag(m.leaving()));
     out.list(
         view.runs(),
         r -> out.text(r.name()).number(r.state().ordinal()).list(r.awaitedHosts(), out::text));

@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,18 +28,23 @@ public final class Placement {
 
   private final List<ClusterView.Member> members;
   private final List<Address> stores;
+  private final List<Address> staying;
   private final Map<String, Address> storesByMember = new HashMap<>();
   private final AtomicReferenceArray<List<Address>> byGroup = new AtomicReferenceArray<>(GROUPS);
 
   public Placement(List<ClusterView.Member> members) {
     this.members = members;
     members.forEach(member -> storesByMember.put(member.id(), member.store()));
-    this.stores =
-        members.stream()
-            .map(ClusterView.Member::store)
-            .distinct()
-            .sorted(Comparator.comparing(Address::toString))
-            .toList();
+    stores = sortedStores(members.stream());
+    staying = sortedStores(members.stream().filter(member -> !member.leaving()));
+  }
+
+  private static List<Address> sortedStores(Stream<ClusterView.Member> members) {
+    return members
+        .map(ClusterView.Member::store)
+        .distinct()
+        .sorted(Comparator.comparing(Address::toString))
+        .toList();
   }
 
   /**
@@ -50,19 +57,20 @@ public final class Placement {
         (history >>> Integer.SIZE == 0 ? history % GROUPS_OF_SMALL_IDS : history >>> GROUP_SHIFT);
   }
 
+  /** Those of all members, the leaving ones too. */
   public List<Address> stores() {
     return stores;
   }
 
   /** How many stores must have synced a byte for it to be confirmed. */
   public int quorum() {
-    return stores.size() == 1 ? 1 : 2;
+    return staying.size() == 1 ? 1 : 2;
   }
 
   /** The same on all nodes that see the same members, and different otherwise. */
   public long fingerprint() {
     return members.stream()
-        .mapToLong(member -> score(member.store(), member.id().hashCode()))
+        .mapToLong(member -> score(member.store(), Objects.hash(member.id(), member.leaving())))
         .sum();
   }
 
@@ -84,7 +92,7 @@ public final class Placement {
     List<Address> found = byGroup.get(group);
     if (found == null) {
       Comparator<Address> byScore = Comparator.comparingLong(store -> score(store, group));
-      found = stores.stream().sorted(byScore.reversed()).limit(COPIES).toList();
+      found = staying.stream().sorted(byScore.reversed()).limit(COPIES).toList();
       byGroup.set(group, found);
     }
     return found;

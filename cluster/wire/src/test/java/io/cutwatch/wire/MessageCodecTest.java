@@ -30,7 +30,7 @@ class MessageCodecTest {
               new ClusterView(
                   "cluster",
                   9,
-                  List.of(new ClusterView.Member("n1", new Address("[::1]", 7001))),
+                  List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true)),
                   List.of(new ClusterView.Run("a", RunState.FINISHED, List.of("host"))))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE)))),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
@@ -41,6 +41,7 @@ class MessageCodecTest {
               List.of(
                   new Message.Holding((1L << 48) - 1, 10, 200, 90, NOW),
                   new Message.Holding(2, 0, 5, 0, 0))),
+          new Message.AllTold(-7),
           new Message.FetchBytes(1, "a", List.of(new Message.Range(1, 5, 100))),
           new Message.Bytes(1, PAGE),
           new Message.Request(1, new HostRequest.Register("host")),
@@ -100,7 +101,7 @@ class MessageCodecTest {
     byte[] frame = encode(new Message.Ship("host"));
     frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 4");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 5");
   }
 
   @Test
