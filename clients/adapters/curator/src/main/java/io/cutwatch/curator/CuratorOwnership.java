@@ -8,8 +8,8 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListener;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
 import org.apache.curator.framework.recipes.locks.Lease;
-import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.utils.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a flag true while this process holds one of Curator's recipes, and passes a stamp through
@@ -59,26 +59,9 @@ public final class CuratorOwnership {
   /** Wraps the listener of a selector. The flag is true throughout its {@code takeLeadership}. */
   public LeaderSelectorListener selectorListener(
       String flag, String path, LeaderSelectorListener application) {
-    if (!probe.isEnabled()) {
-      return application;
-    }
-    Resource resource = resource(flag, path);
-    return new LeaderSelectorListener() {
-      @Override
-      public void takeLeadership(CuratorFramework leader) throws Exception {
-        Resource.Hold hold = resource.acquired();
-        try {
-          application.takeLeadership(leader);
-        } finally {
-          hold.release();
-        }
-      }
-
-      @Override
-      public void stateChanged(CuratorFramework changed, ConnectionState state) {
-        application.stateChanged(changed, state);
-      }
-    };
+    return probe.isEnabled()
+        ? new SelectorListener(application, resource(flag, path), client)
+        : application;
   }
 
   /**
@@ -89,9 +72,12 @@ public final class CuratorOwnership {
     return probe.isEnabled() ? new StampedLock(lock, resource(flag, path)) : lock;
   }
 
-  /** Wraps a lease that a semaphore has just given. The flag is true until it is closed. */
-  public Lease lease(String flag, String path, Lease lease) {
-    if (!probe.isEnabled()) {
+  /**
+   * Wraps a lease that a semaphore has just given. The flag is true until it is closed. Null, which
+   * a timed acquire gives when its time runs out, stays null.
+   */
+  public @Nullable Lease lease(String flag, String path, @Nullable Lease lease) {
+    if (lease == null || !probe.isEnabled()) {
       return lease;
     }
     Resource.Hold hold = resource(flag, path).acquired();

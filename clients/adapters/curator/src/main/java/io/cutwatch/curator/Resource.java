@@ -16,18 +16,30 @@ final class Resource {
 
   /** Call this once ZooKeeper has granted the resource, before the application is told. */
   Hold acquired() {
-    Hold hold = new Hold(stamps.accept(path));
+    return acquired(startReading(), Long.MAX_VALUE);
+  }
+
+  StampRead startReading() {
+    return stamps.startReading(path);
+  }
+
+  /**
+   * @param limitNs how much longer the application is ready to wait
+   */
+  Hold acquired(StampRead read, long limitNs) {
+    ReleaseStamps.Found found = read.await(limitNs);
+    stamps.accept(found);
     counts.add(flag);
-    return hold;
+    return new Hold(found);
   }
 
   /** One grant of the resource. Its callers make one call at a time. */
   final class Hold {
-    private final ReleaseStamps.Accepted accepted;
+    private final ReleaseStamps.Found found;
     private boolean raised = true;
 
-    private Hold(ReleaseStamps.Accepted accepted) {
-      this.accepted = accepted;
+    private Hold(ReleaseStamps.Found found) {
+      this.found = found;
     }
 
     void lowerFlag() {
@@ -37,10 +49,10 @@ final class Resource {
       }
     }
 
-    /** Call this before the recipe deletes its node, so that the next holder finds the stamp. */
+    /** Call this before the recipe deletes its node. It does not wait. */
     void release() {
       lowerFlag();
-      stamps.leave(path, accepted);
+      stamps.leave(path, found);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.curator;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -19,41 +20,96 @@ final class StampedLatch extends LeaderLatch {
       StandardListenerManager.standard();
   private volatile boolean leading;
 
+  /** The last thing that the listeners were told was {@code isLeader}. */
+  private boolean announced;
+
+  private final Resource resource;
+  private @Nullable StampRead reading;
+
   /** Outlives a suspended connection, which ends the leadership but leaves the node in place. */
   private Resource.@Nullable Hold latest;
 
   StampedLatch(
       CuratorFramework client, String path, String id, CloseMode closeMode, Resource resource) {
     super(client, path, id, closeMode);
+    this.resource = resource;
     super.addListener(
         new LeaderLatchListener() {
           @Override
           public void isLeader() {
-            latest = resource.acquired();
-            leading = true;
-            application.forEach(LeaderLatchListener::isLeader);
+            elected();
           }
 
           @Override
           public void notLeader() {
-            leading = false;
-            if (latest != null) {
-              latest.lowerFlag();
-            }
-            application.forEach(LeaderLatchListener::notLeader);
+            deposed();
           }
         });
+  }
+
+  /** This is ZooKeeper's event thread, which must not wait, so the leadership is held back. */
+  private synchronized void elected() {
+    StampRead read = resource.startReading();
+    reading = read;
+    read.whenDone(() -> lead(read));
+  }
+
+  private synchronized void lead(StampRead read) {
+    if (read.equals(reading)) {
+      reading = null;
+      latest = resource.acquired(read, 0);
+      leading = true;
+      announced = true;
+      application.forEach(LeaderLatchListener::isLeader);
+      notifyAll();
+    }
+  }
+
+  /** After a suspension the stamp arrives only if the session survives, as the node does. */
+  private synchronized void deposed() {
+    stopLeading();
+    if (announced) {
+      announced = false;
+      application.forEach(LeaderLatchListener::notLeader);
+      leaveStamp();
+    }
+  }
+
+  private void stopLeading() {
+    leading = false;
+    if (reading != null) {
+      reading.cancel();
+      reading = null;
+    }
+    if (latest != null) {
+      latest.lowerFlag();
+    }
+  }
+
+  private void leaveStamp() {
+    if (latest != null) {
+      latest.release();
+    }
   }
 
   @Override
   public synchronized void close(CloseMode closeMode) throws IOException {
     Objects.requireNonNull(closeMode, "closeMode cannot be null");
-    leading = false;
-    if (latest != null) {
-      latest.release();
-      latest = null;
-    }
+    stopLeading();
+    leaveStamp();
+    latest = null;
     super.close(closeMode);
+  }
+
+  /** Curator's own does not ask {@link #hasLeadership}. */
+  @Override
+  public synchronized void await() throws InterruptedException, EOFException {
+    while (getState() == State.STARTED && !hasLeadership()) {
+      wait();
+    }
+    if (getState() != State.STARTED) {
+      throw new EOFException();
+    }
   }
 
   @Override

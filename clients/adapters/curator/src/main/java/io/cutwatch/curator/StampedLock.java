@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.jspecify.annotations.Nullable;
 
 /** A lock that holds its resource from the outermost acquire to the outermost release. */
 final class StampedLock implements InterProcessLock {
@@ -22,24 +23,27 @@ final class StampedLock implements InterProcessLock {
   @Override
   public void acquire() throws Exception {
     lock.acquire();
-    enter();
+    enter(Long.MAX_VALUE);
   }
 
+  /** Curator takes a null unit for no limit. */
   @Override
-  public boolean acquire(long time, TimeUnit unit) throws Exception {
+  public boolean acquire(long time, @Nullable TimeUnit unit) throws Exception {
+    long startNs = System.nanoTime();
     boolean acquired = lock.acquire(time, unit);
     if (acquired) {
-      enter();
+      long limitNs = unit == null ? Long.MAX_VALUE : Math.max(0, unit.toNanos(time));
+      enter(limitNs - (System.nanoTime() - startNs));
     }
     return acquired;
   }
 
-  private void enter() {
+  private void enter(long limitNs) {
     Entered outer = owners.get(owner());
     owners.put(
         owner(),
         outer == null
-            ? new Entered(resource.acquired(), 1)
+            ? new Entered(resource.acquired(resource.startReading(), limitNs), 1)
             : new Entered(outer.hold(), outer.depth() + 1));
   }
 

@@ -1,9 +1,10 @@
 package io.cutwatch.curator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.harness.Library;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
@@ -177,8 +178,7 @@ class CuratorOwnershipTest {
       CuratorFramework client = server.client();
       InterProcessLock last = new InterProcessReadWriteLock(client, PATH).writeLock();
       taking(new CuratorOwnership(run.probe("d"), client).lock("writes", PATH, last), 1).call();
-      assertThat(new String(client.getData().forPath("/cutwatch/%2Flocks%2Fone"), UTF_8))
-          .hasLineCount(1);
+      assertThat(client.getChildren().forPath("/cutwatch/%2Flocks%2Fone")).hasSize(1);
       assertThat(Overlaps.found(run, "clash")).isEmpty();
       assertThat(Overlaps.found(run, "writes")).isEmpty();
     }
@@ -201,6 +201,18 @@ class CuratorOwnershipTest {
     }
   }
 
+  @Test
+  void aSemaphoreThatTimesOutGivesNoLease() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lease")))) {
+      lease(run, "a");
+      lease(run, "a");
+      CuratorFramework client = server.client();
+      Lease none = new InterProcessSemaphoreV2(client, PATH, 2).acquire(1, TimeUnit.MILLISECONDS);
+      assertThat(new CuratorOwnership(run.probe("b"), client).lease("lease", PATH, none)).isNull();
+      assertThat(Overlaps.found(run, "lease")).isEmpty();
+    }
+  }
+
   private Lease lease(TestRun run, String name) throws Exception {
     CuratorFramework client = server.client();
     return new CuratorOwnership(run.probe(name), client)
@@ -208,15 +220,15 @@ class CuratorOwnershipTest {
   }
 
   @Test
-  void stampsThatMayNotBeReadAreCountedAndTheLockStillWorks() throws Exception {
+  void stampsThatMayNotBeReadLeaveAGapAndTheLockStillWorks() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       CuratorFramework client = server.client();
       taking(mutex(run, "a", client), 1).call();
       client.setACL().withACL(writeOnly()).forPath("/cutwatch/%2Flocks%2Fone");
       taking(mutex(run, "b", server.client()), 1).call();
-      assertThat(run.finish().watches().get(0).detections().get(0).detection().cut())
-          .extracting(entry -> entry.process() + " " + entry.unstamped())
-          .containsExactlyInAnyOrder("a 0", "b 1");
+      WatchReport report = run.finish().watches().get(0);
+      assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
+      assertThat(report.gaps()).extracting(gap -> gap.process()).containsOnly("b");
     }
   }
 

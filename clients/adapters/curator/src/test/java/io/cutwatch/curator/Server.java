@@ -7,11 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryForever;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -25,11 +28,20 @@ final class Server implements AutoCloseable {
   private final ZooKeeperServer server;
   private final ServerCnxnFactory connections;
   private final List<CuratorFramework> clients = new ArrayList<>();
+  private final Set<ServerCnxn> ignored = ConcurrentHashMap.newKeySet();
 
   Server() throws IOException, InterruptedException {
     System.setProperty("zookeeper.forceSync", "no");
     System.setProperty("zookeeper.preAllocSize", "64");
-    server = new ZooKeeperServer(directory.toFile(), directory.toFile(), TICK_MS);
+    server =
+        new ZooKeeperServer(directory.toFile(), directory.toFile(), TICK_MS) {
+          @Override
+          public void submitRequest(Request request) {
+            if (request.cnxn == null || !ignored.contains(request.cnxn)) {
+              super.submitRequest(request);
+            }
+          }
+        };
     server.setMaxSessionTimeout(LONG_SESSION_MS);
     connections = ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", 0), 0);
     connections.startup(server);
@@ -63,6 +75,15 @@ final class Server implements AutoCloseable {
   void expire(CuratorFramework client) throws Exception {
     long session = sessionOf(client);
     untilReconnected(client, () -> server.expire(session));
+  }
+
+  /** Drops the client's requests unanswered, until it is disconnected. */
+  void ignore(CuratorFramework client) throws Exception {
+    for (ServerCnxn connection : connections.getConnections()) {
+      if (connection.getSessionId() == sessionOf(client)) {
+        ignored.add(connection);
+      }
+    }
   }
 
   /** Cuts the client's connection, and waits until it is back in the same session. */

@@ -1,0 +1,133 @@
+package io.cutwatch.curator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.harness.Overlaps;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.model.WatchSpec;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.leader.LeaderLatch;
+import org.apache.curator.framework.recipes.leader.LeaderSelector;
+import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leaderships that end while the server is away, or as the client closes. */
+@Timeout(120)
+class HandoverTest {
+  private static final String PATH = "/election";
+
+  @AutoClose private final Server server;
+
+  HandoverTest() throws Exception {
+    server = new Server();
+  }
+
+  @Test
+  void aLatchThatClosesWhileTheServerIsSilentDoesNotWaitAndStillHandsOver() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      CuratorFramework client = server.client();
+      LeaderLatch a = latch(run, "a", client);
+      a.await();
+      LeaderLatch b = latch(run, "b", server.client());
+      server.ignore(client);
+      a.close();
+      server.disconnect(client);
+      assertThat(b.await(60, TimeUnit.SECONDS)).isTrue();
+      assertThat(b.hasLeadership()).isTrue();
+      assertThat(Overlaps.found(run, "leader")).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeadershipThatASuspensionEndedIsOrderedBeforeTheSuccessorOfAnExpiredOne() throws Exception {
+    WatchSpec first = new WatchSpec("first", "leader[$key]@a AND early@a AND leader[$key]@b", null);
+    try (TestRun run = TestRun.start(List.of(first))) {
+      CuratorFramework client = server.client();
+      LeaderLatch a = latch(run, "a", client);
+      a.await();
+      run.probe("a").flag("early").set(true);
+      run.probe("a").flag("early").set(false);
+      server.disconnect(client);
+      a.await();
+      LeaderLatch b = latch(run, "b", server.client());
+      client.close(); // As a kill does, this frees the leadership with no stamp.
+      b.await();
+      assertThat(Overlaps.found(run, "first")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatClosesAsTakeLeadershipReturnsStillHandsOver(boolean throughFacade)
+      throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      for (String name : List.of("a", "b", "c", "d")) {
+        CuratorFramework client = server.client();
+        CuratorFramework used = throughFacade ? client.usingNamespace("other") : client;
+        leadThenClose(run, name, used, client, () -> {});
+      }
+      assertThat(Overlaps.found(run, "leader")).isEmpty();
+    }
+  }
+
+  @Test
+  void aClientThatClosesWhileTakeLeadershipWaitsShowsTheOverlap() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      Semaphore cleanUp = new Semaphore(0);
+      for (String name : List.of("a", "b")) {
+        CuratorFramework client = server.client();
+        leadThenClose(run, name, client, client, cleanUp::acquireUninterruptibly);
+      }
+      assertThat(Overlaps.found(run, "leader")).containsExactly("/app/election a+b");
+      cleanUp.release(2);
+    }
+  }
+
+  /**
+   * Closes the selector, waits until its listener says that it has ended, and closes the client.
+   */
+  private static void leadThenClose(
+      TestRun run, String name, CuratorFramework used, CuratorFramework client, Runnable afterwards)
+      throws InterruptedException {
+    CountDownLatch leads = new CountDownLatch(1);
+    CountDownLatch ended = new CountDownLatch(1);
+    LeaderSelectorListenerAdapter listener =
+        new LeaderSelectorListenerAdapter() {
+          @Override
+          public void takeLeadership(CuratorFramework leader) throws InterruptedException {
+            try {
+              leads.countDown();
+              Thread.sleep(Long.MAX_VALUE);
+            } finally {
+              ended.countDown();
+              afterwards.run();
+            }
+          }
+        };
+    LeaderSelector selector =
+        new LeaderSelector(
+            used,
+            PATH,
+            new CuratorOwnership(run.probe(name), used).selectorListener("leader", PATH, listener));
+    selector.start();
+    leads.await();
+    selector.close();
+    ended.await();
+    client.close();
+  }
+
+  private static LeaderLatch latch(TestRun run, String name, CuratorFramework client)
+      throws Exception {
+    LeaderLatch latch = new CuratorOwnership(run.probe(name), client).latch("leader", PATH, name);
+    latch.start();
+    return latch;
+  }
+}
