@@ -25,6 +25,5 @@ because a checker that is cut off has not heard of the re-arming.
 
 ## Trim gaps
 
-A gap for trimmed history that is all older than the watch's `since` is dropped, from earlier armings too. Otherwise a long run
-could never again end `never-held` after one stranger. The price: if a stranger's history arrives just after a re-arming, and before the next base,
-its gap is dropped unseen.
+A gap for trimmed history that is all older than an arming's `since` is no gap of that arming. It used to be dropped from the earlier armings too,
+so that a long run could end `never-held` after one stranger. That [gave a false `never-held`](bugs/never-held-after-rearm-hides-strangers-match.md).

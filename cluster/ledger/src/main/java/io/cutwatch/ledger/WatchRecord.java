@@ -124,7 +124,7 @@ final class WatchRecord {
       if (ended.conclusion == null) {
         return null;
       }
-      ended.conclusion.gaps().stream().filter(gap -> gap.concerns(spec)).forEach(gaps::add);
+      gaps.addAll(ended.conclusion.gaps());
     }
     return new Conclusion(
         spec.name(), conclusion.factsVersion(), List.copyOf(gaps), conclusion.terms());

@@ -55,14 +55,16 @@ class RearmingRulesTest {
   }
 
   @Test
-  void anEarlierArmingKeepsItsGapsButForTrimsBeforeTheSince() {
+  void anEarlierArmingKeepsAllItsGaps() {
     commit(new Command.FinishRun("r", null, List.of(), 40));
+    Gap older = Gap.trimmed("a", "trimmed", 49L);
     Gap recent = Gap.trimmed("b", "trimmed", 50L);
     Gap hole = new Gap("a", "spool space ran out", true, "1", null, 20L);
-    conclude(1, Gap.trimmed("a", "trimmed", 49L), recent, hole);
+    conclude(1, older, recent, hole);
     commit(new Command.RearmWatch("r", "w", 50, 50L));
     conclude(2);
-    assertThat(Objects.requireNonNull(watch().conclusion()).gaps()).containsExactly(recent, hole);
+    assertThat(Objects.requireNonNull(watch().conclusion()).gaps())
+        .containsExactly(older, recent, hole);
   }
 
   @Test

@@ -168,7 +168,7 @@ class TrimmingTest {
   }
 
   @Test
-  void aRearmedWatchHasNoGapFromBeforeItsSinceAndIsTrimmedAsEver() {
+  void aRearmedWatchGainsNoGapAndShedsNoneAndIsTrimmedAsEver() {
     var app = new App("rearmed", Duration.ofSeconds(1));
     app.clash(0);
     app.runPastATrim();
@@ -183,8 +183,11 @@ class TrimmingTest {
     List<WatchReport> end = app.finish().watches();
     assertThat(end)
         .extracting(WatchReport::verdict)
-        .containsExactly(DETECTED, NEVER_HELD, NEVER_HELD);
+        .containsExactly(DETECTED, NEVER_HELD, INCOMPLETE);
     assertThat(end.get(0).detections()).hasSize(2);
+    assertThat(end.get(2).gaps())
+        .extracting(Gap::reason)
+        .containsExactly("history was trimmed before the watch was added");
   }
 
   @Test

@@ -121,11 +121,18 @@ final class Layout {
     for (TermCount term : shown) {
       table.add(
           term.term(),
-          term.held() == 0 ? "never" : Units.count(term.held(), "time"),
+          held(term),
           term.suggestion() == null ? "" : "did you mean " + term.suggestion() + "?");
     }
     page.table(table);
     more(page, terms.size() - maxRows);
+  }
+
+  private static String held(TermCount term) {
+    if (term.held() == 0) {
+      return term.heldIsBound() ? "not in the kept history" : "never";
+    }
+    return (term.heldIsBound() ? "at least " : "") + Units.count(term.held(), "time");
   }
 
   static void more(Page page, int leftOut) {

@@ -3,8 +3,10 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.StampKind;
@@ -42,6 +44,29 @@ final class ScriptedRun implements Findings {
   ScriptedProbe open(String process) {
     names.add(process);
     return ScriptedProbe.open("run", process, names.size(), StampKind.DIRECT, 0);
+  }
+
+  /** Its wall clock starts at 0, and {@link #sight} says how long it has lived. */
+  ScriptedProbe openLive(String process) {
+    names.add(process);
+    return ScriptedProbe.openLive("run", process, "host", names.size(), StampKind.DIRECT, 0);
+  }
+
+  /** Ships the histories, and says that their processes were alive at this time. */
+  void sight(long aliveMicros, ScriptedProbe... probes) {
+    ship(probes);
+    for (ScriptedProbe probe : probes) {
+      checker.historyGrew(probe.id(), probe.length(), aliveMicros);
+    }
+    settle();
+  }
+
+  Insight explain(String watch) {
+    Inquiry inquiry = checker.explain(watch);
+    while (inquiry.step()) {
+      settle();
+    }
+    return inquiry.answer();
   }
 
   static void send(ScriptedProbe from, ScriptedProbe to) {

@@ -44,6 +44,10 @@ final class GapAdvice {
               "Run `cutwatch ship` on that process's host, with the process's spool directory."
                   + " If the spool is gone, run `cutwatch abandon RUN --history ID`."),
           rule(
+              "no process has declared the flag .*, but some history is missing",
+              "The declaration may be in history that is late or lost: see the other gaps. If it is not,"
+                  + " check the flag's spelling in the watch."),
+          rule(
               "no process has declared the flag .*",
               "Check the flag's spelling in the watch, or declare it as the process starts, with"
                   + " `probe.flag(NAME)`."),
@@ -76,7 +80,7 @@ final class GapAdvice {
           rule(
               "history was trimmed before the watch was added",
               "Add watches as the run starts, or use a longer `--retain`. For a verdict on what"
-                  + " is kept, add the watch with `--since`."),
+                  + " is kept, add the watch with a `--since` after the end of this gap."),
           rule(
               "it took part before it had heard of trimmed history",
               "Use a longer `--retain`, or have a new process receive a stamp before it raises a"

@@ -1,5 +1,6 @@
 package io.cutwatch.watch;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ public record Term(boolean negated, String flag, @Nullable Operand key, Operand 
   }
 
   /** The term as a watch spells it. It parses back to an equal term. */
+  /** Whether it has ALL, and the roster is known to lack the process. */
+  public boolean leavesOut(String name, @Nullable Set<String> roster) {
+    return process instanceof Glob && roster != null && !roster.contains(name);
+  }
+
   @Override
   public String toString() {
     return (process instanceof Glob ? "ALL " : "")

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,8 +91,16 @@ final class Parts {
   }
 
   private static void checkConstraints(Condition condition, Detection detection) {
+    Set<Operand> keys =
+        condition.terms().stream()
+            .map(Term::key)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
     for (Condition.Difference pair : condition.differences()) {
-      if (valueOf(pair.one(), detection).equals(valueOf(pair.other(), detection))) {
+      // Two process variables get different entries of the cut, though those may share a name.
+      boolean onlyProcesses = !keys.contains(pair.one()) && !keys.contains(pair.other());
+      if (!onlyProcesses
+          && valueOf(pair.one(), detection).equals(valueOf(pair.other(), detection))) {
         throw Objection.refuted(pair.one() + " and " + pair.other() + " are bound alike");
       }
     }

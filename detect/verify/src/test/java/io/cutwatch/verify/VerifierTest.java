@@ -85,6 +85,34 @@ class VerifierTest {
   }
 
   @Test
+  void twoProcessesThatShareANameAreNotBoundAlike() {
+    probes.put("old", ScriptedProbe.open("run", "db", 1, StampKind.DIRECT, 0));
+    probes.put("new", ScriptedProbe.open("run", "db", 2, StampKind.DIRECT, 0));
+    List<CutEntry> cut = new ArrayList<>();
+    for (String process : probes.keySet()) {
+      set(process, true);
+      String label = "db#" + history(process);
+      cut.add(
+          new CutEntry(
+              label,
+              history(process),
+              1,
+              1,
+              2,
+              Map.of(label, 1L),
+              false,
+              true,
+              false,
+              0L,
+              0L,
+              null,
+              0));
+    }
+    var both = detection(Map.of("a", "db", "b", "db"), cut.toArray(CutEntry[]::new));
+    assertThat(verify(watch("up@$a AND up@$b AND $a != $b"), both)).isEqualTo(VERIFIED);
+  }
+
+  @Test
   void countsAndConstraintsAreHeldTo() {
     kind = StampKind.DIRECT;
     set("a", true);

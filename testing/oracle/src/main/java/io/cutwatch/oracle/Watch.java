@@ -32,7 +32,7 @@ public record Watch(
    */
   public record Constraint(String variable, String other) {
     /** True as well while one of its variables has no value. */
-    boolean allows(Map<String, String> binding) {
+    public boolean allows(Map<String, String> binding) {
       String value = binding.get(variable);
       return value == null
           || (isVariable(other) ? !value.equals(binding.get(other)) : glob(other).test(value));

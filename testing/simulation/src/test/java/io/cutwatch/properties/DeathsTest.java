@@ -7,6 +7,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Claim;
 import io.cutwatch.oracle.Interval;
@@ -69,6 +70,15 @@ class DeathsTest {
   void trimmingForgetsNoDeath(StampKind kind) {
     check((scenario, seed) -> new Trial(scenario, kind).runTrimmed(seed));
     assertThat(gaps.sum()).isGreaterThan(20);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWatchThatIsAddedAgainHasNoneOfTheOldOnesDeaths(StampKind kind) {
+    Seeds.check(
+        200,
+        seed -> generate(seed, Shape.SMALL),
+        (scenario, seed) -> new Trial(scenario, kind).runAndAddAgain(seed));
   }
 
   private static void check(Seeds.Property property) {
@@ -163,6 +173,23 @@ class DeathsTest {
         if (!hasUnseenDeath(host.conclusions(watch.name()))) {
           assertThat(dependsOnADeath(watch)).as("whether %s needs a gap", watch.name()).isFalse();
         }
+      }
+    }
+
+    void runAndAddAgain(long seed) {
+      var host = new TrimmingHost(Seeds.random(seed), scenario, recording, detection -> {});
+      List<RunFacts> facts = Runs.facts(recording);
+      host.tell(facts.get(0));
+      Judge.watches(scenario).forEach(host::addWatch);
+      host.play(0, scenario.steps().size(), 12);
+      for (Watch watch : scenario.watches()) {
+        host.addWatch(new WatchSpec(watch.name(), watch.condition(), Long.MAX_VALUE / 2));
+      }
+      host.finish(facts.get(2));
+      for (Watch watch : scenario.watches()) {
+        assertThat(hasUnseenDeath(host.conclusions(watch.name())))
+            .as("whether %s has a gap", watch.name())
+            .isFalse();
       }
     }
 

@@ -16,6 +16,7 @@ import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,7 +51,7 @@ class ReportDetailsTest {
         if (!(term.negated() && isVariable(term.key()))) {
           assertThat(counts.get(i).held())
               .as("count of %s", term)
-              .isEqualTo(intervals(term, scenario, judge.answer(watch.name()).execution()));
+              .isEqualTo(intervals(watch, term, scenario, judge.answer(watch.name()).execution()));
         }
       }
     }
@@ -69,7 +70,8 @@ class ReportDetailsTest {
     }
   }
 
-  private static long intervals(Watch.Term term, Scenario scenario, Execution execution) {
+  private static long intervals(
+      Watch watch, Watch.Term term, Scenario scenario, Execution execution) {
     List<FlagId> flags =
         isVariable(term.key())
             ? scenario.steps().stream()
@@ -81,7 +83,14 @@ class ReportDetailsTest {
             : List.of(new FlagId(term.flag(), term.key()));
     List<String> roster = scenario.roster();
     long count = 0;
-    for (String process : isVariable(term.process()) ? roster : term.processesIn(roster)) {
+    List<String> bound =
+        roster.stream()
+            .filter(
+                name ->
+                    watch.constraints().stream()
+                        .allMatch(each -> each.allows(Map.of(term.process(), name))))
+            .toList();
+    for (String process : isVariable(term.process()) ? bound : term.processesIn(roster)) {
       for (FlagId flag : flags) {
         count += execution.intervals(Set.of(new Fact(process, flag, !term.negated()))).size();
       }

@@ -32,20 +32,26 @@ class TrimGapsTest {
   }
 
   @Test
-  void rearmingLeavesTheStrangersBehind() {
+  void theStrangersStayWithTheArmingThatMetThem() {
     host.addWatch(CLASH);
     playTurns(0, 3);
-    host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
+    String ended = host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
     assertThat(finalGaps()).isEmpty();
+    assertThat(host.conclusions(ended).get(0).gaps())
+        .extracting(Gap::process)
+        .containsExactlyInAnyOrder("b", "c", "d");
   }
 
   @Test
-  void rearmingLeavesBehindWhatWasTrimmedBeforeTheWatchWasAdded() {
+  void soDoesWhatWasTrimmedBeforeTheWatchWasAdded() {
     playTurns(0, 1);
     host.addWatch(CLASH);
     playTurns(1, 2);
-    host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
+    String ended = host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
     assertThat(finalGaps()).isEmpty();
+    assertThat(host.conclusions(ended).get(0).gaps())
+        .extracting(Gap::process)
+        .contains(Gap.WHOLE_RUN);
   }
 
   @Test

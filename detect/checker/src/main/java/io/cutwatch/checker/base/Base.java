@@ -7,10 +7,13 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,8 @@ public final class Base {
   private final Contents contents;
   private final List<Cutoff> cutoffs;
   private final long latestWall;
-  private @Nullable Set<Condition> counted;
+  private @Nullable Map<Condition, List<Contents.WatchEntry>> byCondition;
+  private @Nullable Set<FlagKind> omittedAnywhere;
 
   private Base(BaseBytes bytes, long number, Contents contents) {
     // Shards and decode tasks read at once.
@@ -181,20 +185,67 @@ public final class Base {
     return entry == null ? entryOf(arming.spec().name(), arming.spec().condition()) : entry;
   }
 
-  /** Where an arming of a watch stands, if it starts here. */
+  /**
+   * Where an arming of a watch stands, if it starts here. One that the base was made without takes
+   * over nothing from another arming, whatever its name: their gaps are their own.
+   */
   public WatchCoverage coverage(Arming arming) {
-    WatchSpec spec = arming.spec();
     Contents.WatchEntry entry = entryOf(arming);
-    Long since = spec.sinceMicros();
-    // A watch that was re-armed after the cut wants nothing from it but the numbers.
-    if (entry != null && (entry.id() == arming.id() || (since != null && since > latestWall))) {
+    if (entry != null && entry.id() == arming.id()) {
       return entry.coverage();
     }
-    if (isEmpty()) {
-      return new WatchCoverage(spec.name(), spec.condition(), List.of(), null, false, Map.of());
+    WatchSpec spec = arming.spec();
+    Long blind = isEmpty() ? null : blindMicros(ConditionParser.parse(spec.condition()));
+    boolean misses = blind != null || (!isEmpty() && trimmedUnwatched().concerns(spec));
+    List<Gap> missed = misses ? List.of(trimmedUnwatched()) : List.of();
+    return new WatchCoverage(spec.name(), spec.condition(), missed, blind, false, Map.of());
+  }
+
+  /**
+   * See {@link WatchCoverage#blindMicros}. What was kept for one watch serves all that are alike.
+   */
+  private @Nullable Long blindMicros(Condition condition) {
+    long blind = latestWall;
+    for (Contents.WatchEntry alike : entriesOf(condition)) {
+      Long theirs = alike.coverage().blindMicros();
+      if (theirs == null) {
+        return null;
+      }
+      blind = Math.min(blind, theirs);
     }
-    List<Gap> missed = List.of(trimmedUnwatched());
-    return new WatchCoverage(spec.name(), spec.condition(), missed, latestWall, false, Map.of());
+    return mayOmitChangesOf(condition) ? blind : null;
+  }
+
+  private synchronized boolean mayOmitChangesOf(Condition condition) {
+    if (omittedAnywhere == null) {
+      omittedAnywhere =
+          cutoffs.stream()
+              .flatMap(at -> omittedFlags(at.history()).stream())
+              .collect(Collectors.toSet());
+    }
+    // Format 1 did not count what it left out, and all that descend from it have untraced times.
+    return !untraced().isEmpty()
+        || !hasWholeCounts()
+        || condition.terms().stream().map(FlagKind::of).anyMatch(omittedAnywhere::contains);
+  }
+
+  /** The flags of which the history's prelude lacks some changes. */
+  Set<FlagKind> omittedFlags(long history) {
+    long[] omitted = omittedChanges(history);
+    List<String> names = Replay.flagsOf(prelude(history));
+    // A fall is left out only together with its rise.
+    return IntStream.range(0, names.size())
+        .boxed()
+        .flatMap(
+            flag ->
+                Stream.of(false, true)
+                    .filter(keyed -> countAt(omitted, indexOfChanges(flag, keyed, true)) > 0)
+                    .map(keyed -> new FlagKind(names.get(flag), keyed)))
+        .collect(Collectors.toSet());
+  }
+
+  private static long countAt(long[] counts, int index) {
+    return index < counts.length ? counts[index] : 0;
   }
 
   /** The gap of a watch that has seen none of the history in the cut. */
@@ -208,10 +259,13 @@ public final class Base {
     return Gap.trimmed(process, reason, until);
   }
 
-  /** Of the changes that make a watch's term hold, how many are in no prelude, nor omitted. */
-  public long uncounted(String watch, String condition, int term) {
-    Contents.WatchEntry entry = entryOf(watch, condition);
-    return entry == null ? 0 : entry.uncountedByTerm().get(term);
+  /** For each term: of the changes that make it hold, how many are in no prelude, nor omitted. */
+  public long[] uncounted(Condition condition) {
+    long[] most = new long[condition.terms().size()];
+    for (Contents.WatchEntry entry : entriesOf(condition)) {
+      Arrays.setAll(most, term -> Math.max(most[term], entry.uncountedByTerm().get(term)));
+    }
+    return most;
   }
 
   /**
@@ -226,14 +280,19 @@ public final class Base {
    * Whether the base has whole counts for this condition's parts, so that one with no table has
    * none.
    */
-  synchronized boolean hasCounted(Condition condition) {
-    if (counted == null) {
-      counted =
+  boolean hasCounted(Condition condition) {
+    return hasWholeCounts() && !entriesOf(condition).isEmpty();
+  }
+
+  private synchronized List<Contents.WatchEntry> entriesOf(Condition condition) {
+    if (byCondition == null) {
+      byCondition =
           contents.watches().values().stream()
-              .map(watch -> ConditionParser.parse(watch.coverage().condition()))
-              .collect(Collectors.toSet());
+              .collect(
+                  Collectors.groupingBy(
+                      watch -> ConditionParser.parse(watch.coverage().condition())));
     }
-    return hasWholeCounts() && counted.contains(condition);
+    return byCondition.getOrDefault(condition, List.of());
   }
 
   private Contents.@Nullable WatchEntry entryOf(String watch, String condition) {

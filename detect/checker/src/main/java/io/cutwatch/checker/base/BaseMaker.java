@@ -4,7 +4,6 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
-import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the next base from an earlier one and the histories since. It reads those once, or twice if
@@ -25,6 +25,7 @@ public final class BaseMaker {
   private final HistorySource source;
   private final Map<Long, Long> lengths = new TreeMap<>();
   private final List<Needs> needs;
+  private final @Nullable List<String> roster;
   private final Cut cut;
 
   /**
@@ -42,6 +43,7 @@ public final class BaseMaker {
       List<Needs> needs) {
     this.parent = parent;
     this.needs = needs;
+    roster = facts.roster();
     source = parent.over(stored);
     parent.cutoffs().forEach(at -> lengths.put(at.history(), parent.length(at.history(), 0)));
     confirmed.forEach((history, length) -> lengths.put(history, parent.length(history, length)));
@@ -103,7 +105,7 @@ public final class BaseMaker {
     var out = new Output(sink);
     CountsWriter writer = parent.nextCounts(out);
     var preludeMaker =
-        new PreludeMaker(parent, source, List.copyOf(conditions.values()), cut, writer);
+        new PreludeMaker(parent, source, List.copyOf(conditions.values()), roster, cut, writer);
 
     Map<Long, Contents.HistoryEntry> histories = new LinkedHashMap<>();
     boolean droppedTables = false;
@@ -119,10 +121,11 @@ public final class BaseMaker {
     watchIds.forEach(
         (watch, id) -> {
           WatchCoverage coverage = Objects.requireNonNull(coverages.get(watch), watch);
+          Condition condition = Objects.requireNonNull(conditions.get(watch));
+          long[] before = parent.uncounted(condition);
           List<Long> uncounted = new ArrayList<>();
-          for (Term term : Objects.requireNonNull(conditions.get(watch)).terms()) {
-            long before = parent.uncounted(watch, coverage.condition(), uncounted.size());
-            uncounted.add(before + preludeMaker.uncounted(term));
+          for (long more : preludeMaker.uncounted(condition)) {
+            uncounted.add(before[uncounted.size()] + more);
           }
           watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted));
         });

@@ -100,7 +100,11 @@ final class IntervalCounter {
           bind(shape, new ArrayList<>(), slot.variable(), key, bindings);
         }
       }
-      count(shape, bindings, b -> fulfilled.stream().anyMatch(slot -> slot.keyIn(b).equals(key)));
+      count(
+          shape,
+          bindings,
+          b -> fulfilled.stream().anyMatch(slot -> slot.keyIn(b).equals(key)),
+          totals);
     }
   }
 
@@ -117,10 +121,15 @@ final class IntervalCounter {
         flag.numbers.forEachLong(key -> flag.shapes.forEach(shape -> totals.addOne(shape, key)));
       }
     }
-    for (PartShape shape : inGap ? Set.<PartShape>of() : allShapes) {
+    allShapes.forEach(shape -> countHolding(shape, totals));
+  }
+
+  /** Counts one interval for each binding that holds now. */
+  void countHolding(PartShape shape, Totals into) {
+    if (!inGap) {
       Set<List<String>> bindings = new HashSet<>();
       bind(shape, new ArrayList<>(), -1, null, bindings);
-      count(shape, bindings, any -> true);
+      count(shape, bindings, any -> true, into);
     }
   }
 
@@ -156,7 +165,8 @@ final class IntervalCounter {
   }
 
   /** Each binding gets what its generalisations do not account for, by inclusion and exclusion. */
-  private void count(PartShape shape, Set<List<String>> bindings, Predicate<List<String>> isNew) {
+  private void count(
+      PartShape shape, Set<List<String>> bindings, Predicate<List<String>> isNew, Totals into) {
     for (List<String> binding : bindings) {
       List<List<String>> wider = shape.generalisations(binding);
       long difference = 0;
@@ -166,7 +176,7 @@ final class IntervalCounter {
         }
       }
       if (difference != 0) {
-        totals.add(shape, binding, difference);
+        into.add(shape, binding, difference);
       }
     }
   }

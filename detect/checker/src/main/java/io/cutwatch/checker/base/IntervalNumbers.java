@@ -1,6 +1,5 @@
 package io.cutwatch.checker.base;
 
-import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.watch.Condition;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,10 @@ public final class IntervalNumbers {
     counted = base.hasCounted(condition);
   }
 
-  /** How many of the part's intervals start in the cut, or at the start of the history. */
+  /**
+   * How many of the part's intervals start in the cut, or at the start of the history. For a watch
+   * that was added after a trim, it is a lower bound.
+   */
   public long startedInCut(long history, Set<GroundTerm> part, Map<String, String> bindings) {
     long fromStart = part.stream().allMatch(GroundTerm::negated) ? 1 : 0;
     Cutoff cutoff = base.cutoff(history);
@@ -49,15 +51,10 @@ public final class IntervalNumbers {
         .collect(Collectors.toSet());
   }
 
-  /** How many intervals the events of the history's prelude start. */
   private long inPrelude(long history, Set<GroundTerm> part) {
     long[] started = {0};
-    var counter =
-        new IntervalCounter(List.of(PartShape.of(part)), (shape, keys, more) -> started[0] += more);
-    Replay replay = Replay.of(base.prelude(history));
-    for (int type = replay.next(); type != HistoryDecoder.INCOMPLETE; type = replay.next()) {
-      counter.take(type, replay);
-    }
+    PreludeIntervals.count(
+        base, history, List.of(PartShape.of(part)), (shape, keys, more) -> started[0] += more);
     return started[0];
   }
 }

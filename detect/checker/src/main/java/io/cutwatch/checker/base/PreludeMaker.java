@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the start of each history into a prelude, and counts its intervals and changes. */
 final class PreludeMaker {
@@ -31,11 +32,18 @@ final class PreludeMaker {
   private final Cut cut;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private final CountsWriter counts;
-  private final Map<Term, long[]> uncounted = new HashMap<>();
+  private final @Nullable Set<String> roster;
+  private final Map<Condition, Map<Term, long[]>> uncounted = new HashMap<>();
 
   /** {@code source} has the parent's preludes. */
   PreludeMaker(
-      Base parent, HistorySource source, List<Condition> conditions, Cut cut, CountsWriter counts) {
+      Base parent,
+      HistorySource source,
+      List<Condition> conditions,
+      @Nullable List<String> roster,
+      Cut cut,
+      CountsWriter counts) {
+    this.roster = roster == null ? null : Set.copyOf(roster);
     this.cut = cut;
     this.counts = counts;
     this.parent = parent;
@@ -43,7 +51,12 @@ final class PreludeMaker {
     this.conditions = conditions;
     countedBefore = conditions.stream().filter(parent::hasCounted).toList();
     List<Term> terms = conditions.stream().flatMap(each -> each.terms().stream()).toList();
-    terms.stream().filter(t -> t.key() instanceof Name).forEach(t -> uncounted.put(t, new long[1]));
+    for (Condition condition : conditions) {
+      Map<Term, long[]> own = uncounted.computeIfAbsent(condition, first -> new HashMap<>());
+      condition.terms().stream()
+          .filter(t -> t.key() instanceof Name)
+          .forEach(t -> own.put(t, new long[1]));
+    }
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), cut.silent());
@@ -53,9 +66,10 @@ final class PreludeMaker {
     return terms.map(FlagKind::of).collect(Collectors.toSet());
   }
 
-  /** For a term with a literal key: how many more of its changes are now in no prelude. */
-  long uncounted(Term term) {
-    return uncounted.getOrDefault(term, new long[1])[0];
+  /** For each term, if it has a literal key: how many more of its changes are now in no prelude. */
+  List<Long> uncounted(Condition condition) {
+    Map<Term, long[]> own = uncounted.getOrDefault(condition, Map.of());
+    return condition.terms().stream().map(term -> own.getOrDefault(term, new long[1])[0]).toList();
   }
 
   /** Condenses the history's part of the cut into {@code out}. */
@@ -65,10 +79,13 @@ final class PreludeMaker {
     var prelude = new Prelude(replay, wanted, cut.newsOfSuspects(history));
     prelude.take(replay.next());
 
-    var tables = new Tables(history, prelude.process(), replay);
+    var tables = new Tables(history, prelude.process());
+    PreludeIntervals.count(parent, history, tables.uncounted(), tables);
     var intervals = new IntervalCounter(tables.shapes.values(), tables);
+    long preludeBytes = parent.length(history, 0);
     var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
+      tables.inPrelude = replay.offset() <= preludeBytes;
       intervals.take(type, replay);
       omitted.take(replay, 1);
       prelude.take(type);
@@ -101,16 +118,14 @@ final class PreludeMaker {
     final Map<String, Long> numbers;
     final IdentityHashMap<PartShape, Long> byShape = new IdentityHashMap<>();
 
-    final Replay replay;
-    final long preludeBytes;
+    /** The parent's prelude is being read again, whose intervals have been counted. */
+    boolean inPrelude;
 
     /** The shapes for which the parent has counted its prelude's intervals too. */
     final Set<String> whole;
 
-    Tables(long history, String process, Replay replay) {
+    Tables(long history, String process) {
       this.history = history;
-      this.replay = replay;
-      preludeBytes = parent.length(history, 0);
       whole = new HashSet<>(parent.hasWholeCounts() ? parent.tables(history).keySet() : Set.of());
       countedBefore.forEach(each -> PartShape.of(each, process).forEach(s -> whole.add(s.text())));
       for (Condition condition : conditions) {
@@ -123,20 +138,20 @@ final class PreludeMaker {
 
     @Override
     public void add(PartShape shape, List<String> binding, long more) {
-      if (isNew(shape)) {
+      if (!inPrelude) {
         counts.add(history, tableOf(shape), PartShape.spell(binding), more);
       }
     }
 
     @Override
     public void addOne(PartShape shape, long key) {
-      if (isNew(shape)) {
+      if (!inPrelude) {
         counts.addOne(history, tableOf(shape), key);
       }
     }
 
-    private boolean isNew(PartShape shape) {
-      return replay.offset() > preludeBytes || !whole.contains(shape.text());
+    List<PartShape> uncounted() {
+      return shapes.values().stream().filter(shape -> !whole.contains(shape.text())).toList();
     }
 
     private long tableOf(PartShape shape) {
@@ -154,11 +169,17 @@ final class PreludeMaker {
 
     Omitted(String process, long[] before) {
       changes = before.clone();
-      for (Map.Entry<Term, long[]> term : uncounted.entrySet()) {
-        if (term.getKey().appliesTo(process)) {
-          terms.computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>()).add(term);
-        }
-      }
+      uncounted.forEach(
+          (condition, own) -> {
+            for (Map.Entry<Term, long[]> term : own.entrySet()) {
+              if (condition.applies(term.getKey(), process)
+                  && !term.getKey().leavesOut(process, roster)) {
+                terms
+                    .computeIfAbsent(FlagKind.of(term.getKey()), flag -> new ArrayList<>())
+                    .add(term);
+              }
+            }
+          });
     }
 
     void take(Replay replay, int sign) {

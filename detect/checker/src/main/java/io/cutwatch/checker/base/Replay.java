@@ -61,6 +61,15 @@ final class Replay {
     return new Replay(source, 0, bytes.length, new byte[bytes.length]);
   }
 
+  /** The names of the flags that these bytes declare, by number. */
+  static List<String> flagsOf(byte[] bytes) {
+    Replay replay = of(bytes);
+    while (replay.next() != HistoryDecoder.INCOMPLETE) {
+      replay.skipReceives(new BitSet());
+    }
+    return replay.flags;
+  }
+
   /** Beyond this offset, the history ends before the first record that is later than the time. */
   void limit(long fromOffset, long time) {
     limitedFrom = fromOffset;

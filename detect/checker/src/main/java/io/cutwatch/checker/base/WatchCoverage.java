@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param watch the key of the arming
  * @param missed history before the base in which the watch may have missed a match
- * @param blindMicros if the watch was added after a trim, the latest wall time that was trimmed
+ * @param blindMicros if changes of the watch's flags were trimmed before any watch with its
+ *     condition was added, the latest wall time that was trimmed by then
  * @param skipped a candidate was passed over because of lost history
  * @param vouched by history, the time up to which its starts were taken into account. A later
  *     start, or any of a history that is not here, might match an interval that was trimmed

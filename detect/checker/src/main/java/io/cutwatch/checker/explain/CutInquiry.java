@@ -110,7 +110,7 @@ public final class CutInquiry extends Inquiry {
       part =
           condition == null || !entry.process().equals(timeline.process())
               ? new Part(List.of())
-              : Part.of(condition, detection, timeline.process());
+              : Part.of(condition, detection, timeline.process(), run.roster());
     }
 
     boolean advance() {

@@ -12,11 +12,14 @@ import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The terms that one instance of a watch puts on one process, with no variable left. */
 record Part(List<Term> terms) {
   /** The part has no terms if the detection does not show which they are. */
-  static Part of(Condition condition, Detection detection, String process) {
+  static Part of(
+      Condition condition, Detection detection, String process, @Nullable Set<String> roster) {
     Map<String, String> bindings = detection.bindings();
     List<CutEntry> cut = detection.cut();
     var name = new Name(process);
@@ -26,7 +29,7 @@ record Part(List<Term> terms) {
                 term ->
                     term.process() instanceof Variable
                         ? bind(term.process(), bindings).equals(name)
-                        : term.appliesTo(process))
+                        : term.appliesTo(process) && !term.leavesOut(process, roster))
             .toList();
     if (terms.size() > 1 && terms.stream().anyMatch(term -> mayLeaveOut(term, cut))) {
       return new Part(List.of());

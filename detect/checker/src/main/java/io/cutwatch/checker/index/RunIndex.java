@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -61,6 +63,7 @@ public final class RunIndex {
   private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
+  private @Nullable Set<String> roster;
   private StoredLengths stored = StoredLengths.NO_MORE;
   private int endedCount;
   private long reviewedVersion = -1;
@@ -265,8 +268,15 @@ public final class RunIndex {
     return facts;
   }
 
+  /** That of the {@link #facts}, for look-up. */
+  public @Nullable Set<String> roster() {
+    return roster;
+  }
+
   public void setFacts(RunFacts newFacts) {
     facts = newFacts;
+    List<String> names = facts.roster();
+    roster = names == null ? null : new HashSet<>(names);
     for (RunFacts.Listed listed : facts.listed()) {
       timeline(listed.history()).readProgress().list(listed.length(), listed.aliveMicros());
     }

@@ -3,8 +3,11 @@ package io.cutwatch.checker.match;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -146,13 +149,58 @@ final class CandidateSources {
         && all().allMatch(source -> source.through == source.process.known());
   }
 
-  /** Whether the index has all of these processes' changes that precede one of the starts. */
+  /**
+   * Whether the index has all of these processes' changes that precede one of the starts. A history
+   * that has yet to appear may be that of one more.
+   */
   boolean hasPastOf(List<? extends Intervals> heads) {
+    Cone past = pastOf(heads);
+    return isAllRead()
+        || (all()
+                .filter(
+                    source -> source.through < source.process.known() || !source.process.isSpent())
+                .noneMatch(source -> past.reaches(source.process, source.through + 1))
+            && !mayLackAProcess(past));
+  }
+
+  /** A direct stamp does not say whom its sender had heard from. */
+  private boolean mayLackAProcess(Cone past) {
+    RunIndex run = watch.run();
+    List<Timeline> late =
+        run.all().stream()
+            .filter(t -> run.frontier().isBehind(t.number()) && !t.isSpent())
+            .filter(t -> past.reaches(t, t.known() + 1))
+            .toList();
+    return late.stream().anyMatch(t -> !t.isOpened())
+        || (late.stream().anyMatch(Timeline::isDirect)
+            && (run.roster() == null || !watch.origin().awaited().isEmpty()));
+  }
+
+  /** The missing history in which other processes may have had a match before this one. */
+  List<Gap> gapsBefore(List<? extends Intervals> heads) {
+    Cone past = pastOf(heads);
+    long lastStartWall =
+        heads.stream().mapToLong(head -> head.timeline().wallAt(head.start())).max().orElseThrow();
+    List<Gap> gaps = new ArrayList<>();
+    for (Timeline process : all().map(Source::process).distinct().toList()) {
+      long whole = Math.min(process.breaks().firstHole(), process.known());
+      boolean lost = process.breaks().holeCount() > 0 || process.lossCause() != null;
+      boolean before =
+          lost
+              ? process.wallAt(whole) <= lastStartWall
+                  || past.contains(process, whole + 1) != Answer.NO
+              : past.reaches(process, whole + 1);
+      if (before) {
+        gaps.addAll(Gaps.missingFrom(watch.run(), process));
+      }
+    }
+    gaps.addAll(Gaps.unseen(watch.run(), watch.origin().participants()::admits));
+    return gaps;
+  }
+
+  private Cone pastOf(List<? extends Intervals> heads) {
     Cone past = watch.handoffs().cones().create();
     heads.forEach(head -> past.add(head.timeline(), head.start()));
-    return isAllRead()
-        || all()
-            .filter(source -> source.through < source.process.known() || !source.process.isSpent())
-            .noneMatch(source -> past.reaches(source.process, source.through + 1));
+    return past;
   }
 }

@@ -13,10 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Names what is missing from a run's histories. */
 public final class Gaps {
+  static final Gap NO_ROSTER = Gap.late(Gap.WHOLE_RUN, "roster not known");
+
   /** Further stretches of one history are given as one. */
   private static final int MAX_STRETCHES = 8;
 
@@ -32,16 +35,11 @@ public final class Gaps {
     Gaps found = new Gaps();
     RunFacts facts = run.facts();
     found.addRunGaps(facts);
-    facts.listed().forEach(listed -> found.listedNames.put(listed.history(), listed.process()));
+    found.addLosses(facts);
     Set<String> present = new HashSet<>();
-    for (RunFacts.Loss loss : facts.losses()) {
-      if (loss.history() == null) {
-        present.add(loss.process());
-        found.gaps.add(new Gap(loss.process(), loss.cause(), true, null, null, null));
-      } else {
-        found.listedNames.put(loss.history(), loss.process());
-      }
-    }
+    facts.losses().stream()
+        .filter(loss -> loss.history() == null)
+        .forEach(loss -> present.add(loss.process()));
     for (Timeline timeline : run.all()) {
       present.add(found.nameOf(timeline));
       found.addHoles(timeline, Long.MAX_VALUE);
@@ -67,6 +65,26 @@ public final class Gaps {
     return found.gaps;
   }
 
+  static List<Gap> missingFrom(RunIndex run, Timeline timeline) {
+    Gaps found = new Gaps();
+    found.addHoles(timeline, Long.MAX_VALUE);
+    found.addTail(timeline, run.facts().finished());
+    return found.gaps;
+  }
+
+  /** The histories of which no record has arrived, as far as they may be of such a process. */
+  static List<Gap> unseen(RunIndex run, Predicate<String> wanted) {
+    Gaps found = new Gaps();
+    found.addLosses(run.facts());
+    run.all().stream()
+        .filter(timeline -> !timeline.isOpened())
+        .forEach(timeline -> found.addTail(timeline, run.facts().finished()));
+    List<String> anyone = List.of(Gap.WHOLE_RUN, UNKNOWN_PROCESS);
+    return found.gaps.stream()
+        .filter(gap -> anyone.contains(gap.process()) || wanted.test(gap.process()))
+        .toList();
+  }
+
   static @Nullable Long wall(long micros) {
     return micros == HistoryFormat.NO_WALL ? null : micros;
   }
@@ -80,7 +98,19 @@ public final class Gaps {
       gaps.add(Gap.late(Gap.WHOLE_RUN, "run not finished"));
     }
     if (facts.roster() == null) {
-      gaps.add(Gap.late(Gap.WHOLE_RUN, "roster not known"));
+      gaps.add(NO_ROSTER);
+    }
+  }
+
+  /** Those that name no history. It also notes the names of the others. */
+  private void addLosses(RunFacts facts) {
+    facts.listed().forEach(listed -> listedNames.put(listed.history(), listed.process()));
+    for (RunFacts.Loss loss : facts.losses()) {
+      if (loss.history() == null) {
+        gaps.add(new Gap(loss.process(), loss.cause(), true, null, null, null));
+      } else {
+        listedNames.put(loss.history(), loss.process());
+      }
     }
   }
 

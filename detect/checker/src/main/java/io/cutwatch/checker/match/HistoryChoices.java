@@ -25,6 +25,7 @@ final class HistoryChoices {
   private final List<List<Timeline>> casts = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final Set<String> named;
+  private final List<String> flagsUndeclared;
 
   /** The named processes that had yet to appear, and how many of the first have since. */
   private final List<String> absent;
@@ -58,9 +59,8 @@ final class HistoryChoices {
             .filter(flag -> run.flagNames().find(flag, false) == FlagNames.NONE)
             .toList();
     // A run of no processes has nobody who could declare one.
-    if (processCount > 0 || !List.of().equals(run.facts().roster())) {
-      undeclared.forEach(flag -> addGap("no process has declared the flag " + flag));
-    }
+    flagsUndeclared =
+        processCount > 0 || !List.of().equals(run.facts().roster()) ? undeclared : List.of();
     List<Term> unmatched = terms.stream().filter(term -> matchesNobody(term, roster)).toList();
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));
@@ -149,7 +149,24 @@ final class HistoryChoices {
   }
 
   /** What keeps this watch, though not the run as a whole, from ending never held. */
-  List<Gap> gaps() {
-    return gaps;
+  List<Gap> gaps(List<Gap> runGaps) {
+    if (flagsUndeclared.isEmpty()) {
+      return gaps;
+    }
+    String doubt =
+        runGaps.stream().anyMatch(this::mayHideADeclaration) ? ", but some history is missing" : "";
+    return Stream.concat(
+            flagsUndeclared.stream()
+                .map(
+                    flag ->
+                        Gap.late(
+                            Gap.WHOLE_RUN, "no process has declared the flag " + flag + doubt)),
+            gaps.stream())
+        .toList();
+  }
+
+  /** Until the finish, it goes without saying that more history may come. */
+  private boolean mayHideADeclaration(Gap gap) {
+    return gap.lost() || (run.facts().finished() && !gap.equals(Gaps.NO_ROSTER));
   }
 }

@@ -3,10 +3,13 @@ package io.cutwatch.checker.match;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -68,12 +71,14 @@ final class LastMiss {
   }
 
   /** A few intervals of each part around the miss. */
-  List<KeptInterval> intervals(KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
+  List<KeptInterval> intervals(
+      Pattern pattern, KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
     List<KeptInterval> found = new ArrayList<>();
     if (group != NULL && riseTime <= index.floor(run.numbered(riser))) {
       return found;
     }
-    for (List<Literal> part : Instance.partsOf(group == NULL ? literals : holderAndRise())) {
+    for (List<Literal> part :
+        Instance.partsOf(group == NULL ? literals : holderAndNewcomer(pattern))) {
       Timeline process = part.get(0).process();
       var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
       intervals.moveTo(
@@ -89,12 +94,28 @@ final class LastMiss {
     return found;
   }
 
-  private List<Literal> holderAndRise() {
+  private List<Literal> holderAndNewcomer(Pattern pattern) {
+    Literal held = literal(run.numbered(holder), false, groups.flag(group), groups.key(group));
     Timeline process = run.numbered(riser);
-    var rise = new EventCursor(process, process.positionAt(riseTime) - 1);
-    return List.of(
-        literal(run.numbered(holder), false, groups.flag(group), groups.key(group)),
-        literal(process, false, rise.flag(), rise.key().text()));
+    var event = new EventCursor(process, process.positionAt(riseTime) - 1);
+    if (event.flag() != FlagNames.NONE) {
+      return List.of(held, literal(process, !event.raises(), event.flag(), event.key().text()));
+    }
+    // A restart, or the end of a gap, starts the intervals of terms with NOT.
+    return pattern
+        .allAtoms()
+        .filter(atom -> atom.negated() && pattern.termOf(atom).appliesTo(process.process()))
+        .findFirst()
+        .map(
+            atom -> List.of(held, literal(process, true, atom.flag(), keyOf(pattern.termOf(atom)))))
+        .orElse(List.of());
+  }
+
+  private String keyOf(Term term) {
+    if (term.key() instanceof Name key) {
+      return key.text();
+    }
+    return term.key() == null ? "" : groups.key(group);
   }
 
   private Literal literal(Timeline process, boolean negated, int flag, String key) {

@@ -63,7 +63,7 @@ final class Origin {
   void moveTo(Base later) {
     base = later;
     coverage = base.coverage(arming);
-    strangers = new Strangers(run, handoffs, base, arming, participants);
+    strangers = new Strangers(run, handoffs, base, arming, coverage, participants);
     numbers = new IntervalNumbers(base, condition);
     floors = new long[0];
   }
@@ -96,14 +96,21 @@ final class Origin {
    * trimmed, and by as much as FOR asks.
    */
   @Nullable Long since(@Nullable Long given) {
+    Long least = leastEnd();
+    if (least == null) {
+      return given;
+    }
+    return given == null ? least : Math.max(given, least);
+  }
+
+  private @Nullable Long leastEnd() {
     Long blind = coverage.blindMicros();
     if (blind == null
         || condition.wallKeyword() == null
         || condition.terms().stream().noneMatch(term -> term.negated() && term.key() != null)) {
-      return given;
+      return null;
     }
-    long least = blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
-    return given == null ? least : Math.max(given, least);
+    return blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
   }
 
   /**
@@ -121,12 +128,23 @@ final class Origin {
 
   /** Trimmed history in which the watch may have a match that it never reported. */
   List<Gap> gaps() {
-    return strangers.missed().stream().filter(gap -> gap.concerns(arming.spec())).toList();
+    return missed().filter(gap -> gap.concerns(arming.spec())).toList();
   }
 
-  /** Of the changes that make the term with this index hold, how many the index cannot count. */
-  long uncounted(int term) {
-    return run.base().uncounted(arming.key(), arming.spec().condition(), term);
+  /** What {@link #since} passes over belongs to the gap of the history that was trimmed. */
+  private Stream<Gap> missed() {
+    Long least = leastEnd();
+    return strangers.missed().stream()
+        .map(
+            gap ->
+                least != null && gap.process().equals(Gap.WHOLE_RUN) && gap.toMicros() != null
+                    ? Gap.trimmed(gap.process(), gap.reason(), Math.max(least, gap.toMicros()))
+                    : gap);
+  }
+
+  /** For each term: of the changes that make it hold, how many the index cannot count. */
+  long[] uncounted() {
+    return run.base().uncounted(condition);
   }
 
   /** How many intervals a part with no variables had in the history that has been trimmed. */
@@ -170,7 +188,7 @@ final class Origin {
     }
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
     // What was trimmed before the watch was added may hold no match, and still lowers the numbers.
-    strangers.missed().stream()
+    missed()
         .filter(gap -> gap.concerns(arming.spec()) || gap.process().equals(Gap.WHOLE_RUN))
         .limit(WatchContext.MAX_GAPS_NAMED)
         .forEach(gaps::add);

@@ -197,7 +197,10 @@ final class QuotaDecider implements Decisions {
       watch.skippedCandidate();
     }
     watch.report(
-        new Instance(instance, literals), LeastBinding.of(pattern, instance, binding), begun);
+        new Instance(instance, literals),
+        LeastBinding.of(pattern, instance, binding),
+        begun,
+        done.candidateSources().gapsBefore(match.parts()));
     return true;
   }
 

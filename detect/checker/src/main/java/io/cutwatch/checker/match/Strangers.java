@@ -52,11 +52,17 @@ final class Strangers {
   private boolean undecided;
   private long lookedVersion = -1;
 
-  Strangers(RunIndex run, Handoffs handoffs, Base base, Arming arming, Participants participants) {
+  Strangers(
+      RunIndex run,
+      Handoffs handoffs,
+      Base base,
+      Arming arming,
+      WatchCoverage coverage,
+      Participants participants) {
     this.run = run;
     followers = new CutFollowers(run, handoffs, base, participants);
     this.arming = arming;
-    coverage = base.coverage(arming);
+    this.coverage = coverage;
     this.participants = participants;
     this.base = base;
   }

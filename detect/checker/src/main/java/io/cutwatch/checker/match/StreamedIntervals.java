@@ -136,12 +136,16 @@ final class StreamedIntervals implements Intervals {
     return changed;
   }
 
-  private void startIfHolding(long time) {
+  private boolean holds() {
     boolean holds = !inGap;
     for (int i = 0; i < literals.length; i++) {
       holds &= raised[i] != literals[i].negated();
     }
-    if (holds) {
+    return holds;
+  }
+
+  private void startIfHolding(long time) {
+    if (holds()) {
       start = time;
       number += time > countedThrough ? 1 : 0;
     }
@@ -202,7 +206,9 @@ final class StreamedIntervals implements Intervals {
             && !only.negated()
             && !FlagNames.isKeyed(only.flag())
             && timeline.breaks().holeCount() == 0;
-    long held = counted ? Math.max(number, timeline.totalChanges(only.flag(), true)) : number;
+    // The restart that ended the head may have started the next.
+    long started = number + (end != NONE && end > countedThrough && holds() ? 1 : 0);
+    long held = counted ? Math.max(started, timeline.totalChanges(only.flag(), true)) : started;
     boolean exact = (counted || isSearchedWhole()) && !watch.origin().isBlind();
     return new Insight.PartCount(terms(), held, exact);
   }

@@ -10,29 +10,45 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.TermCount;
+import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Counts how often one term came to hold. Only a term with a literal key needs its own scan. */
 final class Tally {
+  /** The changes of a literal key on one process. A roster that comes late may leave it out. */
+  private static final class Scan {
+    final Timeline process;
+    final EventCursor cursor;
+    long changes;
+
+    Scan(RunIndex.FirstRaise first) {
+      process = first.timeline();
+      cursor = EventCursor.after(process, first.time() - 1);
+    }
+  }
+
   private final RunIndex run;
   private final Effort effort;
+  private final Condition condition;
   private final Term term;
   private final List<Timeline> processes = new ArrayList<>();
-  private final List<EventCursor> cursors = new ArrayList<>();
+  private final List<Scan> scans = new ArrayList<>();
   private int processesSeen;
   private int firstRaisesSeen;
 
-  /** Those that it has scanned, and those of trimmed history that the index cannot count. */
-  private long keyChanges;
+  /** The changes in trimmed history that the index cannot count. */
+  private long uncounted;
 
-  Tally(Shard shard, Term term, long uncounted) {
-    keyChanges = uncounted;
+  Tally(Shard shard, Condition condition, Term term, long uncounted) {
+    this.uncounted = uncounted;
+    this.condition = condition;
     run = shard.run();
     effort = shard.effort();
     this.term = term;
@@ -45,7 +61,8 @@ final class Tally {
     }
     Key wanted = Key.of(key.text());
     follow(run.firstRaises().size());
-    for (EventCursor cursor : cursors) {
+    for (Scan scan : scans) {
+      EventCursor cursor = scan.cursor;
       int flag = cursor.hasNext() ? flag() : FlagNames.NONE;
       for (; cursor.hasNext(); cursor.skip()) {
         if (effort.exhausted()) {
@@ -55,7 +72,7 @@ final class Tally {
         if (cursor.flag() == flag
             && cursor.raises() != term.negated()
             && cursor.key().equals(wanted)) {
-          keyChanges++;
+          scan.changes++;
         }
       }
     }
@@ -65,17 +82,28 @@ final class Tally {
   boolean hasPassed(Base base) {
     return !(term.key() instanceof Name)
         || (run.flagsFirstRaisedIn(base, firstRaisesSeen).noneMatch(flag -> flag == flag())
-            && cursors.stream().allMatch(cursor -> cursor.hasPassed(base)));
+            && scans.stream().allMatch(scan -> scan.cursor.hasPassed(base)));
   }
 
-  TermCount count() {
+  /**
+   * {@code blind}: a trim came before the watch, and a base counts only the keys that it is asked
+   * to.
+   */
+  TermCount count(boolean blind) {
     admit(run.opened().size());
-    long held = keyChanges;
+    Set<String> roster = run.roster();
+    long held = uncounted;
+    for (Scan scan : scans) {
+      held += term.leavesOut(scan.process.process(), roster) ? 0 : scan.changes;
+    }
     for (Timeline process : processes) {
+      if (term.leavesOut(process.process(), roster)) {
+        continue;
+      }
       held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? 1 + process.breaks().splitCount() - process.breaks().holeCount() : 0;
     }
-    return new TermCount(term.toString(), held, suggestion());
+    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion());
   }
 
   /** For a flag that no process ever raised, what the user may have meant. */
@@ -111,7 +139,7 @@ final class Tally {
   private void admit(int count) {
     for (; processesSeen < count; processesSeen++) {
       Timeline process = run.opened().get(processesSeen);
-      if (term.appliesTo(process.process())) {
+      if (condition.applies(term, process.process())) {
         processes.add(process);
       }
     }
@@ -120,21 +148,23 @@ final class Tally {
   private void follow(int firstRaises) {
     for (; firstRaisesSeen < firstRaises; firstRaisesSeen++) {
       RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen);
-      Timeline process = first.timeline();
-      if (first.flag() == flag() && term.appliesTo(process.process())) {
-        cursors.add(EventCursor.after(process, first.time() - 1));
+      if (first.flag() == flag() && condition.applies(term, first.timeline().process())) {
+        scans.add(new Scan(first));
       }
     }
   }
 
   void save(Saver out) {
-    out.put(firstRaisesSeen).put(keyChanges);
-    cursors.forEach(cursor -> cursor.save(out));
+    out.put(firstRaisesSeen).put(uncounted);
+    scans.forEach(scan -> scan.cursor.save(out.put(scan.changes)));
   }
 
   void load(Loader in) {
     follow(in.nextInt());
-    keyChanges = in.nextLong();
-    cursors.forEach(cursor -> cursor.load(in));
+    uncounted = in.nextLong();
+    for (Scan scan : scans) {
+      scan.changes = in.nextLong();
+      scan.cursor.load(in);
+    }
   }
 }

@@ -287,7 +287,7 @@ final class VariableMatcher implements Matcher {
 
   @Override
   public List<KeptInterval> recentIntervals() {
-    return index.lastMiss().intervals(index, changes::through);
+    return index.lastMiss().intervals(pattern, index, changes::through);
   }
 
   @Override

@@ -69,9 +69,10 @@ public final class WatchChecker {
     // Terms are counted over the whole run, which the current arming's first part does for all.
     boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
     List<Term> counted = counts ? condition.terms() : List.of();
+    long[] uncounted = origin.uncounted();
     tallies =
         IntStream.range(0, counted.size())
-            .mapToObj(i -> new Tally(shard, counted.get(i), origin.uncounted(i)))
+            .mapToObj(i -> new Tally(shard, condition, counted.get(i), uncounted[i]))
             .toList();
   }
 
@@ -289,14 +290,14 @@ public final class WatchChecker {
 
   private List<Gap> gaps(List<Gap> runGaps) {
     List<Gap> gaps = new ArrayList<>(runGaps);
-    gaps.addAll(recast().gaps());
+    gaps.addAll(recast().gaps(runGaps));
     gaps.addAll(origin.gaps());
     context.deaths().gaps().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     return gaps;
   }
 
   private List<TermCount> counts() {
-    return tallies.stream().map(Tally::count).toList();
+    return tallies.stream().map(tally -> tally.count(origin.isBlind())).toList();
   }
 
   private String name() {

@@ -167,6 +167,11 @@ final class WatchContext {
   }
 
   void report(Instance instance, Map<String, String> bindings, Proof proof) {
+    report(instance, bindings, proof, List.of());
+  }
+
+  /** {@code elsewhere}: gaps of processes outside the cut, in which an earlier match may hide. */
+  void report(Instance instance, Map<String, String> bindings, Proof proof, List<Gap> elsewhere) {
     shard.effort().spend(DETECTION_EFFORT);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
@@ -180,12 +185,12 @@ final class WatchContext {
             cut,
             join,
             Proof.overlapOnWallClock(run, cut),
-            gapsBefore(proof.heads()));
+            gapsBefore(proof.heads(), elsewhere));
     findings.detected(assignment.key(), origin().amend(found, instance, fromFloor));
     beginTurn();
   }
 
-  private List<Gap> gapsBefore(List<? extends Intervals> heads) {
+  private List<Gap> gapsBefore(List<? extends Intervals> heads, List<Gap> elsewhere) {
     Set<Gap> gaps = new LinkedHashSet<>();
     for (Intervals head : heads) {
       gaps.addAll(Gaps.before(head.timeline(), head.start()));
@@ -193,6 +198,7 @@ final class WatchContext {
     for (Intervals head : heads) {
       deaths.addGapsBefore(head, gaps);
     }
+    gaps.addAll(elsewhere);
     if (skipped) {
       if (lostVersion != run.version()) {
         lostVersion = run.version();

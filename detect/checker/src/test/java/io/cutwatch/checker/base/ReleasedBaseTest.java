@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.ConditionParser;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -53,6 +54,6 @@ class ReleasedBaseTest {
         .isEqualTo(new WatchCoverage("gapped", "up@a", missed, null, false, Map.of(5L, 9L)));
     assertThat(base.coverage(new Arming(2, new WatchSpec("whole", "up@b", null), null)))
         .isEqualTo(new WatchCoverage("whole", "up@b", List.of(), 60L, true, Map.of()));
-    assertThat(base.uncounted("whole", "up@b", 0)).isEqualTo(4);
+    assertThat(base.uncounted(ConditionParser.parse("up@b"))).containsExactly(4);
   }
 }

@@ -1,0 +1,17 @@
+# An `AT LEAST` cut was not the earliest, and did not say so
+
+Found by the tester of `history`, a model.
+
+**How it showed.** A host was lost with the records of the second holder. The detection named the first and the third, with no `after_gaps`.
+Separately, a run's first detection was once preceded by a match on a process whose history had not appeared.
+
+**Cause.** A detection named only the gaps of the processes in its cut, and the sweep waited only for processes that it knew.
+
+**Fix.** A detection also names what is missing of each process that could have taken part, if the loss began before the last start, by the wall clock or by causality.
+The sweep waits for a history that has not appeared if a start follows a stamp from it. A direct stamp hides whom its sender had heard from, so the sweep also waits
+for any late sender while the roster is unknown or not all there.
+
+**Cost.** Those waits. Of two concurrent matches, one on a process that nobody has heard from and that has not appeared may still lose to the other:
+waiting for it would hold up every detection until the whole roster has started.
+
+**Test.** `TruthfulReportsTest.aCountedCutNamesTheLossOfAProcessThatMayHaveComeFirst` and `aCountedCutWaitsForAHistoryInItsPastToAppear`.
