@@ -14,6 +14,8 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.snapshots.Offer;
+import io.cutwatch.store.Copy;
+import io.cutwatch.store.StoreStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -70,7 +72,9 @@ public final class LocalPeer implements Peer {
 
   @Override
   public Inventory inventory() {
-    return new Inventory(histories.status().hosts(), data.checkerBytes(), disk.secondsUntilFull());
+    StoreStatus store = histories.status();
+    return new Inventory(
+        store.hosts(), store.doubts(), data.checkerBytes(), disk.secondsUntilFull());
   }
 
   @Override
@@ -117,6 +121,11 @@ public final class LocalPeer implements Peer {
         .filter(held -> held.length() > 0)
         .map(h -> new Held(h.history(), names.of(run, h), h.length(), h.aliveMicros()))
         .toList();
+  }
+
+  @Override
+  public List<Copy> copies(String run) {
+    return histories.copies(run);
   }
 
   @Override

@@ -7,9 +7,11 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's place in the cluster: it gets in, and notices being taken out. */
@@ -18,9 +20,11 @@ final class Membership {
 
   private final NodeConfig config;
   private final Ledger ledger;
+  private final StoreOwner owner;
   private final Map<String, Address> parsed = new ConcurrentHashMap<>();
 
-  Membership(NodeConfig config, Ledger ledger) {
+  Membership(NodeConfig config, Ledger ledger, StoreOwner owner) {
+    this.owner = owner;
     this.config = config;
     this.ledger = ledger;
   }
@@ -29,6 +33,21 @@ final class Membership {
     return ledger.view().members().stream()
         .map(member -> parsed.computeIfAbsent(member.name(), Address::parse))
         .toList();
+  }
+
+  List<ClusterView.Member> stores() {
+    // In this order, or a node that leaves in between would be an owner again for a moment.
+    Set<String> leaving = ledger.view().leaving();
+    return members().stream()
+        .map(
+            node ->
+                new ClusterView.Member(
+                    node.toString(), node.store(), leaving.contains(node.toString())))
+        .toList();
+  }
+
+  boolean isLeaving() {
+    return ledger.view().leaving().contains(config.self().toString());
   }
 
   /** Asks a majority before it says yes: a ledger that is refilling lacks members too. */
@@ -55,6 +74,7 @@ final class Membership {
    */
   void enter() {
     catchUp();
+    owner.refuseOtherThan(ledger.view().clusterId());
     boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
     if (config.start() == NodeConfig.Start.INITIALISE && unused) {
       add(config.peers());
@@ -64,10 +84,11 @@ final class Membership {
       throw new BadInputException(
           config.self() + " is not a member of the cluster; start it with the order to join");
     }
+    owner.claim(ledger.view().clusterId());
   }
 
   private void add(List<Address> nodes) {
-    if (!members().containsAll(nodes)) {
+    if (!members().containsAll(nodes) || (config.start() == NodeConfig.Start.JOIN && isLeaving())) {
       List<Member> members =
           nodes.stream().map(node -> new Member(node.toString(), Map.of())).toList();
       Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);

@@ -21,10 +21,10 @@ import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.requests.CopyHandover;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.retention.Retainer;
-import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.server.http.ApiRoutes;
@@ -40,7 +40,7 @@ import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.RaftLedgerConfig;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.wire.Address;
-import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Placement;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -50,14 +50,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** One node of a cluster: a store, a ledger, checkers and the HTTP API. */
 public final class Node implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Node.class.getName());
   private static final Duration ROUND = Duration.ofMillis(500);
-  private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(8);
 
   private static final int LEAST_VOTERS = 3;
 
@@ -82,7 +80,7 @@ public final class Node implements AutoCloseable {
     Address self = config.self();
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
-    Membership cluster = new Membership(config, ledger);
+    Membership cluster = new Membership(config, ledger, new StoreOwner(data.store()));
     membership = cluster;
 
     var checkers = new Checkers();
@@ -90,7 +88,7 @@ public final class Node implements AutoCloseable {
         new StoreConfig(
             self.toString(), data.store(), config.listen().store(), config.credential());
     store =
-        resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> stores(cluster)));
+        resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> cluster.stores()));
 
     var plans = new Plans(self, ledger.view(), cluster::members);
     var scheduler = resources.add(new ThreadScheduler());
@@ -132,13 +130,13 @@ public final class Node implements AutoCloseable {
             new Retainer(new Retainer.Parts(ledger, store, peers, plans, scheduler, background)));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
-    BiConsumer<UUID, Address> removal =
-        (request, node) -> Threads.await(ledger.removeNode(request, node), REMOVAL_PATIENCE);
+    var departures = new Departures(this::remove);
     var debugger =
         new LocalDebugger(
-            new LocalDebugger.Parts(ledger, changes, peers, removal), UUID::randomUUID);
+            new LocalDebugger.Parts(ledger, changes, peers, departures::await), UUID::randomUUID);
     serveHttp(debugger, local);
     resources.add(changes);
+    resources.add(departures);
   }
 
   private void serveHttp(LocalDebugger debugger, LocalPeer local) {
@@ -197,10 +195,10 @@ public final class Node implements AutoCloseable {
             config.credential()));
   }
 
-  private static List<ClusterView.Member> stores(Membership cluster) {
-    return cluster.members().stream()
-        .map(node -> new ClusterView.Member(node.toString(), node.store()))
-        .toList();
+  private void remove(UUID request, Address node) {
+    var copies =
+        new CopyHandover(ledger.view(), peers, () -> new Placement(membership.stores()), node);
+    ledger.removeNode(request, node, copies::await);
   }
 
   private Peers peers() {
@@ -223,6 +221,7 @@ public final class Node implements AutoCloseable {
   /** Until it has its vote back, the cluster cannot yet afford to lose another node. */
   private boolean awaitsVote(LedgerStatus status) {
     return status.role() == LedgerStatus.Role.OBSERVER
+        && !membership.isLeaving()
         && (status.voters().contains(config.self()) || status.voters().size() < LEAST_VOTERS);
   }
 
@@ -272,7 +271,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void updateHolders() {
-    holders.membersAre(stores(membership), System.nanoTime());
+    holders.membersAre(membership.stores(), System.nanoTime());
   }
 
   /**

@@ -135,6 +135,16 @@ final class Coverage {
     return Set.copyOf(afterHoles.keySet());
   }
 
+  synchronized List<Copy> copies() {
+    List<Copy> copies = new ArrayList<>();
+    for (int row = 0; row < end; row += COLUMNS) {
+      Ranges later = afterHoles.get(rows[row + HISTORY]);
+      long length = rows[row + LENGTH];
+      copies.add(new Copy(rows[row + HISTORY], length, later == null ? length : later.end()));
+    }
+    return copies;
+  }
+
   void report(String run, GrowthListener into) {
     for (Length each : changedSince(0)) {
       if (each.length() > 0) {

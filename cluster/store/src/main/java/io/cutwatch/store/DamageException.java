@@ -1,11 +1,12 @@
 package io.cutwatch.store;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 
-/** A file's bytes are wrong or gone, and trying again will not bring them back. */
+/** A file's bytes are wrong, gone or unreadable. It may be for good, so repair must not wait. */
 final class DamageException extends IOException {
   private static final long serialVersionUID = 1L;
 
@@ -13,7 +14,19 @@ final class DamageException extends IOException {
     super(file + " is damaged");
   }
 
-  /** As {@link Disk#read}, but tells lost bytes from a passing error, such as a lack of handles. */
+  private DamageException(String file, IOException cause) {
+    super(file + " is damaged or cannot be read (" + cause.getMessage() + ")", cause);
+  }
+
+  /** The disk refused the read, as against giving wrong bytes or too few. */
+  boolean isReadError() {
+    return getCause() != null
+        && !(getCause() instanceof EOFException || getCause() instanceof NoSuchFileException);
+  }
+
+  /**
+   * As {@link Disk#read}, but tells a bad file from trouble with all, such as a lack of handles.
+   */
   static void readOrThrow(Disk disk, String file, long position, byte[] into, int length)
       throws IOException {
     try {
@@ -22,12 +35,7 @@ final class DamageException extends IOException {
       boolean passing =
           e instanceof ClosedChannelException
               || (e instanceof FileSystemException && !(e instanceof NoSuchFileException));
-      if (passing) {
-        throw e;
-      }
-      DamageException damage = new DamageException(file);
-      damage.initCause(e);
-      throw damage;
+      throw passing ? e : new DamageException(file, e);
     }
   }
 }

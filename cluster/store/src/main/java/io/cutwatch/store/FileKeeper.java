@@ -122,7 +122,7 @@ final class FileKeeper {
       return;
     }
     List<BooleanSupplier> kinds =
-        List.of(this::fileRecent, this::doChore, this::writeStarts, this::tidy);
+        List.of(this::fileRecent, this::doChore, this::writeStarts, this::salvage, this::tidy);
     for (int tries = 0; tries < kinds.size(); tries++) {
       turn = (turn + 1) % kinds.size();
       if (kinds.get(turn).getAsBoolean()) {
@@ -233,7 +233,25 @@ final class FileKeeper {
     return false;
   }
 
-  /** Mends, frees or merges segments. */
+  private boolean salvage() {
+    long now = clock.millis();
+    DamagedFile file = catalog.setAside.due(now);
+    if (file == null) {
+      return false;
+    }
+    String name = file.run();
+    if (name == null) {
+      run(() -> file.readDirectory(now), () -> {}, () -> {});
+    } else if (catalog.isDeleted(name)) {
+      run(file::delete, () -> {}, () -> {});
+    } else {
+      Partition partition = catalog.partition(name, file.group());
+      run(() -> file.salvage(partition, now), () -> {}, () -> {});
+    }
+    return true;
+  }
+
+  /** Checks, frees or merges segments. */
   private boolean tidy() {
     for (Partition partition : catalog.partitions()) {
       Segment suspect =

@@ -73,6 +73,8 @@ final class FollowedStore extends DialledLink {
             holdings.holdings(),
             store.clock.millis());
       }
+    } else if (message instanceof Message.AllTold all) {
+      offers.noteAllTold(all.placement(), store.clock.millis());
     } else if (message instanceof Message.Pages pages && !asked.isEmpty()) {
       accept(pages.stretches());
     } else if (message instanceof Message.Bytes bytes && questions.containsKey(bytes.id())) {

@@ -39,6 +39,7 @@ final class FollowerSession implements Link.Handler {
   private Set<String> mirroredRuns = Set.of();
   private Set<Integer> surplusGroups = Set.of();
   private long placement;
+  private boolean allTold;
   private long unreadBytes;
   private int openFetches;
 
@@ -72,6 +73,7 @@ final class FollowerSession implements Link.Handler {
     member = follow.member();
     mirroredRuns = new HashSet<>(follow.mirroredRuns());
     surplusGroups = new HashSet<>(follow.surplusGroups());
+    allTold &= placement == follow.placement();
     placement = follow.placement();
     tellHoldings();
   }
@@ -133,6 +135,10 @@ final class FollowerSession implements Link.Handler {
                 .toList(),
             holdings -> new Message.Holdings(partition.run.name, partition.group, holdings));
       }
+    }
+    if (!allTold && placement == store.catalog.placement().fingerprint()) {
+      allTold = true;
+      link.send(new Message.AllTold(placement));
     }
   }
 

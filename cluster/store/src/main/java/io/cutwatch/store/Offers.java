@@ -37,11 +37,15 @@ final class Offers {
 
   private record News(Partition partition, List<Message.Holding> holdings, long atMillis) {}
 
+  private record AllTold(long placement, long atMillis) {}
+
   /** For this long, bytes that a peer has are taken to be on their way here in pages. */
   private static final long GRACE_MILLIS = 250;
 
   private final Map<Partition, OfPartition> byPartition = new LinkedHashMap<>();
   private final Queue<News> waiting = new ArrayDeque<>();
+  private @Nullable AllTold allTold;
+  private long reviewedAtMillis;
 
   void note(Partition partition, List<Message.Holding> holdings, long nowMillis) {
     if (holdings.stream()
@@ -53,8 +57,20 @@ final class Offers {
     waiting.add(new News(partition, holdings, nowMillis));
   }
 
+  void noteAllTold(long placement, long nowMillis) {
+    allTold = new AllTold(placement, nowMillis);
+  }
+
+  /** Whether the peer has made all its offers for these members, and they have been looked at. */
+  boolean areComplete(long placement) {
+    return allTold != null
+        && allTold.placement() == placement
+        && reviewedAtMillis - allTold.atMillis() >= GRACE_MILLIS;
+  }
+
   /** Looks at the offers whose grace is over, and again at all of a partition that lost bytes. */
   void review(long nowMillis) {
+    reviewedAtMillis = nowMillis;
     byPartition.keySet().removeIf(partition -> partition.run.deleted);
     byPartition.forEach(
         (partition, offers) -> {
@@ -122,5 +138,6 @@ final class Offers {
   void clear() {
     byPartition.clear();
     waiting.clear();
+    allTold = null;
   }
 }

@@ -33,12 +33,13 @@ final class Partition {
       Disk disk,
       StoreLimits limits,
       BlockPool pool,
-      DirectoryCache directories) {
+      DirectoryCache directories,
+      SetAside setAside) {
     this.run = run;
     this.group = group;
     recent = new RecentBytes(pool, coverage);
     segments = new Segments(disk, directories);
-    files = new SegmentFiles(this, disk, limits, directories);
+    files = new SegmentFiles(this, disk, limits, directories, setAside);
   }
 
   /** Fills in what it has. */
@@ -71,6 +72,12 @@ final class Partition {
       }
     }
     losses.incrementAndGet();
+  }
+
+  /** Whether its segments have all of a range that is not trimmed. */
+  boolean hasFiled(Message.Range range) {
+    long from = Math.max(range.offset(), run.start(range.history()));
+    return segments.firstMissing(range.history(), from) >= range.offset() + range.length();
   }
 
   Message.Holding holding(Coverage.Length of, boolean filedToo) {

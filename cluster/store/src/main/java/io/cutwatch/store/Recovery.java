@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Reads what a disk holds as its store starts: the starts and segments, and then the log. */
 final class Recovery {
@@ -35,13 +34,18 @@ final class Recovery {
             catalog.setStarts(catalog.findOrMakeRun(record.text()), RunStorage.readStarts(record)));
     String run = null;
     Map<Integer, List<Segment>> byGroup = new TreeMap<>();
-    for (String name : disk.list(directory)) {
+    List<String> names = disk.list(directory);
+    names.forEach(name -> catalog.setAside.recover(directory, name));
+    for (String name : names) {
       Segment segment = Segment.parse(disk, directory, name);
       if (segment != null) {
-        run = run == null ? runOf(disk, segment) : run;
-        byGroup.computeIfAbsent(segment.group(), group -> new ArrayList<>()).add(segment);
-      }
-      if (name.endsWith(Segment.DRAFT_SUFFIX) || (segment != null && run == null)) {
+        try {
+          run = run == null ? SegmentDirectory.load(disk, segment).run : run;
+          byGroup.computeIfAbsent(segment.group(), group -> new ArrayList<>()).add(segment);
+        } catch (DamageException e) {
+          catalog.setAside.add(segment, e);
+        }
+      } else if (name.endsWith(Segment.DRAFT_SUFFIX)) {
         disk.delete(directory + "/" + name);
       }
     }
@@ -49,15 +53,6 @@ final class Recovery {
       for (Map.Entry<Integer, List<Segment>> group : byGroup.entrySet()) {
         catalog.partition(run, group.getKey()).files.load(group.getValue());
       }
-    }
-  }
-
-  /** Null if the segment is damaged beyond use. */
-  private static @Nullable String runOf(Disk disk, Segment segment) throws IOException {
-    try {
-      return SegmentDirectory.load(disk, segment).run;
-    } catch (DamageException e) {
-      return null;
     }
   }
 }

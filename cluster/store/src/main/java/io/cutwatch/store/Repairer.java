@@ -184,6 +184,27 @@ final class Repairer {
     return ranges;
   }
 
+  /** The stores that have not said all they have, so that {@link #missing} may be too low. */
+  List<Address> unheard() {
+    long placement = store.catalog.placement().fingerprint();
+    return peers().stream()
+        .filter(peer -> !peer.offers.areComplete(placement))
+        .map(peer -> peer.address)
+        .toList();
+  }
+
+  private List<Long> inDamagedFiles(Partition partition) {
+    return store.catalog.setAside.files().stream()
+        .filter(file -> partition.run.name.equals(file.run()) && file.group() == partition.group)
+        .flatMap(file -> file.lacking().stream())
+        .filter(
+            block ->
+                partition.coverage.firstMissing(block.history(), block.offset())
+                    < block.offset() + block.length())
+        .map(Message.Range::history)
+        .toList();
+  }
+
   Missing missing() {
     int histories = 0;
     long bytes = 0;
@@ -200,6 +221,7 @@ final class Repairer {
           }
         }
         partition.coverage.withHoles().forEach(history -> missing.putIfAbsent(history, 0L));
+        inDamagedFiles(partition).forEach(history -> missing.putIfAbsent(history, 0L));
         histories += missing.size() + partition.segments.suspects.size();
         bytes += missing.values().stream().mapToLong(Long::longValue).sum();
       }

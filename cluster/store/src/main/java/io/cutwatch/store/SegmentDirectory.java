@@ -36,8 +36,11 @@ final class SegmentDirectory {
   }
 
   static SegmentDirectory load(Disk disk, Segment segment) throws IOException {
-    String file = segment.file();
-    long end = segment.bytes() - Integer.BYTES;
+    return load(disk, segment.file(), segment.bytes());
+  }
+
+  static SegmentDirectory load(Disk disk, String file, long bytes) throws IOException {
+    long end = bytes - Integer.BYTES;
     byte[] size = new byte[Integer.BYTES];
     DamageException.readOrThrow(disk, file, Math.max(0, end), size, size.length);
     long position = end - ByteBuffer.wrap(size).getInt();

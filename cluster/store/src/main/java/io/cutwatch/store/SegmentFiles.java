@@ -9,8 +9,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes, merges, mends and deletes the segments of one partition. Every call blocks on the disk,
@@ -32,8 +30,6 @@ final class SegmentFiles {
     }
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
-
   /** A segment is written again once one part in so many is trimmed. */
   private static final int TRIMMED_SHARE = 4;
 
@@ -42,14 +38,21 @@ final class SegmentFiles {
   private final Disk disk;
   private final StoreLimits limits;
   private final DirectoryCache directories;
+  private final SetAside setAside;
   private long nextNumber;
 
-  SegmentFiles(Partition partition, Disk disk, StoreLimits limits, DirectoryCache directories) {
+  SegmentFiles(
+      Partition partition,
+      Disk disk,
+      StoreLimits limits,
+      DirectoryCache directories,
+      SetAside setAside) {
     this.partition = partition;
     this.segments = partition.segments;
     this.disk = disk;
     this.limits = limits;
     this.directories = directories;
+    this.setAside = setAside;
   }
 
   /** Takes the files found at the start, and removes those whose place a merge had taken. */
@@ -61,13 +64,16 @@ final class SegmentFiles {
     for (Segment segment : sorted) {
       nextNumber = Math.max(nextNumber, segment.number() + 1);
       Segment later = kept.peekFirst();
-      if (later != null && later.first() <= segment.first() && later.number() > segment.number()) {
-        disk.delete(segment.file());
-      } else {
+      if (later == null || later.first() > segment.first() || later.number() <= segment.number()) {
         kept.addFirst(segment);
+      } else if (setAsideIfDamaged(later)) {
+        kept.removeFirst();
+        kept.addFirst(segment);
+      } else {
+        disk.delete(segment.file());
       }
     }
-    install(List.copyOf(kept), List.of());
+    install(List.copyOf(kept));
   }
 
   /** Moves all that is in memory into a segment. */
@@ -88,7 +94,13 @@ final class SegmentFiles {
   void add(Source source) throws IOException {
     Segment made = write(nextNumber, nextNumber, source);
     if (made != null) {
-      SegmentDirectory directory = SegmentDirectory.load(disk, made);
+      SegmentDirectory directory;
+      try {
+        directory = SegmentDirectory.load(disk, made);
+      } catch (IOException e) {
+        disk.delete(made.file()); // Or each retry would leave one more.
+        throw e;
+      }
       segments.add(made, directory);
       for (int i = 0; i < directory.size(); i++) {
         partition.coverage.add(directory.histories[i], directory.offsets[i], directory.end(i), 0);
@@ -128,78 +140,76 @@ final class SegmentFiles {
     return all.subList(from, all.size());
   }
 
-  /** Replaces neighbouring segments by one with all their bytes that are sound and not trimmed. */
+  /**
+   * Replaces neighbouring segments by one with all their bytes that are not trimmed. If one of them
+   * is damaged, it only becomes a suspect.
+   */
   void rewrite(List<Segment> old) throws IOException {
     List<Segment> next = new ArrayList<>(segments.all());
     int at = Collections.indexOfSubList(next, old);
     if (at < 0) {
       return;
     }
-    List<DamageException> damage = new ArrayList<>();
-    Segment made =
-        write(
-            old.get(0).first(),
-            old.get(old.size() - 1).last(),
-            writer -> copy(old, writer, damage));
+    Segment made;
+    try {
+      made = write(old.get(0).first(), old.get(old.size() - 1).last(), writer -> copy(old, writer));
+    } catch (DamageException e) {
+      segments.suspects.addAll(old);
+      return;
+    }
     next.subList(at, at + old.size()).clear();
     if (made != null) {
       next.add(at, made);
     }
-    if (damage.isEmpty()) {
-      segments.replace(next, null);
-      delete(old);
-    } else {
-      LOG.warn("{}. The store will fetch what it lost from its peers", damage.get(0).getMessage());
-      install(next, old);
-    }
+    segments.replace(next, null);
+    delete(old);
   }
 
-  private void copy(List<Segment> old, SegmentWriter writer, List<DamageException> damage)
-      throws IOException {
+  private void copy(List<Segment> old, SegmentWriter writer) throws IOException {
     List<Extent> extents = new ArrayList<>();
     for (Segment segment : old) {
-      try {
-        var reader = new SegmentReader(disk, segment, directories.of(segment), true);
-        IntStream.range(0, reader.directory.size())
-            .forEach(i -> extents.add(new Extent(reader, i)));
-      } catch (DamageException e) {
-        damage.add(e);
-      }
+      var reader = new SegmentReader(disk, segment.file(), directories.of(segment), true);
+      IntStream.range(0, reader.directory.size()).forEach(i -> extents.add(new Extent(reader, i)));
     }
     extents.sort(Comparator.comparingLong(Extent::history).thenComparingLong(Extent::offset));
     for (Extent extent : extents) {
-      SegmentDirectory directory = extent.reader().directory;
       long history = extent.history();
-      long skipped = Math.max(0, partition.run.start(history) - extent.offset());
-      long at = extent.offset() + skipped - skipped % directory.blockBytes;
-      for (; at < directory.end(extent.index()); at += directory.blockBytes) {
-        try {
-          extent
-              .reader()
-              .read(
-                  extent.index(),
-                  at,
-                  at + 1,
-                  (offset, bytes, start, length) ->
-                      writer.add(history, offset, bytes, start, length));
-        } catch (DamageException e) {
-          damage.add(e);
-        }
-      }
+      extent
+          .reader()
+          .read(
+              extent.index(),
+              partition.run.start(history),
+              Long.MAX_VALUE,
+              (offset, bytes, start, length) -> writer.add(history, offset, bytes, start, length));
     }
   }
 
-  /** Reads all of a segment, and saves what it can if it is damaged. */
+  /** Reads all of a segment, unless it has gone, and sets it aside if that fails. */
   void check(Segment segment) throws IOException {
+    if (segments.all().contains(segment) && setAsideIfDamaged(segment)) {
+      install(segments.all().stream().filter(each -> !each.equals(segment)).toList());
+    }
+    segments.suspects.remove(segment);
+  }
+
+  private boolean setAsideIfDamaged(Segment segment) throws IOException {
     try {
-      var reader = new SegmentReader(disk, segment, SegmentDirectory.load(disk, segment), true);
+      var reader =
+          new SegmentReader(disk, segment.file(), SegmentDirectory.load(disk, segment), true);
       for (int i = 0; i < reader.directory.size(); i++) {
         reader.read(i, 0, Long.MAX_VALUE, (offset, bytes, start, length) -> {});
       }
+      return false;
     } catch (DamageException e) {
-      rewrite(List.of(segment));
+      setAside(segment, e);
+      return true;
     }
-    segments.suspects.remove(segment);
+  }
+
+  private void setAside(Segment segment, DamageException cause) throws IOException {
+    segments.suspects.add(segment); // If a later step fails, its check takes it out of the index.
+    directories.remove(segment);
+    setAside.add(segment, cause);
   }
 
   /** The segments that have enough trimmed bytes to be worth writing again. */
@@ -227,26 +237,25 @@ final class SegmentFiles {
 
   /** Gives up every segment. */
   void drop() throws IOException {
-    install(List.of(), segments.all());
+    List<Segment> old = segments.all();
+    install(List.of());
+    delete(old);
   }
 
   /** Makes these the segments, less those that cannot be read, and indexes them afresh. */
-  private void install(List<Segment> next, List<Segment> old) throws IOException {
+  private void install(List<Segment> next) throws IOException {
     SegmentIndex index = new SegmentIndex();
     List<Segment> sound = new ArrayList<>();
-    List<Segment> doomed = new ArrayList<>(old);
     for (Segment segment : next) {
       try {
         index.add(segment, SegmentDirectory.load(disk, segment));
         sound.add(segment);
       } catch (DamageException e) {
-        LOG.warn("{}. The store will fetch what it lost from its peers", e.getMessage());
-        doomed.add(segment);
+        setAside(segment, e);
       }
     }
     segments.replace(sound, index);
     partition.recount();
-    delete(doomed);
   }
 
   private void delete(List<Segment> old) throws IOException {

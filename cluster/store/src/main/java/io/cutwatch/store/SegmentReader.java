@@ -18,9 +18,9 @@ final class SegmentReader {
   private long bufferTo;
 
   /** If {@code sequential}, it reads ahead for the extents that follow. */
-  SegmentReader(Disk disk, Segment segment, SegmentDirectory directory, boolean sequential) {
+  SegmentReader(Disk disk, String file, SegmentDirectory directory, boolean sequential) {
     this.disk = disk;
-    this.file = segment.file();
+    this.file = file;
     this.directory = directory;
     this.sequential = sequential;
   }

@@ -99,7 +99,8 @@ final class Segments {
     SegmentDirectory directory = directoryOf(segment);
     int extent = directory.search(read.history, offset);
     try {
-      new SegmentReader(disk, segment, directory, false).read(extent, offset, read.to, read::offer);
+      new SegmentReader(disk, segment.file(), directory, false)
+          .read(extent, offset, read.to, read::offer);
     } catch (DamageException e) {
       suspects.add(segment);
       throw e;

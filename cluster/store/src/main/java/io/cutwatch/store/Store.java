@@ -309,6 +309,17 @@ public final class Store {
     }
   }
 
+  /** How far this store's own copies of a run's histories go. Any thread may call this. */
+  public List<Copy> copies(String name) {
+    RunStorage run = catalog.run(name);
+    List<Copy> copies = new ArrayList<>();
+    for (Partition partition : run == null ? List.<Partition>of() : run.partitions.values()) {
+      partition.recent.transpose();
+      copies.addAll(partition.coverage.copies());
+    }
+    return copies;
+  }
+
   /**
    * Reads confirmed bytes that are on this node. Any thread may call this.
    *
@@ -363,7 +374,19 @@ public final class Store {
     int histories = catalog.partitions().stream().mapToInt(each -> each.coverage.size()).sum();
     Repairer.Missing missing = repairer.missing();
     String problem = log.problem() != null ? log.problem() : files.problem();
+    List<String> unreadable =
+        catalog.setAside.files().stream()
+            .filter(DamagedFile::isUnreadable)
+            .map(file -> file.name)
+            .toList();
+    var doubts = new StoreStatus.Doubts(repairer.unheard(), unreadable);
     return new StoreStatus(
-        diskBytes, histories, missing.histories(), missing.bytes(), problem, shippers.status());
+        diskBytes,
+        histories,
+        missing.histories(),
+        missing.bytes(),
+        problem,
+        doubts,
+        shippers.status());
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** All the runs, partitions and streams of a store. For its thread, except where noted. */
 final class StoreCatalog {
   final BlockPool pool;
+  final SetAside setAside;
 
   /** The bytes of the pages that are for this disk, and not confirmed. */
   long unconfirmedBytes;
@@ -40,6 +41,7 @@ final class StoreCatalog {
     this.limits = limits;
     pool = new BlockPool(16 * limits.blockBytes(), limits.maxLogBytes());
     directories = new DirectoryCache(disk);
+    setAside = new SetAside(disk);
   }
 
   /** Any thread may call this. */
@@ -73,7 +75,7 @@ final class StoreCatalog {
     RunStorage run = findOrMakeRun(runName);
     Partition partition = run.partitions.get(group);
     if (partition == null) {
-      partition = new Partition(run, group, disk, limits, pool, directories);
+      partition = new Partition(run, group, disk, limits, pool, directories, setAside);
       partition.belongsHere = placement.belongsOn(member, group);
       run.partitions.put(group, partition);
       partitions.add(partition);

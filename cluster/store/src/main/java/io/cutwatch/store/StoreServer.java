@@ -113,6 +113,11 @@ public final class StoreServer implements AutoCloseable {
     store.kept(run, into);
   }
 
+  /** As {@link Store#copies}. */
+  public List<Copy> copies(String run) {
+    return store.copies(run);
+  }
+
   /**
    * Reads confirmed bytes. Of a mirrored run, it waits for another store to send what is not here,
    * so a {@link GrowthListener} must not call it.
@@ -157,7 +162,8 @@ public final class StoreServer implements AutoCloseable {
   public StoreStatus status() {
     Throwable failure = failure();
     if (failure != null) {
-      return new StoreStatus(0, 0, 0, 0, "the store has stopped: " + failure, List.of());
+      return new StoreStatus(
+          0, 0, 0, 0, "the store has stopped: " + failure, StoreStatus.Doubts.NONE, List.of());
     }
     return CompletableFuture.supplyAsync(store::status, thread)
         .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)

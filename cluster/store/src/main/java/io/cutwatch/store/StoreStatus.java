@@ -1,5 +1,6 @@
 package io.cutwatch.store;
 
+import io.cutwatch.wire.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingCopies histories that belong here, of which confirmed bytes are missing
  * @param missingBytes how many confirmed bytes they lack
  * @param problem why it takes no writes just now, such as a full disk
+ * @param doubts why more may be missing than it can tell
  * @param hosts the shippers that are connected
  */
 public record StoreStatus(
@@ -17,7 +19,17 @@ public record StoreStatus(
     int missingCopies,
     long missingBytes,
     @Nullable String problem,
+    Doubts doubts,
     List<Host> hosts) {
+  /**
+   * What a store has not been able to look at.
+   *
+   * @param unheard the other stores that have not told it all that they have
+   * @param unreadable its own files
+   */
+  public record Doubts(List<Address> unheard, List<String> unreadable) {
+    public static final Doubts NONE = new Doubts(List.of(), List.of());
+  }
 
   /** A shipper's latest account of its spools. */
   public record Host(

@@ -3,8 +3,11 @@ package io.cutwatch.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiPredicate;
 
-/** A real disk that counts its work, and can be made to fail for good after so many changes. */
+/**
+ * A real disk that counts its work, and can be made to fail reads, or all after so many changes.
+ */
 final class CountingDisk implements Disk, AutoCloseable {
   long reads;
   long readBytes;
@@ -12,6 +15,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   long syncs;
   long opens;
   long changesLeft = Long.MAX_VALUE;
+  BiPredicate<String, Long> unreadable = (file, position) -> false;
 
   private final LocalDisk disk;
 
@@ -31,6 +35,9 @@ final class CountingDisk implements Disk, AutoCloseable {
 
   @Override
   public void read(String file, long position, byte[] into, int length) throws IOException {
+    if (unreadable.test(file, position)) {
+      throw new IOException("Input/output error");
+    }
     reads++;
     readBytes += length;
     disk.read(file, position, into, length);

@@ -114,6 +114,25 @@ class StoreTest {
   }
 
   @Test
+  void aStoreKnowsThatNothingIsMissingOnlyOnceItsPeersHaveToldAll() {
+    var peer = List.of(SteppedStore.member("b").store());
+    long placement = node.store.catalog.placement().fingerprint();
+    node.fromPeer("b", new Message.AllTold(placement + 1));
+    node.ticks(5);
+    assertThat(node.store.status().doubts().unheard()).as("other members").isEqualTo(peer);
+
+    var holding = new Message.Holding(HISTORY, 0, 60, 0, 9);
+    node.fromPeer("b", new Message.Holdings(RUN, STREAM.group(), List.of(holding)));
+    node.fromPeer("b", new Message.AllTold(placement));
+    for (int tick = 0; tick < 5; tick++) {
+      StoreStatus status = node.store.status();
+      assertThat(status.missingCopies() + status.doubts().unheard().size()).isEqualTo(1);
+      node.ticks(1);
+    }
+    assertThat(node.store.status().doubts().unheard()).isEmpty();
+  }
+
+  @Test
   void aStoreThatMissedPagesVouchesForTheNextAtOnceAndFetchesTheHole() {
     shipper.received(
         new Message.Pages(List.of(new Stretch(STREAM, 5, 5, List.of(page(HISTORY, 50, 10, 9))))));

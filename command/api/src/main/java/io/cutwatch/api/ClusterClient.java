@@ -188,11 +188,21 @@ public final class ClusterClient implements Debugger {
       String method, String path, @Nullable Object body, @Nullable Object... query) {
     String target = target(path, query);
     UUID key = UUID.randomUUID();
-    failover.call(
-        node -> {
-          node.change(method, target, key, body, SILENCE);
-          return node;
-        });
+    while (true) {
+      try {
+        failover.call(
+            node -> {
+              node.change(method, target, key, body, SILENCE);
+              return node;
+            });
+        return;
+      } catch (UnderWayException e) {
+        // The node has waited some seconds itself, so ask again at once.
+        if (Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+    }
   }
 
   private <T> T get(Class<T> type, String target) {

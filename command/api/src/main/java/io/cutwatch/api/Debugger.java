@@ -118,7 +118,10 @@ public interface Debugger extends AutoCloseable {
    */
   void forgetHost(String host);
 
-  /** Takes a node out of the cluster. A node gets in by being started with the order to join. */
+  /**
+   * Takes a node out of the cluster, and returns once its copies and its vote are elsewhere. A node
+   * gets in by being started with the order to join.
+   */
   void removeMember(Address node);
 
   @Override

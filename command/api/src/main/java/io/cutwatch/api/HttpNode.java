@@ -158,6 +158,9 @@ public final class HttpNode {
     if (status == HttpURLConnection.HTTP_UNAVAILABLE) {
       throw new IOException(problem);
     }
+    if (status == HttpURLConnection.HTTP_CONFLICT) {
+      throw new UnderWayException(problem);
+    }
     if (status / 100 == 4) {
       throw new BadInputException(problem);
     }

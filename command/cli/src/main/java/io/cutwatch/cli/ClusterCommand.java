@@ -129,7 +129,8 @@ final class ClusterCommand {
 
   @Command(
       name = "leave",
-      description = "Take a node out of a cluster, running or not. `node --join` adds one.",
+      description =
+          "Take a node out of a cluster, running or not, and wait until its copies and its vote are elsewhere. `node --join` adds one.",
       footerHeading = "%nExample:%n",
       footer = "  cutwatch cluster leave db3:7400 --cluster db1:7400 --credential cluster.p12")
   static final class Leave implements Callable<Integer> {

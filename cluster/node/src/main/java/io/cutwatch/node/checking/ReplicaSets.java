@@ -32,7 +32,8 @@ public final class ReplicaSets {
       members = present;
       placement = new Placement(present);
       changedNanos = nowNanos;
-    } else if (nowNanos - changedNanos >= HANDOVER_NANOS) {
+    } else if (nowNanos - changedNanos >= HANDOVER_NANOS
+        && present.stream().noneMatch(ClusterView.Member::leaving)) {
       before = null;
     }
   }

@@ -1,7 +1,10 @@
 package io.cutwatch.node.histories;
 
+import io.cutwatch.store.Copy;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreStatus;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The confirmed history that this node can read. Thread-safe. */
 public interface Histories extends AutoCloseable {
@@ -14,6 +17,13 @@ public interface Histories extends AutoCloseable {
   /** As {@link #list}, but without the bytes that would be fetched from other nodes. */
   default void listKept(String run, GrowthListener into) {
     list(run, into);
+  }
+
+  /** What this node keeps of the run's histories, the bytes behind a hole included. */
+  default List<Copy> copies(String run) {
+    List<Copy> copies = new ArrayList<>();
+    listKept(run, (same, history, length, alive) -> copies.add(new Copy(history, length, length)));
+    return copies;
   }
 
   /** Throws an {@link java.io.UncheckedIOException} if the bytes are not here just now. */

@@ -79,7 +79,13 @@ public final class ScriptedHistories implements Histories {
   @Override
   public synchronized StoreStatus status() {
     return new StoreStatus(
-        0, runs.values().stream().mapToInt(Map::size).sum(), 0, 0, null, List.of());
+        0,
+        runs.values().stream().mapToInt(Map::size).sum(),
+        0,
+        0,
+        null,
+        StoreStatus.Doubts.NONE,
+        List.of());
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.store.Copy;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
@@ -114,6 +115,11 @@ public final class StoredHistories implements Histories, LedgerListener {
   @Override
   public void listKept(String run, GrowthListener into) {
     store.kept(run, into);
+  }
+
+  @Override
+  public List<Copy> copies(String run) {
+    return store.copies(run);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.snapshots.Offer;
+import io.cutwatch.store.Copy;
 import io.cutwatch.store.StoreStatus;
 import java.time.Duration;
 import java.util.List;
@@ -20,11 +21,15 @@ public interface Peer {
    * What only a status needs, and costs too much for {@link #health}.
    *
    * @param hosts the shippers that are connected to it
+   * @param doubts what its store has not been able to look at
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    */
   record Inventory(
-      List<StoreStatus.Host> hosts, long checkerDiskBytes, @Nullable Long diskFullSeconds) {}
+      List<StoreStatus.Host> hosts,
+      StoreStatus.Doubts doubts,
+      long checkerDiskBytes,
+      @Nullable Long diskFullSeconds) {}
 
   /** What a checker with these watches still needs. All that this rests on is committed. */
   record Survey(Map<String, Long> watchIds, Needs needs) {
@@ -71,6 +76,8 @@ public interface Peer {
   List<Timing> timings(String run);
 
   List<Held> histories(String run);
+
+  List<Copy> copies(String run);
 
   /** What holds the run's trimming back, if this node made the last try at a base. */
   List<Needs.Hold> holds(String run);

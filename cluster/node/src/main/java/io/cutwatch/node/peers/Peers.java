@@ -66,12 +66,17 @@ public final class Peers implements AutoCloseable {
 
   /** Asks nodes all at once. One that fails or is slow is left out of the result. */
   public <T> Map<Address, T> ask(Collection<Address> nodes, Function<Peer, T> question) {
+    return ask(nodes, question, PATIENCE);
+  }
+
+  public <T> Map<Address, T> ask(
+      Collection<Address> nodes, Function<Peer, T> question, Duration patience) {
     Map<Address, CompletableFuture<T>> asked = new LinkedHashMap<>();
     for (Address node : nodes) {
       var answer = CompletableFuture.supplyAsync(() -> question.apply(at(node)), threads);
       asked.put(
           node,
-          node.equals(self) ? answer : answer.orTimeout(PATIENCE.toNanos(), TimeUnit.NANOSECONDS));
+          node.equals(self) ? answer : answer.orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS));
     }
     Map<Address, T> answers = new LinkedHashMap<>();
     asked.forEach(

@@ -8,6 +8,7 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.snapshots.Donor;
 import io.cutwatch.node.snapshots.Offer;
+import io.cutwatch.store.Copy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -81,6 +82,11 @@ public final class RemotePeer implements Peer {
   @Override
   public List<Held> histories(String run) {
     return List.of(get(Held[].class, HttpNode.target("/peer/histories", "run", run)));
+  }
+
+  @Override
+  public List<Copy> copies(String run) {
+    return List.of(get(Copy[].class, HttpNode.target("/peer/copies", "run", run)));
   }
 
   @Override

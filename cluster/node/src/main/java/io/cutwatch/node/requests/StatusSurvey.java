@@ -78,7 +78,11 @@ final class StatusSurvey {
         problems.add(checker.job().describe() + ": " + checker.problem());
       }
     }
+    if (ledger.leaving().contains(address.toString())) {
+      problems.add("it is leaving; keep its disk until `cutwatch cluster leave` has ended well");
+    }
     Peer.Inventory inventory = inventories.get(address);
+    problems.addAll(doubts(inventory));
     return new Status.Node(
         address.toString(),
         true,
@@ -91,6 +95,26 @@ final class StatusSurvey {
         node.store().missingCopies(),
         node.checkers().stream().map(StatusSurvey::job).sorted(JOB_ORDER).toList(),
         problems);
+  }
+
+  /** Why a node may miss more copies than it counts. A silent node has a problem of its own. */
+  private List<String> doubts(Peer.@Nullable Inventory inventory) {
+    if (inventory == null) {
+      return List.of("it did not say in time whether it can count its missing copies");
+    }
+    List<String> doubts = new ArrayList<>();
+    List<String> unheard =
+        health.keySet().stream()
+            .filter(node -> inventory.doubts().unheard().contains(node.store()))
+            .map(node -> node.store().toString())
+            .toList();
+    if (!unheard.isEmpty()) {
+      doubts.add(
+          "copies may be missing: it has not heard from the stores at "
+              + String.join(", ", unheard));
+    }
+    inventory.doubts().unreadable().forEach(file -> doubts.add("its store cannot read " + file));
+    return doubts;
   }
 
   private static Status.Job job(NodeHealth.Checking worker) {

@@ -34,6 +34,14 @@ public final class Threads {
     }
   }
 
+  public static void sleep(Duration time) {
+    try {
+      Thread.sleep(time.toMillis());
+    } catch (InterruptedException e) {
+      throw interrupted(e);
+    }
+  }
+
   public static DebuggerException interrupted(InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new DebuggerException("interrupted", cause);

@@ -1,6 +1,7 @@
 package io.cutwatch.server.http;
 
 import io.cutwatch.api.Problem;
+import io.cutwatch.api.UnderWayException;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.wire.Address;
@@ -101,6 +102,8 @@ public final class HttpServer implements AutoCloseable {
   private static void explainFailures(RoutesConfig routes) {
     routes.exception(
         BadInputException.class, (e, r) -> refuse(r, HttpStatus.BAD_REQUEST.getCode(), e));
+    routes.exception(
+        UnderWayException.class, (e, r) -> refuse(r, HttpStatus.CONFLICT.getCode(), e));
     routes.exception(HttpResponseException.class, (e, r) -> refuse(r, e.getStatus(), e));
     routes.exception(
         UnavailableException.class,

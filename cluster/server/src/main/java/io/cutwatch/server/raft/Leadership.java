@@ -1,6 +1,8 @@
 package io.cutwatch.server.raft;
 
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.server.raft.Voter.Progress;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ final class Leadership {
   private static final Duration DEAD_AFTER = Duration.ofSeconds(30);
 
   private static final Duration OFFER_STANDS = Duration.ofSeconds(5);
+  private static final Duration ROLL_CALL = Duration.ofSeconds(2);
+  private static final Duration ROLL_CALL_LOOK = Duration.ofMillis(20);
   private static final int SLOW_LOOKS = 3;
   private static final Duration SLOW_MEMORY = Duration.ofSeconds(5);
 
@@ -48,7 +53,16 @@ final class Leadership {
   }
 
   static int wantedVoters(LedgerView view) {
-    return wantedVoters(view.members().size());
+    return wantedVoters(staying(view).size());
+  }
+
+  /** The members that may have a seat. */
+  static List<String> staying(LedgerView view) {
+    Set<String> leaving = view.leaving();
+    return view.members().stream()
+        .map(Member::name)
+        .filter(name -> !leaving.contains(name))
+        .toList();
   }
 
   static int wantedVoters(int members) {
@@ -83,8 +97,7 @@ final class Leadership {
         offered != null
             && !offered.equals(applicant)
             && System.nanoTime() - offeredNanos < OFFER_STANDS.toNanos();
-    if (offeredElsewhere
-        || view.members().stream().noneMatch(m -> m.name().equals(applicant.toString()))) {
+    if (offeredElsewhere || !staying(view).contains(applicant.toString())) {
       return false;
     }
     if (seats.size() >= wantedVoters(view)) {
@@ -104,18 +117,50 @@ final class Leadership {
     offeredTo = null;
   }
 
-  CompletableFuture<Boolean> dismiss(Address address) throws IOException {
+  /** Completes with why the node must keep its vote, or with the empty string. */
+  CompletableFuture<String> dismiss(Request.Dismiss request) throws IOException {
+    Address address = request.address();
     List<Seat> seats = settledVoters();
     List<Seat> rest = seats.stream().filter(seat -> !seat.address().equals(address)).toList();
-    if (rest.isEmpty()) {
-      return CompletableFuture.completedFuture(false);
+    String refusal = rest.equals(seats) ? "" : whyNeeded(address, rest);
+    if (request.trial() || rest.equals(seats) || !refusal.isEmpty()) {
+      return CompletableFuture.completedFuture(refusal);
     }
     if (address.equals(voter.identity().seat().address())) {
       // The leader's successor makes the change, which spares the cluster an election timeout.
       voter.handOver(bestFollower().orElseThrow(() -> new IOException("no successor")).seat());
       throw new IOException("the leader is handing over");
     }
-    return voter.changeVoters(seats, rest);
+    return voter.changeVoters(seats, rest).thenApply(changed -> "");
+  }
+
+  /**
+   * A change of voters counts as soon as it is logged, and cannot be undone without a majority of
+   * the new ones. So they must answer now: one that was heard a moment ago may be gone for good.
+   */
+  private String whyNeeded(Address address, List<Seat> rest) throws IOException {
+    if (rest.isEmpty()) {
+      return address + " is the only node that holds the ledger";
+    }
+    long committed = voter.durable();
+    long startNanos = System.nanoTime();
+    List<Seat> silent = new ArrayList<>(rest);
+    silent.remove(voter.identity().seat());
+    while (2 * silent.size() >= rest.size()) {
+      settledVoters();
+      if (System.nanoTime() - startNanos > ROLL_CALL.toNanos()) {
+        return ("%s cannot leave now: the voters that remain would have no majority, since these do"
+                + " not answer: %s. Bring them back or take them out first")
+            .formatted(address, silent.stream().map(Seat::address).toList());
+      }
+      Threads.sleep(ROLL_CALL_LOOK);
+      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+      voter.followers().stream()
+          .filter(
+              f -> f.silence().plusMillis(1).compareTo(waited) < 0 && f.acknowledged() >= committed)
+          .forEach(follower -> silent.remove(follower.seat()));
+    }
+    return "";
   }
 
   private List<Seat> settledVoters() throws IOException {

@@ -161,11 +161,14 @@ public final class RaftLedger implements Ledger {
   }
 
   /**
-   * Takes a node, running or dead, out of the members and the voters. A spare member gets its seat.
-   * Refused for the only voter. A repeated request only finishes what the first began.
+   * Takes a node, running or dead, out of the voters and the members, and blocks meanwhile. A spare
+   * member gets its seat. A repeated request only finishes what the first began.
+   *
+   * @param handOverCopies runs once the node is marked as leaving, and throws if it must stay
+   * @throws BadInputException unless the other voters have a live majority
    */
-  public CompletableFuture<Void> removeNode(UUID request, Address node) {
-    return new Removal(this, supervisor, rpc, stop, node).start(request);
+  public void removeNode(UUID request, Address node, Runnable handOverCopies) {
+    new Removal(this, supervisor, rpc, node).run(request, handOverCopies);
   }
 
   public LedgerStatus status() {

@@ -90,6 +90,10 @@ sealed interface Request {
    */
   record Apply(UUID group, Address address, @Nullable String id) implements Request {}
 
-  /** Asks the leader to take a node's vote away. Answered with false if it is the only voter. */
-  record Dismiss(Address address) implements Request {}
+  /**
+   * Asks the leader to take a node's vote away. Answered with why it will not, or the empty string.
+   *
+   * @param trial only asks whether it would
+   */
+  record Dismiss(Address address, boolean trial) implements Request {}
 }

@@ -79,7 +79,7 @@ final class RequestHandler implements Acceptor.Handler {
     } else if (request instanceof Request.Apply apply) {
       return office.leadership().apply(apply);
     }
-    return office.leadership().dismiss(((Request.Dismiss) request).address());
+    return office.leadership().dismiss((Request.Dismiss) request);
   }
 
   private CompletableFuture<Boolean> append(Request.Append append, Voter voter) throws IOException {

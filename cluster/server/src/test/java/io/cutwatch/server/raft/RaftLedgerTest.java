@@ -66,7 +66,7 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.start(0, true);
     cluster.assertComplete(0);
     assertThatThrownBy(
-            () -> cluster.done(cluster.node(0).removeNode(UUID.randomUUID(), cluster.address(0))))
+            () -> cluster.node(0).removeNode(UUID.randomUUID(), cluster.address(0), () -> {}))
         .hasMessageContaining("only node");
   }
 
@@ -106,7 +106,7 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.until(() -> cluster.node(5).status().voters().size() == 5);
     int leader = cluster.leader(5);
     int stays = (leader + 1) % 6;
-    cluster.done(cluster.node(stays).removeNode(UUID.randomUUID(), cluster.address(leader)));
+    cluster.node(stays).removeNode(UUID.randomUUID(), cluster.address(leader), () -> {});
     cluster.stop(leader);
     cluster.record(stays, 10);
     for (int node = 0; node < 6; node++) {

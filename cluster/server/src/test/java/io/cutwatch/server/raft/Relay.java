@@ -12,16 +12,24 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Passes loopback connections on to one address, until it falls silent like a firewall. */
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
   private final Address target;
   private final ServerSocket listener;
   private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
   private volatile boolean silent;
 
   Relay(Address target) {
+    this(0, target);
+  }
+
+  public Relay(Address listen, Address target) {
+    this(listen.port(), target);
+  }
+
+  private Relay(int port, Address target) {
     this.target = target;
     try {
-      listener = new ServerSocket(0, 0, InetAddress.getByName(Address.LOOPBACK));
+      listener = new ServerSocket(port, 0, InetAddress.getByName(Address.LOOPBACK));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,203 @@
+package io.cutwatch.node.requests;
+
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.store.Copy;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Waits until a leaving node's copies are on the stores where they now belong. It goes by the
+ * lengths that those stores report, since a store that has heard from nobody misses nothing.
+ */
+public final class CopyHandover {
+  private static final Duration LOOK = Duration.ofMillis(200);
+  private static final Duration ANSWER_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration STANDSTILL = Duration.ofSeconds(30);
+  private static final int CALLS_TO_BE_DEAD = 3;
+
+  private final LedgerView ledger;
+  private final Peers peers;
+  private final Supplier<Placement> placements;
+  private final Address leaver;
+  private final Set<String> runsDone = new HashSet<>();
+  private boolean leaverHasAnswered;
+  private long movedNanos = System.nanoTime();
+
+  public CopyHandover(
+      LedgerView ledger, Peers peers, Supplier<Placement> placements, Address leaver) {
+    this.ledger = ledger;
+    this.peers = peers;
+    this.placements = placements;
+    this.leaver = leaver;
+  }
+
+  /**
+   * Returns early if the node is no longer leaving.
+   *
+   * @throws BadInputException if its copies cannot move
+   */
+  public void await() {
+    while (ledger.leaving().contains(leaver.toString()) && !new Attempt().succeeds()) {
+      pause("the nodes keep changing or falling silent");
+    }
+  }
+
+  private void pause(String obstacle) {
+    if (System.nanoTime() - movedNanos > STANDSTILL.toNanos()) {
+      throw refusal("nothing has moved for " + STANDSTILL.toSeconds() + " s: " + obstacle);
+    }
+    Threads.sleep(LOOK);
+  }
+
+  private BadInputException refusal(String cause) {
+    return new BadInputException(
+        ("%s cannot hand over its copies, since %s. It is still a member, so keep its disk."
+                + " Repeat the leave once that is mended, or restart it with --join to keep it")
+            .formatted(leaver, cause));
+  }
+
+  private Set<Address> liveNodes() {
+    Set<Address> silent = new HashSet<>(peers.addresses());
+    Set<Address> live = new HashSet<>();
+    for (int call = 0; call < CALLS_TO_BE_DEAD && !silent.isEmpty(); call++) {
+      Threads.sleep(LOOK.multipliedBy(call));
+      live.addAll(peers.ask(silent, Peer::health, ANSWER_PATIENCE).keySet());
+      silent.removeAll(live);
+    }
+    // Whoever asked for the leave has not said that this node is gone for good.
+    if (leaverHasAnswered && !live.contains(leaver)) {
+      throw refusal("it has stopped answering");
+    }
+    leaverHasAnswered = live.contains(leaver);
+    return live;
+  }
+
+  /** A proof that holds only while the members, and those of them that answer, stay the same. */
+  private final class Attempt {
+    private final Placement placement = placements.get();
+    private final Set<Address> live = liveNodes();
+    private final Set<Address> heirs = new HashSet<>();
+    private final Map<Address, Address> liveByStore =
+        live.stream().collect(Collectors.toMap(Address::store, node -> node));
+
+    boolean succeeds() {
+      for (Run run : ledger.runs()) {
+        if (!handsOver(run.name())) {
+          return false;
+        }
+        movedNanos = runsDone.add(run.name()) ? System.nanoTime() : movedNanos;
+      }
+      return heirsCanWrite();
+    }
+
+    private boolean stands() {
+      return placements.get().fingerprint() == placement.fingerprint();
+    }
+
+    private boolean handsOver(String run) {
+      Map<Long, Long> targets = null;
+      long leastLacking = Long.MAX_VALUE;
+      while (stands() && !ledger.deletedRuns().contains(run)) {
+        var copies = peers.ask(live, peer -> peer.copies(run), ANSWER_PATIENCE);
+        if (copies.size() < live.size()) {
+          return false;
+        }
+        // Fixed at the first look, or a live run would never be caught up with.
+        targets = targets == null ? targets(copies) : targets;
+        Map<String, Long> lacking = lacking(targets, copies);
+        if (lacking.isEmpty()) {
+          return true;
+        }
+        long bytes = lacking.values().stream().mapToLong(Long::longValue).sum();
+        if (bytes < leastLacking && leastLacking != Long.MAX_VALUE) {
+          movedNanos = System.nanoTime();
+        }
+        leastLacking = Math.min(leastLacking, bytes);
+        pause("of run " + run + ", these nodes lack so many bytes: " + lacking);
+      }
+      return stands();
+    }
+
+    /** All that the leaver has. If it is dead, all that any other has, which is then at risk. */
+    private Map<Long, Long> targets(Map<Address, List<Copy>> copies) {
+      Map<Long, Long> targets = new HashMap<>();
+      List<Copy> own = copies.get(leaver);
+      if (own != null) {
+        own.forEach(copy -> targets.put(copy.history(), copy.end()));
+      } else {
+        copies.values().stream()
+            .flatMap(List::stream)
+            .forEach(copy -> targets.merge(copy.history(), copy.length(), Math::max));
+      }
+      targets.values().removeIf(length -> length == 0);
+      return targets;
+    }
+
+    /** The bytes that each node has yet to get. */
+    private Map<String, Long> lacking(Map<Long, Long> targets, Map<Address, List<Copy>> copies) {
+      Map<Address, Map<Long, Long>> lengths = new HashMap<>();
+      copies.forEach(
+          (node, held) ->
+              lengths.put(
+                  node, held.stream().collect(Collectors.toMap(Copy::history, Copy::length))));
+      Map<String, Long> lacking = new TreeMap<>();
+      targets.forEach(
+          (history, target) -> {
+            for (Address heir : heirsOf(history)) {
+              long has = lengths.getOrDefault(heir, Map.of()).getOrDefault(history, 0L);
+              if (has < target) {
+                lacking.merge(heir.toString(), target - has, Long::sum);
+              }
+            }
+          });
+      return lacking;
+    }
+
+    private List<Address> heirsOf(long history) {
+      List<Address> found = new ArrayList<>();
+      for (Address store : placement.storesOf(history)) {
+        Address node = liveByStore.get(store);
+        if (node != null) {
+          found.add(node);
+        }
+      }
+      if (leaverHasAnswered && found.size() < placement.quorum()) {
+        throw refusal("too few of the nodes that are to have them answer");
+      }
+      heirs.addAll(found);
+      return found;
+    }
+
+    /** A store that cannot write has its latest bytes only in memory. */
+    private boolean heirsCanWrite() {
+      while (stands()) {
+        var healths = peers.ask(heirs, Peer::health, ANSWER_PATIENCE);
+        List<String> problems =
+            healths.entrySet().stream()
+                .filter(each -> each.getValue().store().problem() != null)
+                .map(each -> each.getKey() + " " + each.getValue().store().problem())
+                .toList();
+        if (problems.isEmpty()) {
+          return healths.size() == heirs.size() && stands();
+        }
+        pause(problems.get(0));
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.PATIENCE;
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.launch.FreePorts;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.Resources;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.server.NodeConfig.Start;
+import io.cutwatch.server.raft.Relay;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes of members, by an operator who does not wait for a clean status. */
+@Timeout(240)
+class LeaveTest {
+  private static final String RUN = "run";
+
+  @TempDir Path root;
+
+  private final Resources resources = new Resources();
+
+  @AfterEach
+  void stop() {
+    resources.close();
+  }
+
+  @Test
+  void aLiveVoterStaysWhileAnotherIsDeadAndTheDeadOneCanGo() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    Debugger client = cluster.client;
+    awaitClean(client, 3);
+    cluster.stop(2);
+    Directories.deleteTree(cluster.directory(2));
+
+    for (int live = 0; live < 2; live++) {
+      Address address = cluster.addresses.get(live);
+      assertThatThrownBy(() -> client.removeMember(address))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContainingAll("no majority", cluster.addresses.get(2).toString());
+    }
+    assertThat(cluster.ledger(0).view().leaving()).isEmpty();
+
+    client.removeMember(cluster.addresses.get(2));
+    awaitClean(client, 2);
+    client.startRun(RUN, RunStart.watching(List.of()));
+  }
+
+  @Test
+  void aNodeStaysUntilItsCopiesAreElsewhereAndTheStatusSaysWhy() throws Exception {
+    var move = new Move();
+    eventually("the new node has doubts", () -> move.hasProblem("has not heard from the stores"));
+
+    var leave = CompletableFuture.runAsync(() -> move.client.removeMember(move.oldName));
+    eventually("the old node is leaving", () -> move.hasProblem("is leaving"));
+    move.client.startRun("meanwhile", RunStart.watching(List.of()));
+    assertThat(move.old.ledger().status().voters()).contains(move.oldName);
+    assertThat(leave).isNotDone();
+
+    move.openTheOldStore();
+    assertThat(leave).succeedsWithin(PATIENCE);
+    move.assertDone();
+  }
+
+  @Test
+  @Tag("slow")
+  void aLeaveWhoseCopiesCannotMoveIsRefusedAndCanBeRepeated() throws Exception {
+    var move = new Move();
+    assertThatThrownBy(() -> move.client.removeMember(move.oldName))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("cannot hand over its copies", move.newName.toString());
+    assertThat(move.client.histories(RUN)).isEqualTo(move.confirmed);
+
+    move.openTheOldStore();
+    move.client.removeMember(move.oldName);
+    move.assertDone();
+  }
+
+  @Test
+  void aLeaveThatWasCutShortIsCalledOffByJoiningAgain() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    awaitClean(cluster.client, 3);
+    cluster.ledger(0).submit(new Command.BeginLeave(cluster.addresses.get(2).toString())).join();
+    cluster.stop(2);
+
+    cluster.start(2, Start.JOIN);
+
+    awaitClean(cluster.client, 3);
+  }
+
+  @Test
+  void aSeatThatAnEarlierReleaseLeftBehindCanBeTakenAway() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    awaitClean(cluster.client, 3);
+    Address gone = cluster.addresses.get(2);
+    cluster.stop(2);
+    cluster.ledger(0).submit(new Command.RemoveMember(gone.toString())).join();
+
+    cluster.client.removeMember(gone);
+
+    eventually("its seat is gone", () -> !cluster.ledger(0).status().voters().contains(gone));
+  }
+
+  @Test
+  void aNewClusterRefusesTheStoreOfAnOldOne() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 1, null));
+    awaitClean(cluster.client, 1);
+    cluster.stop(0);
+    Directories.deleteTree(cluster.directory(0).resolve("ledger"));
+
+    Node founder = cluster.start(0, Start.INITIALISE);
+
+    assertThatThrownBy(founder::awaitTermination).hasMessageContaining("another cluster");
+  }
+
+  private static void awaitClean(Debugger client, int nodes) {
+    Predicate<Status.Node> clean = node -> node.problems().isEmpty() && node.missingCopies() == 0;
+    client.runs();
+    eventually(
+        "the status is clean",
+        () -> {
+          List<Status.Node> all = client.status().nodes();
+          return all.size() == nodes && all.stream().allMatch(clean);
+        });
+  }
+
+  /** A cluster of one with a finished run, and a second node that cannot call the first's store. */
+  private final class Move {
+    private final List<Address> free = FreePorts.forNodes(3);
+    final Address oldName = free.get(0);
+    final Address newName = free.get(1);
+    private final Address oldListen = free.get(2);
+    final Node old;
+    final Debugger client = resources.add(new ClusterClient(List.of(newName), null, PATIENCE));
+    final List<StoredHistory> confirmed;
+
+    Move() throws Exception {
+      resources.add(new Relay(oldName, oldListen));
+      resources.add(new Relay(oldName.ledger(), oldListen.ledger()));
+      var founders = List.of(oldName);
+      Path directory = root.resolve("old");
+      old =
+          Node.start(
+              new NodeConfig(
+                  oldName, oldListen, directory, Start.INITIALISE, founders, null, null));
+      resources.add(old);
+      try (var unused = new Relay(oldName.store(), oldListen.store());
+          var first = new ClusterClient(founders, null, PATIENCE)) {
+        confirmed = playRun(first);
+      }
+      resources.add(
+          Node.start(new NodeConfig(newName, root.resolve("new"), Start.JOIN, founders, null)));
+      client.runs();
+    }
+
+    private List<StoredHistory> playRun(Debugger first) throws InterruptedException {
+      Path spool = root.resolve("spool");
+      var config = new ShipperConfig("host", spool, List.of(oldName.store()), null, null);
+      try (Shipper shipper = Shipper.start(config)) {
+        assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+        first.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+        try (Probe probe = Probe.builder("a").run(RUN).spool(spool).open()) {
+          probe.flag("f").set(true);
+        }
+        first.finishRun(RUN, RunFinish.of(List.of("a")));
+        assertThat(first.awaitVerdicts(RUN, PATIENCE)).isTrue();
+      }
+      return first.histories(RUN);
+    }
+
+    boolean hasProblem(String words) {
+      return client.status().nodes().stream()
+          .flatMap(node -> node.problems().stream())
+          .anyMatch(problem -> problem.contains(words));
+    }
+
+    void openTheOldStore() throws IOException {
+      resources.add(new Relay(oldName.store(), oldListen.store()));
+    }
+
+    /** The old node must have had no seat when it ended, or the new one has no majority. */
+    void assertDone() throws InterruptedException {
+      old.awaitTermination();
+      old.close();
+      assertThat(client.histories(RUN)).hasSize(1).isEqualTo(confirmed);
+      awaitClean(client, 1);
+    }
+  }
+}
