@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
@@ -52,9 +53,10 @@ public final class Codec {
       if (bytes.length < 2 || bytes[0] < OLDEST_VERSION || bytes[0] > VERSION) {
         throw new IOException(UNKNOWN_VERSION);
       }
-      if (bytes[0] == Version3.NUMBER) {
-        return MAPPER.treeToValue(
-            Version3.upgrade(MAPPER.readTree(bytes, 1, bytes.length - 1)), type);
+      if (bytes[0] <= Version4.NUMBER) {
+        JsonNode stored = MAPPER.readTree(bytes, 1, bytes.length - 1);
+        stored = bytes[0] == Version3.NUMBER ? Version3.upgrade(stored) : stored;
+        return MAPPER.treeToValue(Version4.upgrade(stored), type);
       }
       return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
     } catch (IOException e) {

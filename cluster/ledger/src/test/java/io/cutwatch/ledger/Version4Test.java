@@ -1,0 +1,52 @@
+package io.cutwatch.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.WatchSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An old log replays to the state that its own release had. */
+class Version4Test {
+  private record Entry(Command command) {}
+
+  private final LedgerState state = new LedgerState(new MemoryTable());
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "f@a WITHIN 1h",
+        "f@a WITHIN 1 H ",
+        "f@a FOR 1s",
+        "f@a WHILE ALIVE",
+        "AT LEAST 2 f@*",
+        "f[$x]@a AND f[$y]@b AND $x != $y",
+        "f@$a AND $a IN w-*"
+      })
+  void aConditionThatWasTooNewStaysRefused(String condition) {
+    List<WatchSpec> refused = List.of(new WatchSpec("w", condition, null));
+    List<WatchSpec> accepted = List.of(new WatchSpec("w", "f@h WITHIN 60m", null));
+    for (byte version = Version3.NUMBER; version <= Version4.NUMBER; version++) {
+      String run = "run" + version;
+      assertThat(replay(version, start(run, refused))).isPresent();
+      assertThat(replay(version, start(run, List.of()))).isEmpty();
+      assertThat(replay(version, new Command.AddWatches(run, refused))).isPresent();
+      assertThat(replay(version, new Command.AddWatches(run, accepted))).isEmpty();
+      assertThat(state.run(run).watches()).extracting(RunWatch::spec).isEqualTo(accepted);
+    }
+    assertThat(replay((byte) 5, start("later", refused))).isEmpty();
+  }
+
+  private static Command start(String run, List<WatchSpec> watches) {
+    return new Command.StartRun(run, null, List.of(), watches, 1, false, null);
+  }
+
+  private Optional<String> replay(byte version, Command command) {
+    byte[] logged = Codec.encode(new Entry(command));
+    logged[0] = version;
+    return state.apply(UUID.randomUUID(), Codec.decode(logged, Entry.class).command());
+  }
+}
