@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -13,12 +12,8 @@ public final class CheckedFile {
   private CheckedFile() {}
 
   public static void write(Path file, byte[] content) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
     ByteBuffer bytes = ByteBuffer.allocate(content.length + Integer.BYTES);
-    Files.write(draft, bytes.put(content).putInt(checksum(content)).array());
-    Directories.sync(draft);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    Directories.sync(file.toAbsolutePath().resolve("..").normalize());
+    Directories.replace(file, bytes.put(content).putInt(checksum(content)).array());
   }
 
   public static byte[] read(Path file) throws IOException {
@@ -26,7 +21,7 @@ public final class CheckedFile {
     int length = bytes.length - Integer.BYTES;
     byte[] content = Arrays.copyOf(bytes, Math.max(0, length));
     if (length <= 0 || ByteBuffer.wrap(bytes).getInt(length) != checksum(content)) {
-      throw new IOException(file + " is damaged");
+      throw new DamagedFileException(file + " is damaged");
     }
     return content;
   }

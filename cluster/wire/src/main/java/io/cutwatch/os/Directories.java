@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,19 @@ public final class Directories {
         }
       }
     }
+  }
+
+  /** Replaces a file durably. Whatever fails, it holds the old content or the new. */
+  public static void replace(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    try {
+      Files.write(draft, content);
+      sync(draft);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft); // It may have taken the disk's last space.
+    }
+    sync(file.toAbsolutePath().resolve("..").normalize());
   }
 
   /** Makes a file's content, or a directory's list of names, survive a loss of power. */

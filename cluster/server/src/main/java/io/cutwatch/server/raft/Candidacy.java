@@ -1,13 +1,18 @@
 package io.cutwatch.server.raft;
 
 import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.server.raft.PeerState.Standing;
+import io.cutwatch.server.raft.VoteAdmission.Proof;
 import io.cutwatch.server.raft.Voter.Ticket;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,8 +34,14 @@ final class Candidacy {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration WORTH_A_WARNING = Duration.ofSeconds(5);
-  private static final Duration SECOND_LOOK = Duration.ofSeconds(15);
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(5);
   private static final int PAUSES_BETWEEN_APPLICATIONS = 200;
+
+  /**
+   * A disk that is vouched for may have forgotten terms. Were one used again, Raft would take
+   * different entries for the same, and nobody could tell that commits were lost.
+   */
+  private static final long TERMS_TO_SKIP = 1_000_000;
 
   private final RaftLedgerConfig config;
   private final VoterDisk disk;
@@ -41,9 +52,12 @@ final class Candidacy {
   private final StopSignal stop;
   private volatile @Nullable PeerState state;
   private volatile String waitingFor = "";
+  private volatile boolean reading = true;
+  private volatile @Nullable Path contradicted;
   private long waitingSinceNanos;
   private boolean warned;
   private String lostBecause = "";
+  private boolean belongsElsewhere;
 
   Candidacy(
       RaftLedgerConfig config,
@@ -68,20 +82,44 @@ final class Candidacy {
   }
 
   String waitingFor() {
-    return waitingFor;
+    Path kept = contradicted;
+    return waitingFor.isEmpty() && kept != null && Files.exists(kept)
+        ? "a user to remove " + kept + ", which holds commits that the cluster has lost"
+        : waitingFor;
+  }
+
+  boolean isReadingDisk() {
+    return reading;
+  }
+
+  /** Its server has stopped, or never started. What it last said of its disk is out of date. */
+  void stepBack(String cause) {
+    PeerState before = state;
+    state =
+        before == null || before.standing() != Standing.RETURNING
+            ? null
+            : describe(
+                before.id(),
+                Standing.RETURNING,
+                before.term(),
+                Collections.max(List.of(before.last(), disk.mark().logged())),
+                knownPeers.voters());
+    reading = false;
+    waitingFor = "its disk to work (" + cause + ")";
   }
 
   /**
    * Returns once this node may vote, which for most nodes of a large cluster is never.
    *
-   * @param failing its Raft server keeps stopping, so start afresh if the others can do without it
+   * @param failing its files keep it from working, so start afresh if the others can do without it
    */
   Ticket await(boolean failing) throws IOException, InterruptedException {
     Optional<Ticket> ticket = Optional.empty();
     while (ticket.isEmpty()) {
       state = null;
       clearIfDamaged();
-      if (disk.exists()) {
+      reading = disk.exists();
+      if (reading) {
         ticket = comeBack(failing);
       } else if (config.initialise() && knownPeers.group() == null) {
         ticket = found();
@@ -134,8 +172,8 @@ final class Candidacy {
         if (voters.find(self.id()).isEmpty()) {
           return Optional.empty();
         }
-        disk.erase();
-        return Optional.of(new Ticket(new Identity(group, self, voters.current()), true, 0));
+        makeWayFor(group);
+        return begin(new Identity(group, self, voters.current()));
       }
       pause("all of the founders " + founders + " to be initialised");
     }
@@ -145,43 +183,72 @@ final class Candidacy {
   private Optional<Ticket> comeBack(boolean failing) throws IOException, InterruptedException {
     VoterDisk.Content content;
     try {
+      Identity identity = disk.identity();
+      belongsElsewhere = !identity.seat().address().equals(config.self());
+      if (belongsElsewhere) {
+        return lost("belongs to " + identity.seat().address());
+      }
+      if (!knownPeers.learn(identity.group(), Voters.NONE)) {
+        return lost("belongs to another cluster");
+      }
       content = disk.inspect(replica);
-    } catch (IOException e) {
+    } catch (DamagedFileException | NoSuchFileException e) {
       return lost("is damaged (" + e.getMessage() + ")");
+    } catch (IOException | RuntimeException e) {
+      if (!failing) {
+        throw e;
+      }
+      return lost("cannot be read (" + e.getMessage() + ")");
+    } finally {
+      reading = false;
     }
-    Identity identity = content.identity();
-    String id = identity.seat().id();
-    if (!identity.seat().address().equals(config.self())) {
-      return lost("belongs to " + identity.seat().address());
-    }
-    if (!knownPeers.learn(identity.group(), content.voters())) {
-      return lost("belongs to another cluster");
-    }
+    knownPeers.learn(content.identity().group(), content.voters());
+    return awaitAdmission(content, failing);
+  }
+
+  private Optional<Ticket> awaitAdmission(VoterDisk.Content content, boolean failing)
+      throws IOException, InterruptedException {
+    String id = content.identity().seat().id();
+    Position last = content.last();
     long quorumSinceNanos = System.nanoTime();
     while (true) {
+      clearIfDamaged();
       PeerState self =
-          describe(id, Standing.RETURNING, content.term(), content.last(), content.voters());
+          describe(id, Standing.RETURNING, content.ballot().term(), last, content.voters());
       state = self;
       List<PeerState> answers = knownPeers.greet(knownPeers.contacts());
       var admission = new VoteAdmission(self, answers);
-      knownPeers.learn(identity.group(), admission.voters());
-      if (admission.witnessed() > content.last().index()) {
-        return rolledBack(id, admission.witnessed());
-      }
+      knownPeers.learn(content.identity().group(), admission.voters());
+      boolean vouched = Files.exists(disk.vouchingFile());
+      long seenAt = admission.witnessed();
       Optional<PeerState> leader = confirmedLeader(answers);
+      if (seenAt > last.index() && (!vouched || leader.isPresent())) {
+        return rolledBack(id, seenAt);
+      }
       if (leader.isPresent()) {
-        return comeBackUnder(leader.get(), content, failing);
+        Optional<Boolean> agrees = holdsOwnCommits(leader.get(), content);
+        if (agrees.isPresent()) {
+          return agrees.get() ? comeBackUnder(leader.get(), content, failing) : contradicted();
+        }
+        pause("the leader");
+        continue;
       }
       if (!admission.quorumAnswers()) {
         quorumSinceNanos = System.nanoTime();
       }
+      // A user's word does not outweigh evidence. It lets an old disk vote as a copy does.
+      boolean old = Math.max(seenAt, disk.mark().committed()) > last.index();
+      Proof proof = old ? Proof.COPY : vouched ? Proof.CURRENT : content.proof();
       Optional<String> obstacle =
-          admission.obstacle(
-              (content.copied() || content.termLost()) && !Files.exists(disk.vouchingFile()),
-              Duration.ofNanos(System.nanoTime() - quorumSinceNanos));
+          seenAt > admission.best().index()
+              ? Optional.of("a voter that has entry " + seenAt + ", which this disk has lost")
+              : admission.obstacle(proof, Duration.ofNanos(System.nanoTime() - quorumSinceNanos));
       if (obstacle.isEmpty()) {
         long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
-        return resume(content, content.termLost() ? highest : 0);
+        Position needed = proof == Proof.CURRENT ? last : admission.best();
+        long skipTo = Math.max(highest, content.ballot().term()) + TERMS_TO_SKIP;
+        long lowestTerm = content.termLost() ? highest : 0;
+        return resume(content, lowestTerm, vouched ? skipTo : lowestTerm, needed);
       }
       pause(obstacle.get());
     }
@@ -199,18 +266,68 @@ final class Candidacy {
     if (confirmed > content.last().index()) {
       return rolledBack(id, confirmed);
     }
-    return failing ? lost("keeps failing") : resume(content, leader.term());
+    return failing
+        ? lost("keeps failing")
+        : resume(content, leader.term(), content.termLost() ? leader.term() : 0, content.last());
+  }
+
+  /** Whether the leader has all that this disk knows to be committed. Empty if it is silent. */
+  private Optional<Boolean> holdsOwnCommits(PeerState leader, VoterDisk.Content content) {
+    long committed = knownPeers.seen().getOrDefault(content.identity().seat().id(), -1L);
+    if (content.proof() == Proof.CURRENT) {
+      committed = Math.max(committed, disk.mark().committed());
+    }
+    Position entry = content.log().at(Math.min(committed, content.last().index()));
+    var question = new Request.MayHold(entry);
+    try {
+      return Optional.of(
+          entry.index() < 0 || rpc.await(leader.address(), question, Boolean.class, PATIENCE));
+    } catch (IOException e) {
+      LOG.debug("No answer from the leader", e);
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Ticket> contradicted() throws IOException {
+    contradicted = disk.setAside();
+    replica.clear();
+    LOG.error(
+        "The cluster has lost entries that this node has committed, as when an old disk was"
+            + " vouched for. Its files are kept in {}. It will rejoin as a new member",
+        contradicted);
+    return Optional.empty();
   }
 
   /**
    * A voter that lost its term comes here only once it has heard from a quorum without it, or from
    * every voter. No election in which it took part can then be in a later term and still matter.
+   *
+   * @param spentTerm it gives no vote up to this term
    */
-  private Optional<Ticket> resume(VoterDisk.Content content, long lowestTerm) throws IOException {
-    if (content.termLost()) {
-      disk.restoreTerm(content.identity(), Math.max(content.term(), lowestTerm));
+  private Optional<Ticket> resume(
+      VoterDisk.Content content, long lowestTerm, long spentTerm, Position needed)
+      throws IOException {
+    Ballot ballot = content.ballot();
+    if (spentTerm > ballot.term()) {
+      ballot = new Ballot(spentTerm, content.identity().seat().id());
     }
-    return Optional.of(new Ticket(content.identity(), false, lowestTerm));
+    disk.resume(content, ballot, needed);
+    Position floor = needed.compareTo(content.last()) > 0 ? needed : Position.NONE;
+    return Optional.of(new Ticket(content.identity(), false, lowestTerm, floor));
+  }
+
+  private Optional<Ticket> begin(Identity identity) {
+    disk.begin(identity);
+    return Optional.of(Ticket.fresh(identity));
+  }
+
+  /** Empties the directory. Files that this cluster cannot replace are kept beside it. */
+  private void makeWayFor(UUID group) throws IOException {
+    if (belongsElsewhere || disk.holdsOtherThan(group)) {
+      LOG.warn("The files of another ledger are kept in {}", disk.setAside());
+      belongsElsewhere = false;
+    }
+    disk.erase();
   }
 
   private Optional<Ticket> rolledBack(String id, long seenAt) {
@@ -246,7 +363,7 @@ final class Candidacy {
   /**
    * Observes, and applies for a vote: often while one seems to be free, otherwise now and then.
    * Returns nothing if no leader appears and the old files deserve another look, since they may
-   * have been unreadable only for want of space.
+   * have become readable, or a user may have vouched for them.
    */
   private Optional<Ticket> join() throws IOException, InterruptedException {
     long ledNanos = System.nanoTime();
@@ -275,10 +392,9 @@ final class Candidacy {
       boolean offered = worthAsking && ask(leader, new Request.Apply(group, config.self(), null));
       // The old files go only once a quorum has shown that it can do without them.
       if ((offered || disk.exists()) && commits(leader)) {
-        disk.erase();
+        makeWayFor(group);
         if (offered) {
-          var identity = new Identity(group, Seat.fresh(config.self()), List.of());
-          return Optional.of(new Ticket(identity, true, 0));
+          return begin(new Identity(group, Seat.fresh(config.self()), List.of()));
         }
       }
       pause("");

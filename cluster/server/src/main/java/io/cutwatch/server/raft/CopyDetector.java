@@ -58,11 +58,13 @@ final class CopyDetector {
       return false;
     }
     Origin now = origin();
-    return fingerprint.equals(fingerprint())
-        || (origin != null
-            && now != null
-            && now.births().equals(origin.births())
-            && !now.ownership().equals(origin.ownership()));
+    boolean untouched = fingerprint.equals(fingerprint());
+    if (origin == null || now == null) {
+      return untouched;
+    }
+    // A tool that restores only what differs leaves the file alone, and the latest start's link.
+    return now.births().equals(origin.births())
+        && (untouched || !now.ownership().equals(origin.ownership()));
   }
 
   String fingerprint() throws IOException {

@@ -207,6 +207,7 @@ public final class RaftLedger implements Ledger {
   private void bearWitness() {
     try {
       while (true) {
+        replica.keepReserve();
         stop.sleep(WITNESS_PAUSE);
         supervisor.bearWitness();
         supervisor.voter().ifPresent(election::rehearse);

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,9 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -27,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class RaftSnapshots implements StateMachineStorage {
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})_(\\d{1,18})");
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
+
+  /** The entry that named the voters as of the snapshot. Releases up to 0.3.0 wrote none. */
+  private static final String CONFIGURATION = "voters";
+
   private static final int CHUNK_BYTES = 1 << 20;
 
   /** The one before the latest stays, since another node may be copying it. */
@@ -54,15 +61,24 @@ final class RaftSnapshots implements StateMachineStorage {
   /** Deletes what an earlier server left of a transfer, and of the snapshots that it replaced. */
   void deleteLeftovers() throws IOException {
     Directories.deleteTree(incoming());
-    for (Path sibling : Directories.list(root.resolve("..").normalize())) {
-      if (sibling.toFile().getName().startsWith(root.getFileName() + ".tmp")) {
-        Directories.deleteTree(sibling);
-      }
+    for (Path old : replaced()) {
+      Directories.deleteTree(old);
     }
+  }
+
+  /** Ratis moves the directory aside before it puts a received one in its place. */
+  private List<Path> replaced() throws IOException {
+    return Directories.list(root.resolve("..").normalize()).stream()
+        .filter(sibling -> sibling.toFile().getName().startsWith(root.getFileName() + ".tmp"))
+        .toList();
   }
 
   /** Looks at the disk, and loads the latest snapshot into the replica. */
   Position load(Replica replica) throws IOException {
+    List<Path> replaced = replaced();
+    if (Files.notExists(root) && !replaced.isEmpty()) {
+      Files.move(replaced.get(replaced.size() - 1), root);
+    }
     List<Position> all = positions();
     if (all.isEmpty()) {
       return Position.NONE;
@@ -70,19 +86,71 @@ final class RaftSnapshots implements StateMachineStorage {
     Position position = all.get(all.size() - 1);
     // First, since Ratis cannot stop unless it moves on to a snapshot that it has received.
     publish(position);
-    // Ratis does not sync a snapshot that it has received.
-    for (Path file : Directories.list(directory(position))) {
-      Directories.sync(file);
-    }
-    Directories.sync(directory(position));
-    Directories.sync(root);
-    Directories.sync(root.resolve(".."));
+    sync(directory(position));
     replica.restore(position.index(), directory(position));
     return position;
   }
 
+  /** Checks and syncs a leader's snapshot, before it replaces this voter's own and its log. */
+  void accept(Path gathered, Position position) throws IOException {
+    Path snapshot = gathered.resolve(directory(position).getFileName());
+    verify(snapshot);
+    sync(snapshot);
+  }
+
+  /** Makes it durable that a received snapshot has replaced the others. */
+  void syncReplacement() throws IOException {
+    Directories.sync(root.resolve(".."));
+  }
+
+  private static void sync(Path snapshot) throws IOException {
+    for (Path file : Directories.list(snapshot)) {
+      Directories.sync(file);
+    }
+    Directories.sync(snapshot);
+    Directories.sync(snapshot.resolve(".."));
+    Directories.sync(snapshot.resolve("../.."));
+  }
+
+  /** Throws if the snapshot at this position, if that is one, is damaged. */
+  void verify(Position position) throws IOException {
+    if (position.index() >= 0) {
+      verify(directory(position));
+    }
+  }
+
+  private static void verify(Path snapshot) throws IOException {
+    Replica.verify(snapshot);
+    configuration(snapshot);
+  }
+
+  Optional<LogEntryProto> configuration(Position position) throws IOException {
+    return configuration(directory(position));
+  }
+
+  private static Optional<LogEntryProto> configuration(Path snapshot) throws IOException {
+    Path file = snapshot.resolve(CONFIGURATION);
+    return Files.notExists(file)
+        ? Optional.empty()
+        : Optional.of(LogEntryProto.parseFrom(CheckedFile.read(file)));
+  }
+
+  /** Completes a snapshot that lacks its configuration. */
+  void addConfiguration(Position position, LogEntryProto configuration) throws IOException {
+    if (configuration(position).isEmpty()) {
+      CheckedFile.write(directory(position).resolve(CONFIGURATION), configuration.toByteArray());
+    }
+  }
+
+  Position latestPosition() {
+    SnapshotInfo snapshot = latest;
+    return snapshot == null ? Position.NONE : Position.of(snapshot.getTermIndex());
+  }
+
   /** Returns false if the replica is not at this position, or a snapshot has reached it. */
-  synchronized boolean take(Position position, Replica replica) throws IOException {
+  synchronized boolean take(
+      Position position, Replica replica, @Nullable LogEntryProto configuration)
+      throws IOException {
     if (positions().stream().anyMatch(held -> held.index() >= position.index())) {
       return false;
     }
@@ -91,6 +159,9 @@ final class RaftSnapshots implements StateMachineStorage {
     Directories.deleteTree(root.resolve("draft.tmp"));
     if (!replica.save(position.index(), draft)) {
       return false;
+    }
+    if (configuration != null) {
+      CheckedFile.write(draft.resolve(CONFIGURATION), configuration.toByteArray());
     }
     Files.move(draft, directory(position), StandardCopyOption.ATOMIC_MOVE);
     Directories.sync(root);

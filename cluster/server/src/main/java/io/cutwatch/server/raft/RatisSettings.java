@@ -22,8 +22,8 @@ final class RatisSettings {
     commitQuickly(properties);
     doNotChainAppends(properties);
     boundMemoryAndDisk(properties);
-    // A loss of power may tear the last entry. VoterDisk has told that from damage by now.
-    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // StoredLog has mended a torn end by now. Else Ratis would cut the log at any failed read.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     return properties;
   }
 

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.server.transport.Durability;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -40,11 +42,15 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final Replica replica;
   private final RaftSnapshots snapshots;
+  private final Durability durability;
   private final Events events;
   private final Object progress = new Object();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
   private volatile @Nullable Throwable failure;
+
+  /** The latest applied entry that names the voters. */
+  private volatile @Nullable LogEntryProto configuration;
 
   /** What the rest of the node must hear of. */
   interface Events {
@@ -54,7 +60,9 @@ final class RatisStateMachine extends BaseStateMachine {
     void leaderChanged();
   }
 
-  RatisStateMachine(Replica replica, RaftSnapshots snapshots, Events events) {
+  RatisStateMachine(
+      Replica replica, RaftSnapshots snapshots, Durability durability, Events events) {
+    this.durability = durability;
     this.replica = replica;
     this.snapshots = snapshots;
     this.events = events;
@@ -87,6 +95,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private void loadSnapshot() throws IOException {
     Position snapshot = snapshots.load(replica);
     if (snapshot.index() >= 0) {
+      configuration = snapshots.configuration(snapshot).orElse(null);
       setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));
       bytesSinceSnapshot.set(0);
     }
@@ -118,6 +127,19 @@ final class RatisStateMachine extends BaseStateMachine {
     attempt(() -> apply(term, index, new byte[0]));
   }
 
+  /** With no term, this is a leader's present configuration, which may not be committed. */
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+    if (term > 0) {
+      configuration =
+          LogEntryProto.newBuilder()
+              .setTerm(term)
+              .setIndex(index)
+              .setConfigurationEntry(voters)
+              .build();
+    }
+  }
+
   private void attempt(CheckedRunnable<IOException> step) {
     try {
       if (failure == null) {
@@ -128,7 +150,8 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
-  private void apply(long term, long index, byte[] entry) {
+  private void apply(long term, long index, byte[] entry) throws IOException {
+    durability.requireCommitted(term, index);
     replica.apply(index, entry);
     bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
     synchronized (progress) {
@@ -152,9 +175,10 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
-  boolean wantsSnapshot() {
+  /** {@code urgently} asks for one as soon as there is any new entry. */
+  boolean wantsSnapshot(boolean urgently) {
     long bytes = bytesSinceSnapshot.get();
-    return (bytes >= snapshotAfterBytes || (bytes > 0 && replica.hasShrunk()))
+    return (bytes >= snapshotAfterBytes || (bytes > 0 && (urgently || replica.hasShrunk())))
         && applied() == replica.applied();
   }
 
@@ -162,7 +186,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     Position position = Position.of(getLastAppliedTermIndex());
     try {
-      if (failure != null || !snapshots.take(position, replica)) {
+      if (failure != null || !snapshots.take(position, replica, configuration)) {
         return RaftLog.INVALID_LOG_INDEX;
       }
     } catch (RuntimeException | Error e) {

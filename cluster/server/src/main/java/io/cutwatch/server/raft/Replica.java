@@ -6,8 +6,11 @@ import io.cutwatch.os.CheckedFile;
 import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of the state, and how much of the log it shows. It outlives the Raft servers
@@ -15,17 +18,51 @@ import java.util.Optional;
  * give it only committed entries, and it takes each index once.
  */
 final class Replica implements AutoCloseable {
-  private static final String CATALOG = "catalog";
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  static final String CATALOG = "catalog";
 
+  /** Enough for the table to open on a disk that is otherwise full. */
+  private static final int RESERVE_BYTES = 2 << 20;
+
+  private final Path reserve;
   private final DiskTable table;
   private final LedgerState state;
   private final Submitter submitter;
   private volatile long applied = -1;
 
   Replica(Path scratch, Submitter submitter) {
-    this.table = new DiskTable(scratch);
+    this.table = DiskTable.unopened(scratch);
+    this.reserve = scratch.resolve("reserve");
     this.state = new LedgerState(table);
     this.submitter = submitter;
+    try {
+      emptyTable();
+    } catch (UncheckedIOException e) {
+      LOG.warn("The ledger cannot open its table yet: {}", e.getMessage());
+    }
+  }
+
+  private void emptyTable() {
+    try {
+      table.restore(null);
+    } catch (UncheckedIOException e) {
+      if (!reserve.toFile().delete()) {
+        throw e;
+      }
+      table.restore(null);
+    }
+  }
+
+  /** Sets space aside again, once there is plenty. */
+  void keepReserve() {
+    try {
+      if (reserve.toFile().length() < RESERVE_BYTES
+          && reserve.resolveSibling(".").toFile().getUsableSpace() > 8L * RESERVE_BYTES) {
+        Files.write(reserve, new byte[RESERVE_BYTES]);
+      }
+    } catch (IOException e) {
+      LOG.debug("No space was set aside", e);
+    }
   }
 
   LedgerState state() {
@@ -76,9 +113,16 @@ final class Replica implements AutoCloseable {
     return true;
   }
 
+  /** Reads all of a saved state. Throws if it is damaged. */
+  static void verify(Path directory) throws IOException {
+    CheckedFile.read(directory.resolve(CATALOG));
+    DiskTable.verify(directory);
+  }
+
   /** Takes over a saved state, unless this one is as new. Throws if it is damaged. */
   synchronized void restore(long index, Path directory) throws IOException {
     if (index <= applied) {
+      verify(directory);
       return;
     }
     byte[] catalog = CheckedFile.read(directory.resolve(CATALOG));
@@ -92,7 +136,7 @@ final class Replica implements AutoCloseable {
   }
 
   synchronized void clear() {
-    state.clear(() -> table.restore(null));
+    state.clear(this::emptyTable);
     applied = -1;
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Stand.class),
   @JsonSubTypes.Type(Request.Fetch.class),
   @JsonSubTypes.Type(Request.ReadSnapshot.class),
+  @JsonSubTypes.Type(Request.MayHold.class),
   @JsonSubTypes.Type(Request.Apply.class),
   @JsonSubTypes.Type(Request.Dismiss.class)
 })
@@ -82,6 +83,9 @@ sealed interface Request {
 
   /** Answered with the next bytes of a snapshot's file. */
   record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}
+
+  /** Answered with false if the voter's log shows that it lacks this entry. */
+  record MayHold(Position entry) implements Request {}
 
   /**
    * Asks the leader for a vote, and is answered with whether there is one to be had.

@@ -75,7 +75,9 @@ final class RequestHandler implements Acceptor.Handler {
     } else if (request instanceof Request.Fetch fetch) {
       return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
     } else if (request instanceof Request.ReadSnapshot read) {
-      return CompletableFuture.completedFuture(voter.snapshots().read(read));
+      return CompletableFuture.completedFuture(voter.readSnapshot(read));
+    } else if (request instanceof Request.MayHold question) {
+      return CompletableFuture.completedFuture(voter.mayHold(question.entry()));
     } else if (request instanceof Request.Apply apply) {
       return office.leadership().apply(apply);
     }

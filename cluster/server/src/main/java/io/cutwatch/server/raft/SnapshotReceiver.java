@@ -14,8 +14,9 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a leader's snapshot to Ratis, and deletes what broken transfers leave. Ratis would finish
- * a transfer whose earlier files are gone, so only the latest may go on.
+ * Passes a leader's snapshot to Ratis, checks it before Ratis installs it, and deletes what broken
+ * transfers leave. Ratis would finish a transfer whose earlier files are gone, so only the latest
+ * may go on.
  *
  * <p>It holds the lock of the {@link RaftSnapshots}, since the last chunk replaces their directory.
  */
@@ -34,24 +35,43 @@ final class SnapshotReceiver {
   }
 
   byte[] answer(Frame message) throws IOException {
-    SnapshotChunkProto chunk =
-        InstallSnapshotRequestProto.parseFrom(message.body()).getSnapshotChunk();
+    var request = InstallSnapshotRequestProto.parseFrom(message.body());
+    SnapshotChunkProto chunk = request.getSnapshotChunk();
     var transfer = new Transfer(chunk.getRequestId(), chunk.getTermIndex().getIndex());
     synchronized (snapshots) {
       if (chunk.getRequestIndex() > 0 && !transfer.equals(current) && !isOvertaken(transfer)) {
         throw new IOException("this transfer of a snapshot was given up");
       }
       try {
-        byte[] reply = ratis.answer(message);
-        if (InstallSnapshotReplyProto.parseFrom(reply).getResult()
-            == InstallSnapshotResult.SUCCESS) {
+        InstallSnapshotReplyProto reply = pass(request, chunk.toBuilder().setDone(false));
+        if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
           current = chunk.getDone() ? null : transfer;
+          reply = chunk.getDone() ? install(request) : reply;
         }
-        return reply;
+        return reply.toByteArray();
       } finally {
         deleteLeftovers();
       }
     }
+  }
+
+  /** Ratis has all of the files. At the word that they are all, it deletes the voter's own. */
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto last) throws IOException {
+    SnapshotChunkProto chunk = last.getSnapshotChunk();
+    snapshots.accept(
+        snapshots.incoming().resolve("snapshot-" + chunk.getRequestId()),
+        new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex()));
+    InstallSnapshotReplyProto reply =
+        pass(
+            last, chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1));
+    snapshots.syncReplacement();
+    return reply;
+  }
+
+  private InstallSnapshotReplyProto pass(
+      InstallSnapshotRequestProto request, SnapshotChunkProto.Builder chunk) throws IOException {
+    byte[] body = request.toBuilder().setSnapshotChunk(chunk).build().toByteArray();
+    return InstallSnapshotReplyProto.parseFrom(ratis.answer(new Frame(Frame.Kind.SNAPSHOT, body)));
   }
 
   /** Gives up a transfer whose entries have come by the log instead. */

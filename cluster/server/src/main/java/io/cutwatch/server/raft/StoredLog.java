@@ -1,107 +1,150 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Properties;
+import java.util.TreeMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftConfiguration;
-import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.jspecify.annotations.Nullable;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
-/** Reads Ratis's files without starting Ratis, which would vote at once. */
+/**
+ * Reads Ratis's log without starting Ratis, which would vote at once. Then {@linkplain #mend mends}
+ * it, since Ratis counts all that it loads as synced.
+ */
 final class StoredLog {
-  static final String TERM_FILE = "raft-meta";
+  private static final String CONFIGURATION_FILE = "raft-meta.conf";
 
-  private final boolean termLost;
-  private final long term;
-  private Position last;
-  private @Nullable RaftConfiguration configuration;
+  private final Path directory;
+  private final RaftSnapshots snapshots;
+  private final Position snapshot;
 
-  /** Throws unless the files go on from the snapshot with no hole, up to a possibly torn end. */
-  StoredLog(Path directory, Position snapshot) throws IOException {
-    last = snapshot;
-    var metadata = new Properties();
-    try (InputStream in = Files.newInputStream(directory.resolve(TERM_FILE))) {
-      metadata.load(in);
-    }
-    termLost = hasLostTerm(directory);
+  /** Segments that go on from the snapshot with no hole. */
+  private final List<Segment> segments = new ArrayList<>();
 
-    Path applied = directory.resolve("raft-meta.conf");
-    if (Files.exists(applied)) {
-      noteConfiguration(LogEntryProto.parseFrom(Files.readAllBytes(applied)));
+  /** Files that hold nothing, or only what is in the snapshot too. */
+  private final List<Path> spare = new ArrayList<>();
+
+  private final NavigableMap<Long, Long> terms = new TreeMap<>();
+  private final NavigableMap<Long, LogEntryProto> configurations = new TreeMap<>();
+  private Optional<LogEntryProto> configurationAtSnapshot;
+
+  /**
+   * Changes nothing.
+   *
+   * @throws DamagedFileException unless the log goes on from the snapshot, up to a torn end
+   */
+  StoredLog(Path directory, RaftSnapshots snapshots, Position snapshot) throws IOException {
+    this.directory = directory;
+    this.snapshots = snapshots;
+    this.snapshot = snapshot;
+    for (Path file : Segment.list(directory)) {
+      add(Segment.read(file));
     }
-    List<LogSegmentPath> segments =
-        Directories.list(directory).stream()
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList();
-    for (LogSegmentPath segment : segments) {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          RatisSettings.MAX_ENTRY,
-          segment.getPath().toFile().getName().contains("inprogress")
-              ? Log.CorruptionPolicy.WARN_AND_RETURN
-              : Log.CorruptionPolicy.EXCEPTION,
-          null,
-          this::noteEntry);
+    if (end() < snapshot.index()) {
+      spareAll();
     }
-    term =
-        termLost
-            ? Math.max(0, last.term())
-            : Long.parseLong(metadata.getProperty("term", "missing"));
-    if (term < last.term() || (last.index() >= 0 && configuration == null)) {
-      throw new IOException(directory + ": the term or the configuration is lost");
+    configurationAtSnapshot = snapshots.configuration(snapshot);
+    if (configurationAtSnapshot.isEmpty() && snapshot.index() >= 0) {
+      configurationAtSnapshot = configurationBesideSnapshot();
+    }
+    configurationAtSnapshot.ifPresent(entry -> configurations.put(entry.getIndex(), entry));
+    if (last().index() >= 0 && configurations.isEmpty()) {
+      throw new DamagedFileException(directory + ": the list of voters is lost");
     }
   }
 
-  /** On a full disk, Ratis replaces the file with the empty one that it failed to write. */
-  static boolean hasLostTerm(Path directory) throws IOException {
-    return Files.size(directory.resolve(TERM_FILE)) == 0;
-  }
-
-  private void noteEntry(LogEntryProto entry) {
-    if (entry.getIndex() > last.index() + 1) {
-      throw new IllegalStateException("the log lacks entry " + (last.index() + 1));
+  private void add(Segment segment) throws DamagedFileException {
+    long next = Math.max(end(), snapshot.index()) + 1;
+    if (segment.start() > next) {
+      throw new DamagedFileException("the log lacks entry " + next);
     }
-    if (entry.getIndex() > last.index()) {
-      last = new Position(entry.getTerm(), entry.getIndex());
+    // A truncation that was cut short leaves fewer entries than the name says, and nothing else.
+    boolean spoilt = segment.isShort() && !segment.exact();
+    if ((spoilt && Segment.namedEnd(segment.file()) > snapshot.index())
+        || (!segment.isEmpty() && segment.start() <= end())) {
+      throw new DamagedFileException(segment.file() + " is damaged");
     }
-    noteConfiguration(entry);
-  }
-
-  private void noteConfiguration(LogEntryProto entry) {
-    if (entry.hasConfigurationEntry()
-        && (configuration == null || entry.getIndex() >= configuration.getLogEntryIndex())) {
-      configuration = LogProtoUtils.toRaftConfiguration(entry);
+    segment.configurations().forEach(entry -> configurations.put(entry.getIndex(), entry));
+    if (segment.isEmpty()) {
+      spare.add(segment.file());
+      return;
     }
+    if (segment.start() > end() + 1) {
+      spareAll();
+    }
+    segments.add(segment);
+    terms.putAll(segment.terms());
   }
 
-  /** The log is intact, but {@link #term} is only a lower bound, and the vote is unknown. */
-  boolean termLost() {
-    return termLost;
+  private void spareAll() {
+    segments.forEach(segment -> spare.add(segment.file()));
+    segments.clear();
   }
 
-  long term() {
-    return term;
+  private long end() {
+    return segments.isEmpty() ? -1 : segments.get(segments.size() - 1).end();
+  }
+
+  /** Snapshots of releases up to 0.3.0 name no voters. Ratis's file may be old, or empty. */
+  private Optional<LogEntryProto> configurationBesideSnapshot() throws IOException {
+    var known = new TreeMap<>(configurations.headMap(snapshot.index(), true));
+    try {
+      var entry =
+          LogEntryProto.parseFrom(Files.readAllBytes(directory.resolve(CONFIGURATION_FILE)));
+      if (entry.hasConfigurationEntry()) {
+        known.putIfAbsent(entry.getIndex(), entry);
+      }
+    } catch (NoSuchFileException | InvalidProtocolBufferException lost) {
+      // The log may still have it.
+    }
+    return known.isEmpty() ? Optional.empty() : Optional.of(known.lastEntry().getValue());
+  }
+
+  /** Leaves just what was read, all of it synced, and in the form that Ratis expects. */
+  void mend() throws IOException {
+    Path configurationFile = directory.resolve(CONFIGURATION_FILE);
+    if (configurationAtSnapshot.isPresent()) {
+      snapshots.addConfiguration(snapshot, configurationAtSnapshot.get());
+      Directories.replace(configurationFile, configurationAtSnapshot.get().toByteArray());
+    } else {
+      Files.deleteIfExists(configurationFile);
+    }
+    for (Path file : spare) {
+      Files.delete(file);
+    }
+    for (Segment segment : segments) {
+      boolean open = Segment.isOpen(segment.file());
+      if (open || !segment.exact()) {
+        segment.writeAnew();
+      }
+      if (segment.isShort() || (open && segment.end() < end())) {
+        segment.close();
+      }
+    }
+    Directories.sync(directory);
   }
 
   Position last() {
-    return last;
+    return at(Math.max(end(), snapshot.index()));
+  }
+
+  /** The entry with this index, which is at most the last; or the snapshot's, if that is later. */
+  Position at(long index) {
+    return index <= snapshot.index()
+        ? snapshot
+        : new Position(terms.floorEntry(index).getValue(), index);
   }
 
   Optional<Voters> voters() {
-    return Optional.ofNullable(configuration).map(Voters::of);
+    return Optional.ofNullable(configurations.lastEntry())
+        .map(latest -> Voters.of(LogProtoUtils.toRaftConfiguration(latest.getValue())));
   }
 }

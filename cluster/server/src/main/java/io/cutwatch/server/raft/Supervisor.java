@@ -1,10 +1,14 @@
 package io.cutwatch.server.raft;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.cutwatch.server.raft.Voter.Ticket;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +23,7 @@ final class Supervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration LOOK = Duration.ofMillis(100);
   private static final Duration SEATING = Duration.ofSeconds(30);
-  private static final Duration STEADY_AFTER = Duration.ofSeconds(30);
-  private static final int FAILURES_TO_GIVE_UP_DISK = 3;
-  private static final int LONGEST_REST_SECONDS = 10;
+  private static final Duration REST = Duration.ofSeconds(1);
 
   private final Address self;
   private final VoterDisk disk;
@@ -34,6 +36,9 @@ final class Supervisor implements Runnable {
   private final Observer observer;
   private final Candidacy candidacy;
   private volatile @Nullable Office office;
+
+  /** A voter with damage that it cannot mend, and without which the others are a majority. */
+  private volatile @Nullable Voter dispensable;
 
   /** A running voter. */
   record Office(Voter voter, Leadership leadership) {}
@@ -61,12 +66,9 @@ final class Supervisor implements Runnable {
     this.candidacy = new Candidacy(config, disk, replica, knownPeers, rpc, observer, stop);
   }
 
-  /**
-   * A leader feeds the replica, or the disk is being read. A snapshot on it is checked as it is
-   * loaded, which would not happen if a newer one had been copied first.
-   */
+  /** A leader feeds the replica, or the disk is being read, which may spare a download. */
   private boolean observerMustRest() {
-    return raftLeader().isPresent() || candidacy.state().isEmpty();
+    return raftLeader().isPresent() || candidacy.isReadingDisk();
   }
 
   Address self() {
@@ -112,26 +114,31 @@ final class Supervisor implements Runnable {
 
   @Override
   public void run() {
-    int failures = 0;
-    int unexplained =
-        0; // A full disk stops the server too, but leaves its files as good as before.
-    try {
+    var setbacks = new Setbacks();
+    String lastCause = "";
+    try (disk) {
       while (!stop.isRaised()) {
         long startedNanos = System.nanoTime();
         try {
-          Ticket ticket = candidacy.await(unexplained >= FAILURES_TO_GIVE_UP_DISK);
+          Ticket ticket = candidacy.await(setbacks.blameFiles());
+          setbacks = ticket.fresh() ? new Setbacks() : setbacks;
           startedNanos = System.nanoTime();
           serve(ticket);
         } catch (IOException | RuntimeException e) {
-          boolean wasSteady = System.nanoTime() - startedNanos > STEADY_AFTER.toNanos();
-          failures = wasSteady ? 0 : failures + 1;
-          unexplained = wasSteady || !disk.hasRoom() ? 0 : unexplained + 1;
           if (stop.isRaised()) {
             break;
           }
-          LOG.warn("The ledger stops voting for now: {}", e.toString());
+          String cause = e.toString();
+          candidacy.stepBack(cause);
+          long failedNanos = System.nanoTime();
+          setbacks.note(startedNanos, failedNanos, disk.works());
+          if (!cause.equals(lastCause)
+              || failedNanos - startedNanos > Setbacks.PATIENCE.toNanos()) {
+            LOG.warn("The ledger stops voting for now: {}", cause);
+          }
+          lastCause = cause;
           LOG.debug("The cause", e);
-          stop.sleep(Duration.ofSeconds(Math.min(failures, LONGEST_REST_SECONDS)));
+          stop.sleep(REST);
         }
       }
     } catch (InterruptedException e) {
@@ -161,6 +168,9 @@ final class Supervisor implements Runnable {
       CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
       while (!replica.isDamaged()) {
         voter.maintain();
+        if (voter.equals(dispensable)) {
+          throw new IOException("its snapshot is damaged");
+        }
         leadership.checkOwnDisk();
         leadership.checkReachable();
         reverseForwarder.look(voter);
@@ -193,8 +203,31 @@ final class Supervisor implements Runnable {
       Voter voter = held.voter();
       knownPeers.learn(voter.identity().group(), voter.voters());
       knownPeers.witness(voter.identity().seat().id(), voter.durable());
-      knownPeers.greet(voter.voters().addresses());
+      List<PeerState> others = knownPeers.greet(voter.voters().addresses());
       knownPeers.save();
+      if (voter.isBeyondMending()) {
+        retire(voter, others);
+      }
+    }
+  }
+
+  /** It cannot start again, so it votes on until the others can do without it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A hand-over that fails is tried again.
+  private void retire(Voter voter, List<PeerState> others) {
+    List<PeerState> voting =
+        others.stream()
+            .filter(peer -> peer.standing() == PeerState.Standing.VOTING)
+            .filter(peer -> voter.voters().find(peer.id()).isPresent())
+            .sorted(Comparator.comparing(PeerState::last).reversed())
+            .toList();
+    try {
+      if (voter.leads() && !voting.isEmpty()) {
+        voter.handOver(new Seat(voting.get(0).id(), voting.get(0).address()));
+      } else if (voter.voters().isQuorum(voting.stream().map(PeerState::id).collect(toSet()))) {
+        dispensable = voter;
+      }
+    } catch (IOException e) {
+      LOG.debug("No hand-over", e);
     }
   }
 }

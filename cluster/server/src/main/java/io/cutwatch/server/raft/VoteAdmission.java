@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * <p>Returning voters come in one at a time, the most up-to-date log first, and only until they are
  * a quorum. That quorum has the best log of all who answered, and cannot elect a worse one. So if
  * all voters answer, no commit is lost as long as one of its copies is intact, even if nobody can
- * tell which disk is an old one. If some do not answer, the evidence of the rest has to do.
+ * tell which disk is an old one. If one does not answer, it may hold the only copy, so a voter must
+ * prove that it has forgotten nothing.
  */
 final class VoteAdmission {
   /** How long a quorum waits for the remaining voters. */
@@ -29,9 +30,20 @@ final class VoteAdmission {
   private static final Comparator<PeerState> BEST_FIRST =
       Comparator.comparing(PeerState::last).reversed().thenComparing(PeerState::id);
 
+  /** What is known of a disk's age, apart from what the other voters have seen. */
+  enum Proof {
+    /** It has reached its {@link MemoryMark}, or a user has vouched for it. */
+    CURRENT,
+    /** Nothing shows that it was set back, and nothing that it was not. */
+    NONE,
+    /** The files are not all as the voter wrote them. */
+    COPY
+  }
+
   private final PeerState self;
   private final List<PeerState> answers;
   private final Voters voters;
+  private final Position best;
   private final List<PeerState> usable;
 
   VoteAdmission(PeerState self, List<PeerState> answers) {
@@ -42,6 +54,7 @@ final class VoteAdmission {
             .filter(PeerState::hasUsableDisk)
             .sorted(BEST_FIRST)
             .toList();
+    this.best = withDisks.get(0).last();
     this.voters = withDisks.get(0).voters();
     this.usable = withDisks.stream().filter(peer -> voters.find(peer.id()).isPresent()).toList();
   }
@@ -58,6 +71,11 @@ final class VoteAdmission {
     return voters;
   }
 
+  /** The end of the most up-to-date log of all who answer. */
+  Position best() {
+    return best;
+  }
+
   boolean quorumAnswers() {
     return usable.contains(self) && voters.isQuorum(ids(usable.stream()));
   }
@@ -65,23 +83,32 @@ final class VoteAdmission {
   /**
    * Returns what the voter must wait for, or nothing if it may vote.
    *
-   * @param copied its directory is a copy, for which nobody has vouched
    * @param waited since a quorum began to answer
    */
-  Optional<String> obstacle(boolean copied, Duration waited) {
+  Optional<String> obstacle(Proof proof, Duration waited) {
     if (!quorumAnswers()) {
       return Optional.of("a majority of the voters " + voters.addresses());
     }
-    if (copied && usable.size() < voters.all().size()) {
+    if (proof == Proof.COPY && usable.size() < voters.all().size()) {
       return Optional.of("all of the voters " + voters.addresses() + ", as its files are a copy");
     }
     Set<Address> heard = answers.stream().map(PeerState::address).collect(Collectors.toSet());
-    boolean allHeard =
-        voters.addresses().stream().allMatch(a -> a.equals(self.address()) || heard.contains(a));
-    if (!allHeard && waited.compareTo(GRACE) < 0) {
+    List<Address> missing =
+        voters.addresses().stream()
+            .filter(voter -> !voter.equals(self.address()) && !heard.contains(voter))
+            .toList();
+    if (!missing.isEmpty() && proof != Proof.CURRENT) {
+      return Optional.of(
+          "the voters "
+              + missing
+              + ", as it cannot prove that its disk is current (if they are gone for good, see"
+              + " docs/ledger.md)");
+    }
+    if (!missing.isEmpty() && waited.compareTo(GRACE) < 0) {
       return Optional.of("the remaining voters");
     }
-    if (!copied && waited.compareTo(PATIENCE) >= 0) {
+    boolean harmless = proof == Proof.CURRENT || (proof == Proof.NONE && self.last().equals(best));
+    if (harmless && waited.compareTo(PATIENCE) >= 0) {
       return Optional.empty();
     }
     if (voters.isQuorum(ids(usable.stream().filter(peer -> peer.standing() == Standing.VOTING)))) {

@@ -52,8 +52,13 @@ final class Voter implements AutoCloseable {
   private static final int FETCH_BYTES = 1 << 20;
   private static final long OPERATION_MILLIS = 3_000;
 
+  /** At the supervisor's pace, many times as long as a round of an election. */
+  private static final int IDLE_CANDIDATE_LOOKS = 20;
+
   private final Identity identity;
-  private final VoterDisk disk;
+  private final SyncGate gate;
+  private final Scrubber scrubber;
+  private final RaftCalls outgoing;
   private final RaftGroupId group;
   private final RaftSnapshots snapshots;
   private final RatisStateMachine machine;
@@ -65,14 +70,21 @@ final class Voter implements AutoCloseable {
   private final AtomicLong calls = new AtomicLong();
   private final AtomicLong appendsHeard = new AtomicLong();
   private volatile Map.@Nullable Entry<RaftConfiguration, Voters> parsed;
+  private long votesAsked;
+  private int idleCandidateLooks;
 
   /**
    * The right to start voting.
    *
    * @param fresh the identity is new, and so is its storage
    * @param lowestTerm a term that a quorum is known to have reached
+   * @param floor the end of a log that has all that this disk may have forgotten
    */
-  record Ticket(Identity identity, boolean fresh, long lowestTerm) {}
+  record Ticket(Identity identity, boolean fresh, long lowestTerm, Position floor) {
+    static Ticket fresh(Identity identity) {
+      return new Ticket(identity, true, 0, Position.NONE);
+    }
+  }
 
   /** How another voter keeps up with this one, which leads. */
   record Progress(Seat seat, long acknowledged, Duration silence) {}
@@ -85,13 +97,15 @@ final class Voter implements AutoCloseable {
       RatisStateMachine.Events events)
       throws IOException {
     identity = ticket.identity();
-    this.disk = disk;
     group = RaftGroupId.valueOf(identity.group());
     snapshots = disk.snapshots(identity.group());
-    machine = new RatisStateMachine(replica, snapshots, events);
+    gate = new SyncGate(disk.log(identity), disk.mark(), ticket.floor());
+    scrubber = new Scrubber(disk.log(identity), snapshots);
+    machine = new RatisStateMachine(replica, snapshots, gate, events);
     Address self = identity.seat().address();
     RaftProperties properties = RatisSettings.of(disk.storage());
-    Parameters parameters = RatisTransport.choose(properties, new RaftCalls(self.ledger(), dialer));
+    outgoing = new RaftCalls(self.ledger(), dialer, gate, scrubber);
+    Parameters parameters = RatisTransport.choose(properties, outgoing);
     server =
         RaftServer.newBuilder()
             .setServerId(identity.seat().toPeer().getId())
@@ -103,7 +117,7 @@ final class Voter implements AutoCloseable {
             .setStateMachine(machine)
             .build();
     division = server.getDivision(group);
-    answers = new RaftAnswers(server, ticket.lowestTerm());
+    answers = new RaftAnswers(server, ticket.lowestTerm(), gate);
     receiver = new SnapshotReceiver(snapshots, answers, machine::applied);
   }
 
@@ -116,16 +130,15 @@ final class Voter implements AutoCloseable {
     if (message.kind() == Frame.Kind.APPEND || message.kind() == Frame.Kind.SNAPSHOT) {
       appendsHeard.incrementAndGet();
     }
-    if (message.kind() == Frame.Kind.SNAPSHOT) {
-      return receiver.answer(message);
-    }
-    byte[] reply = answers.answer(message);
+    byte[] reply =
+        message.kind() == Frame.Kind.SNAPSHOT ? receiver.answer(message) : answers.answer(message);
     // Ratis caches entries that it failed to write, and acknowledges them when they come again.
     throwIfFailed();
     return reply;
   }
 
   private void throwIfFailed() throws IOException {
+    gate.throwIfFailed();
     Throwable failure = machine.failure();
     if (failure != null) {
       throw new IOException(failure.getMessage(), failure);
@@ -264,17 +277,36 @@ final class Voter implements AutoCloseable {
     if (!division.getInfo().isAlive()) {
       throw new IOException("the Raft server has stopped");
     }
-    // A candidate that fails to store its vote never stands again, and tells nobody.
-    if (disk.hasLostTerm(identity) || (division.getInfo().isCandidate() && disk.isFull())) {
-      throw new IOException("it cannot store its vote");
-    }
+    checkCandidacy();
+    scrubber.look();
     receiver.dropOvertaken();
     snapshots.dropSuperseded(System.nanoTime());
-    if (machine.wantsSnapshot()) {
+    if (machine.wantsSnapshot(scrubber.wantsSnapshot())) {
       server.snapshotManagementAsync(
           SnapshotManagementRequest.newCreate(
               client, server.getId(), group, calls.incrementAndGet(), OPERATION_MILLIS, 1));
     }
+  }
+
+  /** Whatever ends the thread of an election leaves a candidate that never stands again. */
+  private void checkCandidacy() throws IOException {
+    boolean idle = division.getInfo().isCandidate() && votesAsked == outgoing.votesAsked();
+    votesAsked = outgoing.votesAsked();
+    idleCandidateLooks = idle ? idleCandidateLooks + 1 : 0;
+    if (idleCandidateLooks > IDLE_CANDIDATE_LOOKS) {
+      throw new IOException("its election has stopped");
+    }
+  }
+
+  /** Its snapshot is damaged, and only another voter's can replace it. */
+  boolean isBeyondMending() {
+    return scrubber.isBeyondMending();
+  }
+
+  /** False if the log shows that this entry is not part of it. A purged one cannot be told. */
+  boolean mayHold(Position entry) {
+    TermIndex held = division.getRaftLog().getTermIndex(entry.index());
+    return held == null ? entry.index() <= durable() : held.getTerm() == entry.term();
   }
 
   /** Completes once the entry is committed. Fails unless this voter leads. */
@@ -295,6 +327,10 @@ final class Voter implements AutoCloseable {
 
   /** Fails unless this voter leads, and the voters are still {@code from}. */
   CompletableFuture<Boolean> changeVoters(List<Seat> from, List<Seat> to) throws IOException {
+    if (isBeyondMending() && from.size() > 1) {
+      throw new IOException("the leader's snapshot is damaged, so it is handing over");
+    }
+    scrubber.suspect(); // After the change, this voter's disk may be needed for a majority.
     var change =
         SetConfigurationRequest.Arguments.newBuilder()
             .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
@@ -325,7 +361,7 @@ final class Voter implements AutoCloseable {
     List<byte[]> entries = new ArrayList<>();
     int bytes = 0;
     for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
-      LogEntryProto entry = division.getRaftLog().get(index);
+      LogEntryProto entry = read(index);
       if (entry == null) {
         return new Request.Fetched(
             identity.group(), voters(), leader, List.of(), snapshots.listLatest());
@@ -334,6 +370,27 @@ final class Voter implements AutoCloseable {
       bytes += entry.getSerializedSize();
     }
     return new Request.Fetched(identity.group(), voters(), leader, entries, null);
+  }
+
+  /** Null if the entry is to be had only from the snapshot. */
+  private @Nullable LogEntryProto read(long index) throws IOException {
+    try {
+      return division.getRaftLog().get(index);
+    } catch (IOException e) {
+      scrubber.suspect();
+      if (index > snapshots.latestPosition().index()) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Serves an observer that copies the snapshot, and may find it damaged. */
+  byte[] readSnapshot(Request.ReadSnapshot request) throws IOException {
+    if (request.file().equals(Replica.CATALOG) && request.offset() == 0) {
+      scrubber.suspect();
+    }
+    return snapshots.read(request);
   }
 
   private static CompletableFuture<Boolean> succeeded(CompletableFuture<RaftClientReply> call) {
@@ -352,6 +409,7 @@ final class Voter implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    scrubber.close();
     server.close();
   }
 }

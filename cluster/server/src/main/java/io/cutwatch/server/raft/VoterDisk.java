@@ -1,14 +1,16 @@
 package io.cutwatch.server.raft;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.CheckedFile;
+import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.VoteAdmission.Proof;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,40 +24,47 @@ import org.jspecify.annotations.Nullable;
  * raft/      Ratis's log, term and vote, and the snapshots
  * </pre>
  */
-final class VoterDisk {
+final class VoterDisk implements AutoCloseable {
   private static final long ROOM_BYTES = 64 << 20;
 
   private final Path root;
   private final Path identityFile;
   private final CopyDetector anchor;
+  private final MemoryMark mark;
+
+  /** This process has let the disk vote, so a claim that it left unfinished makes no copy. */
+  private boolean admitted;
 
   private record Stored(Identity identity, String anchor, CopyDetector.@Nullable Origin origin) {}
 
   /**
    * What a readable disk holds.
    *
-   * @param copied the files are not those that the voter wrote, so they may be an old copy
-   * @param termLost it may have voted in a later term than {@code term}
+   * @param ballot with the vote counted as spent, if that is not known
+   * @param termLost it may have voted in a later term than the ballot's
    */
-  record Content(
-      Identity identity,
-      long term,
-      Position last,
-      Voters voters,
-      boolean copied,
-      boolean termLost) {}
+  record Content(Identity identity, Ballot ballot, StoredLog log, Proof proof, boolean termLost) {
+    Position last() {
+      return log.last();
+    }
+
+    Voters voters() {
+      return log.voters().orElse(new Voters(identity.founders(), List.of()));
+    }
+  }
 
   VoterDisk(Path root) {
     this.root = root;
     this.identityFile = root.resolve("identity");
     this.anchor = new CopyDetector(root);
+    this.mark = new MemoryMark(root);
   }
 
   Path storage() {
     return root.resolve("raft");
   }
 
-  /** A user makes this file to vouch for a copied directory whose peers will never all return. */
+  /** A user makes this file to vouch for a directory whose peers will never all return. */
   Path vouchingFile() {
     return root.resolve("is-current");
   }
@@ -64,53 +73,101 @@ final class VoterDisk {
     return new RaftSnapshots(storage().resolve(group.toString()).resolve("sm"));
   }
 
-  boolean hasRoom() {
-    return root.toFile().getUsableSpace() >= ROOM_BYTES;
+  MemoryMark mark() {
+    return mark;
   }
 
-  boolean isFull() {
-    return root.toFile().getUsableSpace() == 0;
-  }
-
-  boolean hasLostTerm(Identity identity) throws IOException {
-    return StoredLog.hasLostTerm(current(identity));
-  }
-
-  boolean exists() {
-    return Files.exists(identityFile);
-  }
-
-  /** Reads and checks everything, and loads the snapshot. Throws if anything is damaged. */
-  Content inspect(Replica replica) throws IOException {
+  /** There is room, and a new file can be written and synced. */
+  boolean works() {
+    Path probe = root.resolve("probe");
     try {
-      Stored stored = Codec.decode(CheckedFile.read(identityFile), Stored.class);
-      Identity identity = stored.identity();
-      var log = new StoredLog(current(identity), snapshots(identity.group()).load(replica));
-      Voters voters = log.voters().orElse(new Voters(identity.founders(), List.of()));
-      boolean copied = !anchor.matches(stored.anchor(), stored.origin());
-      return new Content(identity, log.term(), log.last(), voters, copied, log.termLost());
-    } catch (RuntimeException e) {
-      throw new IOException(e.toString(), e);
+      Directories.replace(probe, new byte[1]);
+      Files.delete(probe);
+      return root.toFile().getUsableSpace() >= ROOM_BYTES;
+    } catch (IOException e) {
+      return false;
     }
   }
 
-  /** Replaces a lost term and vote. The vote counts as spent, so that none is given twice. */
-  void restoreTerm(Identity identity, long term) throws IOException {
-    Path next = root.resolve("next-term");
-    Files.writeString(next, "term=" + term + "\nvotedFor=" + identity.seat().id() + "\n");
-    Directories.sync(next);
-    Files.move(next, current(identity).resolve(StoredLog.TERM_FILE), ATOMIC_MOVE);
-    Directories.sync(current(identity));
+  /** True too if that cannot be found out. */
+  boolean exists() {
+    return !Files.notExists(identityFile);
+  }
+
+  Identity identity() throws IOException {
+    return stored().identity();
+  }
+
+  private Stored stored() throws IOException {
+    return Codec.decode(CheckedFile.read(identityFile), Stored.class);
+  }
+
+  /**
+   * Reads and checks everything, and loads the snapshot. Damage is a {@link DamagedFileException}
+   * or a {@link NoSuchFileException}; any other error may pass.
+   */
+  Content inspect(Replica replica) throws IOException {
+    Stored stored = stored();
+    Identity identity = stored.identity();
+    String id = identity.seat().id();
+    RaftSnapshots snapshots = snapshots(identity.group());
+    var log = new StoredLog(log(identity), snapshots, snapshots.load(replica));
+    Optional<Ballot> written = Ballot.read(log(identity));
+    // A term that Ratis failed to store is one in which it gave no vote, but entries may have it.
+    Ballot ballot =
+        written
+            .filter(found -> found.term() >= log.last().term())
+            .orElse(new Ballot(log.last().term(), id));
+    mark.recall(id);
+    Proof proof = mark.isReachedBy(ballot.rank(), log.last()) ? Proof.CURRENT : Proof.NONE;
+    boolean copied = !admitted && !anchor.matches(stored.anchor(), stored.origin());
+    return new Content(
+        identity, ballot, log, copied || written.isEmpty() ? Proof.COPY : proof, written.isEmpty());
+  }
+
+  /**
+   * Makes what was inspected durable, for a voter that has been admitted.
+   *
+   * @param ballot the one with which it goes on
+   * @param needed the log that it must reach to count as current
+   */
+  void resume(Content content, Ballot ballot, Position needed) throws IOException {
+    content.log().mend();
+    ballot.write(log(content.identity()));
+    mark.begin(content.identity().seat().id(), ballot.rank(), needed);
+    admitted = true;
+  }
+
+  /** For a new identity, after {@link #erase}. */
+  void begin(Identity identity) {
+    mark.begin(identity.seat().id(), 0, Position.NONE);
+    admitted = true;
   }
 
   /** Records that the directory, as it is now, is this voter's. */
   void claim(Identity identity) throws IOException {
     anchor.create();
+    Directories.sync(log(identity));
+    Directories.sync(log(identity).resolve(".."));
     Directories.sync(storage());
     CheckedFile.write(
         identityFile, Codec.encode(new Stored(identity, anchor.fingerprint(), anchor.origin())));
     Directories.sync(root.resolve(".."));
+    Directories.sync(root.resolve("../.."));
     Files.deleteIfExists(vouchingFile());
+  }
+
+  /** Whether it holds a log that this cluster knows nothing of. */
+  boolean holdsOtherThan(UUID group) throws IOException {
+    return Files.exists(storage())
+        && Directories.list(storage()).stream().anyMatch(log -> !log.endsWith(group.toString()));
+  }
+
+  /** Moves the files to a new directory beside this one, for good, and returns that. */
+  Path setAside() throws IOException {
+    Path aside = Files.move(root, root.resolveSibling("set-aside-" + System.currentTimeMillis()));
+    Directories.sync(aside.resolve(".."));
+    return aside;
   }
 
   /** Ends the identity for good, and leaves an empty directory. */
@@ -118,11 +175,18 @@ final class VoterDisk {
     if (Files.deleteIfExists(identityFile)) {
       Directories.sync(root);
     }
+    mark.end();
     Directories.deleteTree(root);
     Files.createDirectories(storage());
   }
 
-  private Path current(Identity identity) {
+  /** Where Ratis keeps the log, the term and the vote. */
+  Path log(Identity identity) {
     return storage().resolve(identity.group().toString()).resolve("current");
+  }
+
+  @Override
+  public void close() {
+    mark.close();
   }
 }

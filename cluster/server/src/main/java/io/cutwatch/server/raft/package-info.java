@@ -10,6 +10,9 @@
  *       other voters. A {@code Removal} takes one out.
  *   <li>Whether a disk may vote: {@code Candidacy} reads the {@code VoterDisk}, asks its {@code
  *       KnownPeers}, and follows the rules of {@code VoteAdmission}.
+ *   <li>Keeping the disk true: {@code StoredLog} mends it before a start, the {@code SyncGate}
+ *       completes Ratis's writes and keeps the {@code MemoryMark}, and the {@code Scrubber} finds
+ *       damage.
  * </ul>
  */
 package io.cutwatch.server.raft;

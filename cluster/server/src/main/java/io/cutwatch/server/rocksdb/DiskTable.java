@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Table;
 import io.cutwatch.os.Daemons;
+import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -40,6 +42,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -89,15 +92,17 @@ public final class DiskTable implements Table {
   }
 
   public DiskTable(Path directory) {
+    this(directory, table -> table.restore(null));
+  }
+
+  /** A table that counts as {@linkplain #hasFailed failed} until its first {@link #restore}. */
+  public static DiskTable unopened(Path directory) {
+    return new DiskTable(directory, table -> table.failed = true);
+  }
+
+  private DiskTable(Path directory, Consumer<DiskTable> start) {
     files = directory.resolve("table");
-    try {
-      Files.createDirectories(directory);
-      // Unless it is on java.library.path, the library is unpacked: here, so that no kill leaves it
-      // in /tmp.
-      NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    loadLibrary(directory);
     cache = new LRUCache(CACHE_BYTES, 2);
     filter = new BloomFilter(10);
     options =
@@ -115,7 +120,21 @@ public final class DiskTable implements Table {
                     .setCacheIndexAndFilterBlocks(true)
                     .setFilterPolicy(filter));
     unlogged = new WriteOptions().setDisableWAL(true);
-    restore(null);
+    start.accept(this);
+  }
+
+  /**
+   * Unless it is on java.library.path, the library is unpacked: here, so that no kill leaves it in
+   * /tmp, unless this disk is full.
+   */
+  private static void loadLibrary(Path directory) {
+    try {
+      Files.createDirectories(directory);
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    } catch (IOException e) {
+      LOG.debug("RocksDB's library cannot be unpacked in {}", directory, e);
+      RocksDB.loadLibrary();
+    }
   }
 
   /** A ledger for one process, whose detections go to this directory once they are many. */
@@ -254,8 +273,35 @@ public final class DiskTable implements Table {
         });
   }
 
-  /** Replaces the content with a saved copy, whose checksums it verifies, or with nothing. */
+  /**
+   * Reads all of a saved copy, and changes nothing.
+   *
+   * @throws DamagedFileException if its bytes are wrong, and not merely out of reach
+   */
+  public static void verify(Path saved) throws IOException {
+    try (var plain = new Options();
+        RocksDB copy = RocksDB.openReadOnly(plain, saved.toString())) {
+      copy.verifyChecksum();
+    } catch (RocksDBException e) {
+      String cause = String.valueOf(e.getMessage());
+      boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+      // RocksDB calls a file corrupt that it failed to open, and then gives the system's reason.
+      if (cause.contains("No such file") || (corrupt && !cause.contains("IO error"))) {
+        throw new DamagedFileException(saved + ": " + cause);
+      }
+      throw new IOException(saved + ": " + cause, e);
+    }
+  }
+
+  /** Replaces the content with a saved copy, unless that is damaged, or with nothing. */
   public void restore(@Nullable Path saved) {
+    try {
+      if (saved != null) {
+        verify(saved);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     synchronized (gathering) {
       gathered.clear();
       gatheredBytes = 0;
@@ -278,10 +324,9 @@ public final class DiskTable implements Table {
         }
       }
       database = RocksDB.open(options, files.toString());
-      database.verifyChecksum();
       learnKeys(database);
       failed = false;
-    } catch (IOException | RocksDBException e) {
+    } catch (IOException | UncheckedIOException | RocksDBException e) {
       throw failure(e);
     } finally {
       lock.writeLock().unlock();

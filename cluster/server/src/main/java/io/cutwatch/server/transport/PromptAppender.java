@@ -51,16 +51,19 @@ final class PromptAppender extends LogAppenderBase {
   private static final int SLOW_DISK_ENTRIES = 8;
 
   private final AwaitForSignal wakeUp = new KeptSignal();
+  private final DamageWatch damage;
   private volatile boolean calling;
   private long tooSlowAt = -SLOW_DISK_ENTRIES;
   private volatile long announced = RaftLog.INVALID_LOG_INDEX;
 
-  PromptAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+  PromptAppender(
+      RaftServer.Division server, LeaderState leader, FollowerInfo follower, DamageWatch damage) {
     super(server, leader, follower);
+    this.damage = damage;
   }
 
   @Override
-  public void run() throws InterruptedException, RaftLogIOException {
+  public void run() throws InterruptedException {
     Thread heartbeats = Daemons.start("ledger-heartbeat", this::beatDuringSlowCalls);
     try {
       for (int failures = 0; isRunning(); ) {
@@ -103,13 +106,11 @@ final class PromptAppender extends LogAppenderBase {
   }
 
   /** Returns whether that was progress. */
-  private boolean sendNext() throws RaftLogIOException {
+  private boolean sendNext() {
     calling = true;
     try {
       SnapshotInfo snapshot = shouldInstallSnapshot();
-      return snapshot == null ? sendEntries() : send(snapshot);
-    } catch (RaftLogIOException e) {
-      throw e;
+      return snapshot == null ? sendEntriesIfReadable() : send(snapshot);
     } catch (IOException e) {
       LOG.debug("{} has no answer", this, e);
       return false;
@@ -132,6 +133,18 @@ final class PromptAppender extends LogAppenderBase {
             && next <= latest.getIndex()
             && next == getRaftLog().getStartIndex();
     return previousIsPurged ? latest : super.shouldInstallSnapshot();
+  }
+
+  /** A damaged segment is passed by a snapshot, as soon as there is one that reaches so far. */
+  private boolean sendEntriesIfReadable() throws IOException {
+    try {
+      return sendEntries();
+    } catch (RaftLogIOException e) {
+      LOG.debug("{} cannot read the log", this, e);
+      damage.suspect();
+      SnapshotInfo latest = getServer().getStateMachine().getLatestSnapshot();
+      return latest != null && latest.getIndex() >= getFollower().getNextIndex() && send(latest);
+    }
   }
 
   private boolean sendEntries() throws IOException {
@@ -228,10 +241,13 @@ final class PromptAppender extends LogAppenderBase {
   }
 
   private boolean send(SnapshotInfo snapshot) throws IOException {
+    if (damage.isBeyondMending()) {
+      return false; // An applicant that kept answering would keep this leader from handing over.
+    }
     for (InstallSnapshotRequestProto chunk :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       getFollower().updateLastRpcSendTime(false);
-      InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);
+      InstallSnapshotReplyProto reply = install(chunk);
       getFollower().updateLastRpcResponseTime();
       if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
         break;
@@ -246,6 +262,18 @@ final class PromptAppender extends LogAppenderBase {
     getFollower().setSnapshotIndex(snapshot.getIndex());
     getFollower().setAttemptedToInstallSnapshot();
     return true;
+  }
+
+  /** The follower checks the snapshot before it answers the last chunk. */
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto chunk) throws IOException {
+    try {
+      return getServerRpc().installSnapshot(chunk);
+    } catch (IOException e) {
+      if (chunk.getSnapshotChunk().getDone()) {
+        damage.suspect();
+      }
+      throw e;
+    }
   }
 
   /**

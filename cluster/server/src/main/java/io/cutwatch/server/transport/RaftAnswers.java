@@ -2,23 +2,28 @@ package io.cutwatch.server.transport;
 
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.RaftServer;
 
 /** Hands other voters' messages to a Ratis server, with the checks that it lacks. */
 public final class RaftAnswers implements Acceptor.Handler {
   private final RaftServer server;
   private final long lowestTerm;
+  private final Durability durability;
   private final Object appending = new Object();
 
   /** Leaders of a term below {@code lowestTerm} are deposed, even if this disk has forgotten it. */
-  public RaftAnswers(RaftServer server, long lowestTerm) {
+  public RaftAnswers(RaftServer server, long lowestTerm, Durability durability) {
+    this.durability = durability;
     this.server = server;
     this.lowestTerm = lowestTerm;
   }
@@ -31,7 +36,9 @@ public final class RaftAnswers implements Acceptor.Handler {
       case SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
-        yield server.installSnapshot(request).toByteArray();
+        byte[] reply = server.installSnapshot(request).toByteArray();
+        durability.requireTerm(request.getLeaderTerm(), false);
+        yield reply;
       }
       case VOTE -> {
         var request = RequestVoteRequestProto.parseFrom(frame.body());
@@ -56,11 +63,24 @@ public final class RaftAnswers implements Acceptor.Handler {
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     if (request.getEntriesCount() == 0) {
-      return server.appendEntries(request);
+      return appendInTerm(request);
     }
     synchronized (appending) {
-      return server.appendEntries(request);
+      AppendEntriesReplyProto reply = appendInTerm(request);
+      if (reply.getResult() == AppendResult.SUCCESS) {
+        LogEntryProto last = request.getEntries(request.getEntriesCount() - 1);
+        durability.requireAppended(last.getTerm(), last.getIndex());
+      }
+      return reply;
     }
+  }
+
+  /** Ratis tries only once to store a new term, and takes the leader's next message regardless. */
+  private AppendEntriesReplyProto appendInTerm(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply = server.appendEntries(request);
+    durability.requireTerm(request.getLeaderTerm(), false);
+    return reply;
   }
 
   /**
@@ -68,8 +88,14 @@ public final class RaftAnswers implements Acceptor.Handler {
    * in between could elect a candidate that lacks what this member then acknowledges.
    */
   private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    TermIndexProto last = request.getCandidateLastEntry();
+    durability.requireElectable(last.getTerm(), last.getIndex());
     synchronized (appending) {
-      return server.requestVote(request);
+      RequestVoteReplyProto reply = server.requestVote(request);
+      if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+        durability.requireTerm(request.getCandidateTerm(), true);
+      }
+      return reply;
     }
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -16,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -35,8 +37,13 @@ public final class RaftCalls implements RaftServerRpc {
   private final Address own;
   private final Dialer dialer;
   private final Map<RaftPeerId, Address> addresses = new ConcurrentHashMap<>();
+  private final Durability durability;
+  private final DamageWatch damage;
+  private final AtomicLong votesAsked = new AtomicLong();
 
-  public RaftCalls(Address own, Dialer dialer) {
+  public RaftCalls(Address own, Dialer dialer, Durability durability, DamageWatch damage) {
+    this.durability = durability;
+    this.damage = damage;
     this.own = own;
     this.dialer = dialer;
   }
@@ -44,6 +51,7 @@ public final class RaftCalls implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    durability.requireCommitted(request.getLeaderTerm(), request.getLeaderCommit());
     Duration silence = request.getEntriesCount() == 0 ? PROMPT : SYNC;
     return AppendEntriesReplyProto.parseFrom(
         call(Frame.Kind.APPEND, request.getServerRequest(), request, silence));
@@ -59,6 +67,12 @@ public final class RaftCalls implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    votesAsked.incrementAndGet();
+    TermIndexProto last = request.getCandidateLastEntry();
+    durability.requireElectable(last.getTerm(), last.getIndex());
+    if (!request.getPreVote()) {
+      durability.requireTerm(request.getCandidateTerm(), true);
+    }
     return RequestVoteReplyProto.parseFrom(
         call(Frame.Kind.VOTE, request.getServerRequest(), request, PROMPT));
   }
@@ -68,6 +82,15 @@ public final class RaftCalls implements RaftServerRpc {
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
         call(Frame.Kind.START_ELECTION, request.getServerRequest(), request, PROMPT));
+  }
+
+  /** Counts the requests for votes, which show that a candidate is at work. */
+  public long votesAsked() {
+    return votesAsked.get();
+  }
+
+  DamageWatch damageWatch() {
+    return damage;
   }
 
   private byte[] call(

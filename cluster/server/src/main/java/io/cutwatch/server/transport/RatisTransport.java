@@ -45,7 +45,8 @@ public final class RatisTransport implements RpcType {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        return new PromptAppender(server, leader, follower);
+        RaftCalls calls = parameters.getNonNull(CALLS, RaftCalls.class);
+        return new PromptAppender(server, leader, follower, calls.damageWatch());
       }
     };
   }

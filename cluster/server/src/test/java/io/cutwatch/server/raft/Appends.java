@@ -1,6 +1,11 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.os.Directories;
 import io.cutwatch.server.transport.Frame;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -51,11 +56,30 @@ record Appends(UUID group, long term, Seat from, Seat to) {
 
   /** A chunk of a snapshot, with one whole file. */
   Frame snapshotChunk(String transfer, int number, long index, boolean last) {
+    return snapshotChunk(transfer, number, index, last, "file-" + number, new byte[] {'x'});
+  }
+
+  /** All the chunks of the snapshot in this directory. */
+  List<Frame> snapshot(Path directory, long index) throws IOException {
+    String transfer = UUID.randomUUID().toString();
+    List<Path> files = Directories.list(directory);
+    List<Frame> chunks = new ArrayList<>();
+    for (Path file : files) {
+      boolean last = chunks.size() == files.size() - 1;
+      String name = file.toFile().getName();
+      chunks.add(
+          snapshotChunk(transfer, chunks.size(), index, last, name, Files.readAllBytes(file)));
+    }
+    return chunks;
+  }
+
+  private Frame snapshotChunk(
+      String transfer, int number, long index, boolean last, String name, byte[] content) {
     var file =
         FileChunkProto.newBuilder()
-            .setFilename("sm/%d_%d/file-%d".formatted(term, index, number))
-            .setData(ByteString.copyFromUtf8("x"))
-            .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(new byte[] {'x'})))
+            .setFilename("sm/%d_%d/%s".formatted(term, index, name))
+            .setData(ByteString.copyFrom(content))
+            .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(content)))
             .setDone(true);
     var chunk =
         InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()

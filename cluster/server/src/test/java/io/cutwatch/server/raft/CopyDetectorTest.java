@@ -70,6 +70,15 @@ class CopyDetectorTest {
     assertThat(anchor.matches(fingerprint, origin)).isFalse();
   }
 
+  /** As with rsync, which restores the identity but leaves alone what looks the same. */
+  @Test
+  void soIsOneFromBeforeTheLastStartThatLeavesTheAnchorAlone() throws Exception {
+    assumeTrue(origin != null, "this JVM or file system has no birth times");
+    run(root, "true");
+    anchor.create();
+    assertThat(anchor.matches(fingerprint, origin)).isFalse();
+  }
+
   @Test
   void anAnchorThatWasStoredWithNoOriginGoesByItsChangeTime() throws Exception {
     Files.delete(root.resolve("live/anchor-link"));

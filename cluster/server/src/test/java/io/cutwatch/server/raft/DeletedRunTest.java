@@ -50,7 +50,7 @@ class DeletedRunTest extends ClusterFixture {
         var replica = new Replica(root.resolve("scratch"), submitter)) {
       for (int index = 0; index < 2; index++) {
         replica.apply(index, new byte[0]);
-        snapshots.take(new Position(1, index), replica);
+        snapshots.take(new Position(1, index), replica, null);
       }
     }
     snapshots.dropSuperseded(System.nanoTime());

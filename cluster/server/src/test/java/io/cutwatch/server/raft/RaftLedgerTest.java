@@ -13,7 +13,6 @@ import io.cutwatch.server.CredentialGenerator;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,7 +122,7 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.seated(2);
     cluster.stop(2);
     cluster.record(0, 2000);
-    outgrowTheLog();
+    cluster.outgrowTheLog(0, 1);
     cluster.record(0, 10);
 
     cluster.start(2, false);
@@ -144,26 +143,6 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.start(1, false);
     cluster.start(2, false);
     cluster.assertComplete(2);
-  }
-
-  /** Commits bulk that leaves no trace in the state, until both running voters purge their logs. */
-  private void outgrowTheLog() {
-    var bulk = new Command.RecordDetections.Encoded("", new byte[256 << 10]);
-    cluster.until(
-        () -> {
-          cluster.done(
-              cluster.node(0).submit(new Command.RecordDetections(RUN, -1, List.of(bulk))));
-          return IntStream.of(0, 1).allMatch(this::hasPurged);
-        });
-  }
-
-  private boolean hasPurged(int node) {
-    try {
-      return cluster.files(node, "log_(0-.*|inprogress_0)").isEmpty()
-          && !cluster.files(node, "\\d+_\\d+").isEmpty();
-    } catch (IOException | UncheckedIOException e) {
-      return false; // A file went while they were being listed.
-    }
   }
 
   @Test

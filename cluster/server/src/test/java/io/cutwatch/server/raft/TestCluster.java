@@ -13,6 +13,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -223,6 +224,35 @@ final class TestCluster implements AutoCloseable {
     recorded += count;
   }
 
+  /** Commits bulk that leaves no trace in the state, until these voters purge their logs. */
+  void outgrowTheLog(int... nodes) {
+    var bulk = new Command.RecordDetections.Encoded("", new byte[256 << 10]);
+    until(
+        () -> {
+          done(node(nodes[0]).submit(new Command.RecordDetections(RUN, -1, List.of(bulk))));
+          return IntStream.of(nodes)
+              .allMatch(node -> hasSnapshot(node) && has(node, "log_(0-.*|inprogress_0)", false));
+        });
+  }
+
+  boolean hasSnapshot(int node) {
+    return has(node, "\\d+_\\d+", true);
+  }
+
+  private boolean has(int node, String pattern, boolean any) {
+    try {
+      return files(node, pattern).isEmpty() != any;
+    } catch (IOException | UncheckedIOException e) {
+      return false; // A file went while they were being listed.
+    }
+  }
+
+  /** Forgets what a stopped voter noted in its machine's memory. */
+  void reboot(int node) throws IOException {
+    var disk = new VoterDisk(directory(node).resolve("voter"));
+    Files.deleteIfExists(MemoryMark.file(disk.identity().seat().id()));
+  }
+
   /** The node shows just what {@link #record} has committed, in that order. */
   void assertComplete(int node) {
     done(node(node).barrier());
@@ -288,6 +318,14 @@ final class TestCluster implements AutoCloseable {
   public void close() {
     children.values().forEach(child -> child.destroyForcibly().onExit().join());
     ledgers.values().forEach(RaftLedger::close);
+    ledgers.clear();
     relays.values().forEach(Relay::close);
+    for (int node = 0; node < addresses.size(); node++) {
+      try {
+        reboot(node);
+      } catch (IOException noVoter) {
+        continue;
+      }
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.server.raft.PeerState.Standing;
+import io.cutwatch.server.raft.VoteAdmission.Proof;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +35,9 @@ class VoteAdmissionTest {
         PeerState self = peers.get(i);
         List<PeerState> others = peers.stream().filter(peer -> !peer.equals(self)).toList();
         if (self.standing() == Standing.RETURNING
-            && new VoteAdmission(self, others).obstacle(random.nextBoolean(), NOW).isEmpty()) {
+            && new VoteAdmission(self, others)
+                .obstacle(Proof.values()[random.nextInt(3)], NOW)
+                .isEmpty()) {
           peers.set(i, peer(i, size, Standing.VOTING, self.last()));
         }
       }
@@ -52,9 +55,30 @@ class VoteAdmissionTest {
         new VoteAdmission(
             peer(0, 3, Standing.RETURNING, new Position(1, 5)),
             List.of(peer(1, 3, Standing.VOTING, new Position(1, 5))));
-    assertThat(admission.obstacle(false, NOW)).isPresent();
-    assertThat(admission.obstacle(false, VoteAdmission.GRACE)).isEmpty();
-    assertThat(admission.obstacle(true, Duration.ofDays(1))).isPresent();
+    assertThat(admission.obstacle(Proof.CURRENT, NOW)).isPresent();
+    assertThat(admission.obstacle(Proof.CURRENT, VoteAdmission.GRACE)).isEmpty();
+    assertThat(admission.obstacle(Proof.COPY, Duration.ofDays(1))).isPresent();
+  }
+
+  @Test
+  void withoutProofAVoterWaitsUntilEveryOtherAnswersWithOrWithoutADisk() {
+    PeerState self = peer(0, 3, Standing.RETURNING, new Position(1, 5));
+    PeerState voting = peer(1, 3, Standing.VOTING, new Position(1, 5));
+    PeerState wiped = peer(2, 3, Standing.OBSERVING, Position.NONE);
+    assertThat(new VoteAdmission(self, List.of(voting)).obstacle(Proof.NONE, Duration.ofDays(1)))
+        .hasValueSatisfying(reason -> assertThat(reason).contains(wiped.address().toString()));
+    assertThat(new VoteAdmission(self, List.of(voting, wiped)).obstacle(Proof.NONE, NOW)).isEmpty();
+  }
+
+  @Test
+  void withoutProofAVoterNeverOvertakesABetterLog() {
+    var admission =
+        new VoteAdmission(
+            peer(0, 3, Standing.RETURNING, new Position(1, 5)),
+            List.of(
+                peer(1, 3, Standing.VOTING, new Position(1, 5)),
+                peer(2, 3, Standing.RETURNING, new Position(1, 9))));
+    assertThat(admission.obstacle(Proof.NONE, Duration.ofDays(1))).isPresent();
   }
 
   @Test
@@ -65,7 +89,7 @@ class VoteAdmissionTest {
             List.of(
                 peer(1, 3, Standing.OBSERVING, Position.NONE),
                 peer(2, 3, Standing.FOUNDING, Position.NONE)));
-    assertThat(admission.obstacle(false, Duration.ofDays(1))).isPresent();
+    assertThat(admission.obstacle(Proof.CURRENT, Duration.ofDays(1))).isPresent();
   }
 
   private static PeerState peer(int index, int size, Standing standing, Position last) {

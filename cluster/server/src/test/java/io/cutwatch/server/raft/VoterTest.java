@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
+import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.server.transport.Acceptor;
 import io.cutwatch.server.transport.Dialer;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -218,7 +220,53 @@ class VoterTest extends ClusterFixture {
 
   @Test
   void itClosesThoughAReceivedSnapshotFailsToLoadMeanwhile() throws Exception {
-    closeWhileTheReplicaIsHeld(startFollower().snapshotChunk("damaged", 0, 5, true));
+    Appends leader = startFollower();
+    Path saved = savedState();
+    CheckedFile.write(saved.resolve(Replica.CATALOG), new byte[] {-1, -1});
+    closeWhileTheReplicaIsHeld(allButTheLast(leader.snapshot(saved, 5)));
+  }
+
+  /** A new voter has observed, so its replica has no use for the snapshot, but its disk has. */
+  @Test
+  void aDamagedSnapshotIsRefusedAndReplacesNothing() throws IOException {
+    Appends leader = startFollower();
+    append(leader.batch(0, 2, ByteString.EMPTY));
+    Path saved = savedState();
+    LongStream.rangeClosed(0, 9).forEach(index -> replica.apply(index, new byte[0]));
+    LostDiskTest.flipByte(saved.resolve(Replica.CATALOG), 3);
+    Frame last = allButTheLast(leader.snapshot(saved, 5));
+    assertThatThrownBy(() -> voter.answer(last)).hasMessageContaining("damaged");
+    assertThat(logOf(leader.to()).resolveSibling("sm")).isEmptyDirectory();
+    assertThat(append(leader.batch(2, 1, ByteString.EMPTY))).isEqualTo(2);
+  }
+
+  /** As when the node is out of file handles for a moment. Ratis stores a term only once. */
+  @Test
+  void nothingIsAcknowledgedInATermThatWasNotStored() throws IOException {
+    Appends leader = startFollower();
+    Path obstacle = Files.createDirectory(logOf(leader.to()).resolve("raft-meta.tmp"));
+    Frame batch = leader.batch(0, 1, ByteString.EMPTY);
+    assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
+    Files.deleteIfExists(obstacle);
+    assertThatThrownBy(() -> voter.answer(batch)).hasMessageContaining("store its term");
+  }
+
+  private Path logOf(Seat seat) {
+    return root.resolve(seat.id()).resolve("voter/raft/" + group + "/current");
+  }
+
+  private Path savedState() throws IOException {
+    Path saved = root.resolve("saved");
+    assertThat(replica.save(-1, saved)).isTrue();
+    return saved;
+  }
+
+  /** Sends all but the last, and returns that. */
+  private Frame allButTheLast(List<Frame> chunks) throws IOException {
+    for (Frame chunk : chunks.subList(0, chunks.size() - 1)) {
+      voter.answer(chunk);
+    }
+    return chunks.get(chunks.size() - 1);
   }
 
   /** Lets the replica take the message only once Ratis is waiting for its state machine to stop. */
@@ -285,7 +333,7 @@ class VoterTest extends ClusterFixture {
           @Override
           public void leaderChanged() {}
         };
-    var ticket = new Voter.Ticket(new Identity(group, seat, founders), true, 0);
+    var ticket = Voter.Ticket.fresh(new Identity(group, seat, founders));
     var fresh = new Voter(ticket, disk, replica, dialer, events);
     started.push(fresh);
     fresh.start();

@@ -260,7 +260,7 @@ class PromptAppenderTest {
 
   private RaftServer startLeader() throws IOException {
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
-    var calls = new RaftCalls(addresses.get(0), dialer);
+    var calls = new RaftCalls(addresses.get(0), dialer, new SoundDisk(), new SoundDisk());
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(leader.getId())

@@ -1,0 +1,108 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.os.Directories;
+import io.cutwatch.server.transport.Durability;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes the writes of one Ratis server before anyone relies on them, and notes them in the
+ * {@link MemoryMark}. Ratis syncs no directory, and carries on in a term that it failed to store.
+ * After one failure nothing passes any more. Thread-safe.
+ */
+final class SyncGate implements Durability {
+  private final Path directory;
+  private final MemoryMark mark;
+  private final Position floor;
+  private volatile long ballot = -1;
+  private volatile long committed = -1;
+  private volatile @Nullable IOException failure;
+  private @Nullable Path openSegment;
+  private long appendedTerm = -1;
+
+  /** The voter supports no candidate, itself included, whose log ends before {@code floor}. */
+  SyncGate(Path directory, MemoryMark mark, Position floor) {
+    this.floor = floor;
+    this.directory = directory;
+    this.mark = mark;
+  }
+
+  @Override
+  public void requireTerm(long term, boolean voted) throws IOException {
+    long needed = Ballot.rank(term, voted);
+    passIf(
+        needed <= ballot,
+        () -> {
+          if (needed > ballot) {
+            long stored = Ballot.secure(directory, needed).rank();
+            mark.voted(stored);
+            ballot = stored;
+          }
+        });
+  }
+
+  @Override
+  public void requireAppended(long term, long index) throws IOException {
+    passIf(
+        false,
+        () -> {
+          // Entries of another term may have replaced the segment by one of the same name.
+          syncNewSegment(term != appendedTerm);
+          appendedTerm = term;
+          mark.logged(new Position(term, index), -1);
+        });
+  }
+
+  @Override
+  public void requireCommitted(long term, long index) throws IOException {
+    requireTerm(term, false);
+    passIf(
+        index <= committed,
+        () -> {
+          syncNewSegment(false);
+          committed = Math.max(committed, index);
+          mark.logged(new Position(term, index), index);
+        });
+  }
+
+  @Override
+  public void requireElectable(long term, long index) throws IOException {
+    if (new Position(term, index).compareTo(floor) < 0) {
+      throw new IOException("a voter is known whose log is better");
+    }
+  }
+
+  /** Ratis renames a segment before it begins the next. */
+  private void syncNewSegment(boolean regardless) throws IOException {
+    if (regardless || openSegment == null || !Files.exists(openSegment)) {
+      openSegment = Segment.list(directory).stream().filter(Segment::isOpen).findAny().orElse(null);
+      Directories.sync(directory);
+    }
+  }
+
+  /** Takes no lock if nothing is to do, so that a slow disk holds up no heartbeat. */
+  private void passIf(boolean done, CheckedRunnable<IOException> step) throws IOException {
+    throwIfFailed();
+    if (!done) {
+      synchronized (this) {
+        throwIfFailed();
+        try {
+          step.run();
+        } catch (IOException e) {
+          failure = e;
+          throw e;
+        }
+      }
+    }
+  }
+
+  void throwIfFailed() throws IOException {
+    IOException cause = failure;
+    if (cause != null) {
+      throw new IOException(cause.toString(), cause);
+    }
+  }
+}

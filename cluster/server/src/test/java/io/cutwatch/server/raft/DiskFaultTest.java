@@ -1,0 +1,90 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.ledger.Command;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voters on real file systems that lose power, fail to sync, and fill up. */
+@Tag("root")
+class DiskFaultTest extends ClusterFixture {
+  private LoopDisks disks;
+  private int[] nodes;
+
+  @AfterEach
+  void unmount() throws IOException {
+    cluster.close();
+    disks.close();
+  }
+
+  /** Each start begins a term and a segment, whose files are new when the power goes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nothingConfirmedIsLostWhenAllLosePower(int count) throws IOException {
+    found(count);
+    for (int outage = 0; outage < 3; outage++) {
+      cluster.record(outage % count, 20);
+      disks.cutPower();
+      reboot();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anEntryWhoseSyncFailedIsOnDiskOnceItCounts(int count) throws IOException {
+    found(count);
+    disks.exhaustPool();
+    var bulk = new Command.RecordDetections.Encoded("", new byte[1 << 20]);
+    CompletableFuture<Void> entry =
+        cluster.node(0).submit(new Command.RecordDetections(TestCluster.RUN, -1, List.of(bulk)));
+    cluster.until(() -> IntStream.of(nodes).anyMatch(this::hasStoppedVoting));
+    disks.replenishPool();
+    cluster.done(entry);
+    cluster.record(0, 20);
+    reboot();
+  }
+
+  @Test
+  void aVoterThatStartsOnAFullDiskObservesAndVotesOnceThereIsRoom() throws IOException {
+    found(3);
+    cluster.stop(0);
+    disks.fill(cluster.directory(0));
+    cluster.start(0, false);
+    cluster.record(0, 20);
+    cluster.assertComplete(0);
+    disks.free(cluster.directory(0));
+    cluster.seated(0);
+  }
+
+  private boolean hasStoppedVoting(int node) {
+    return cluster.node(node).status().memberId() == null;
+  }
+
+  private void found(int count) throws IOException {
+    nodes = IntStream.range(0, count).toArray();
+    disks = new LoopDisks(root.resolve("pool"));
+    for (int node : nodes) {
+      disks.add(cluster.directory(node));
+    }
+    cluster.found(count);
+    cluster.record(0, 20);
+    IntStream.of(nodes).forEach(cluster::seated);
+    IntStream.of(nodes).forEach(cluster::assertComplete);
+  }
+
+  private void reboot() throws IOException {
+    cluster.stop(nodes);
+    disks.remount();
+    for (int node : nodes) {
+      cluster.reboot(node);
+      cluster.start(node, false);
+    }
+    IntStream.of(nodes).forEach(cluster::assertComplete);
+  }
+}

@@ -1,0 +1,201 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.PeerState.Standing;
+import io.cutwatch.server.transport.Acceptor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that are older than they look, while the only voter that could tell is away. */
+class RollbackTest extends ClusterFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskSetBackInPlaceWaitsForTheMissingVoter(boolean rebooted) throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    if (rebooted) {
+      cluster.reboot(1);
+    }
+    cluster.start(1, false);
+    cluster.start(2, false);
+    cluster.assertStalled(1, 2);
+    cluster.start(0, false);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+
+  /** The voter with the only copy lets the old disk in, and stops before it has passed it on. */
+  @Test
+  void anOldDiskThatWasLetInElectsNobodyWhoLacksWhatItForgot() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.reboot(1);
+    try (var unused = pretend(0, Standing.VOTING, new Position(1_000, 1_000));
+        var unusedToo = pretend(2, Standing.OBSERVING, Position.NONE)) {
+      cluster.start(1, false);
+      cluster.until(() -> cluster.node(1).status().memberId() != null);
+    }
+    cluster.start(2, false);
+    cluster.until(() -> cluster.node(2).status().memberId() != null);
+    cluster.assertStalled(1, 2);
+  }
+
+  @Test
+  void aUsersWordDoesNotOutweighTheMark() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    vouchFor(1);
+    cluster.start(1, false);
+    cluster.start(2, false);
+    cluster.assertStalled(1, 2);
+  }
+
+  @Test
+  void aVoterWhoseCommitsWereGivenUpByAUsersWordSaysSoAndKeepsThem() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.reboot(1);
+    vouchFor(1);
+    cluster.start(1, false);
+    cluster.start(2, false);
+    cluster.done(cluster.node(1).barrier());
+    Path segment = cluster.files(0, "log_inprogress.*").get(0);
+    byte[] committed = Files.readAllBytes(segment);
+
+    cluster.start(0, false);
+    cluster.until(() -> cluster.node(0).status().waitingFor().contains("the cluster has lost"));
+    Path voter = cluster.directory(0).resolve("voter");
+    assertThat(setAside(0).resolve(voter.relativize(segment))).hasBinaryContent(committed);
+  }
+
+  @Test
+  void rebootedVotersGoOnOnceTheLostOneAnswersWithAnEmptyDisk() throws IOException {
+    foundAndReboot();
+    cluster.start(0, false);
+    cluster.start(1, false);
+    cluster.assertStalled(0, 1);
+    assertThat(cluster.node(0).status().waitingFor()).contains(cluster.address(2).toString());
+    Directories.deleteTree(cluster.directory(2));
+    cluster.start(2, false);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  void rebootedVotersGoOnWithoutTheLostOneAtAUsersWord() throws IOException {
+    foundAndReboot();
+    for (int node : List.of(0, 1)) {
+      cluster.start(node, false);
+      vouchFor(node);
+    }
+    cluster.assertComplete(0);
+  }
+
+  /** The last backup has seen the other two disks further on than their backups are. */
+  @Test
+  void backupsThatWereTakenOneAtATimeAreRestoredAtAUsersWord() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    for (int node = 0; node < 3; node++) {
+      cluster.record(node, 10);
+      IntStream.range(0, 3).forEach(cluster::assertComplete);
+      cluster.stop(node);
+      TestCluster.copy(cluster.directory(node), root.resolve("backup-" + node));
+      cluster.start(node, false);
+      cluster.seated(node);
+    }
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      TestCluster.copy(root.resolve("backup-" + node), cluster.directory(node));
+      vouchFor(node);
+      cluster.start(node, false);
+    }
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  void aBackupThatIsStartedAtAnotherAddressIsKept() throws IOException {
+    cluster.found(3);
+    cluster.assertComplete(1);
+    cluster.stop(1);
+    TestCluster.copy(cluster.directory(1), cluster.directory(3));
+    cluster.start(3, false);
+    cluster.until(() -> Files.notExists(cluster.directory(3).resolve("voter/identity")));
+    assertThat(setAside(3).resolve("identity"))
+        .hasSameBinaryContentAs(cluster.directory(1).resolve("voter/identity"));
+  }
+
+  @Test
+  void foundingOverALogThatHasLostItsIdentityKeepsThatLog() throws IOException {
+    cluster.found(1);
+    cluster.stop(0);
+    cluster.reboot(0);
+    Files.delete(cluster.directory(0).resolve("voter/identity"));
+    Files.delete(cluster.directory(0).resolve("peers"));
+    cluster.start(0, true);
+    cluster.seated(0);
+    assertThat(setAside(0)).isDirectoryRecursivelyContaining("glob:**log_*");
+  }
+
+  private void foundAndReboot() throws IOException {
+    cluster.found(3);
+    cluster.record(0, 10);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      cluster.reboot(node);
+    }
+  }
+
+  /** As a snapshot of the block device would, this leaves no sign in the directory. */
+  private void commitWithoutNode2ThenSetNode1Back() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(2, 1);
+    Path storage = cluster.directory(1).resolve("voter/raft");
+    TestCluster.copy(storage, root.resolve("image"));
+    cluster.start(1, false);
+    cluster.record(1, 100);
+    cluster.assertComplete(0);
+    cluster.stop(0, 1);
+    TestCluster.copy(root.resolve("image"), storage);
+    Files.delete(cluster.directory(1).resolve("peers"));
+  }
+
+  /** Answers greetings for a stopped voter. */
+  private Acceptor pretend(int node, Standing standing, Position last) throws IOException {
+    Identity identity = new VoterDisk(cluster.directory(node).resolve("voter")).identity();
+    var voters = new Voters(identity.founders(), List.of());
+    Seat seat = identity.seat();
+    var state =
+        new PeerState(
+            seat.address(),
+            identity.group(),
+            seat.id(),
+            standing,
+            0,
+            last,
+            -1,
+            voters,
+            Map.of(),
+            null);
+    return new Acceptor(seat.address().ledger(), null, frame -> Codec.encode(state));
+  }
+
+  private void vouchFor(int node) throws IOException {
+    Files.createFile(cluster.directory(node).resolve("voter/is-current"));
+  }
+
+  private Path setAside(int node) throws IOException {
+    List<Path> all = Directories.list(cluster.directory(node));
+    return all.stream()
+        .filter(path -> path.toFile().getName().startsWith("set-aside-"))
+        .findAny()
+        .orElseThrow(() -> new AssertionError("nothing was set aside: " + all));
+  }
+}
