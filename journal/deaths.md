@@ -23,7 +23,8 @@ Three wrong answers had one cause: a history did not say when its process died.
 A death is thus two times, last seen and found dead. `FOR` needs the first as a lower bound of an end, and `WHILE ALIVE` both.
 
 `WHILE ALIVE` is `WITHIN 0` for the intervals that a death, or a gap, cut short. Unlike `WITHIN` it rules out no earlier interval of the
-same process, so the index by key cannot prune by it.
+same process, so the index by key cannot prune by it. It later came to rule out
+[every interval of a life that was killed](bugs/kill-of-lock-user-is-false-alarm.md).
 
 ## Judging a head
 

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * since each clock repeats them all.
  */
 public final class DetectionCodec {
-  private static final int VERSION = 1;
+  private static final int PLAIN = 1;
+
+  /** The same fields, for a detection that is {@link Detection#allAlive}. */
+  private static final int ALL_ALIVE = 2;
+
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
@@ -27,7 +31,8 @@ public final class DetectionCodec {
   public static byte[] encode(Detection detection) {
     var out = new Encoder();
     var names = new WrittenNames();
-    out.number(VERSION).text(detection.watch()).number(detection.bindings().size());
+    out.number(Boolean.TRUE.equals(detection.allAlive()) ? ALL_ALIVE : PLAIN);
+    out.text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
     detection.cut().forEach(entry -> writeEntry(out, names, entry));
@@ -53,7 +58,8 @@ public final class DetectionCodec {
 
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
-    if (in.number() != VERSION) {
+    long version = in.number();
+    if (version != PLAIN && version != ALL_ALIVE) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -80,7 +86,8 @@ public final class DetectionCodec {
               optionalNumber(in),
               optionalNumber(in)));
     }
-    return new Detection(watch, instance, bindings, cut, join, overlapped, gaps);
+    return new Detection(
+        watch, instance, bindings, cut, join, overlapped, version == ALL_ALIVE ? true : null, gaps);
   }
 
   private static void writeEntry(Encoder out, WrittenNames names, CutEntry entry) {

@@ -26,6 +26,7 @@ public record Reported(long sequence, @JsonUnwrapped Detection detection) {
       List<CutEntry> cut,
       @Nullable Map<String, Long> join,
       @Nullable Boolean overlappedOnWallClock,
+      @Nullable Boolean allAlive,
       List<Gap> afterGaps) {}
 
   static final class FromFlat extends StdConverter<Flat, Reported> {
@@ -40,6 +41,7 @@ public record Reported(long sequence, @JsonUnwrapped Detection detection) {
               flat.cut(),
               flat.join(),
               flat.overlappedOnWallClock(),
+              flat.allAlive(),
               flat.afterGaps()));
     }
   }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param instance 32 hex digits that every checker derives alike; unique within the watch
  * @param join the join of the clocks, given in their place for a cut of over 1,000 processes
  * @param overlappedOnWallClock null where that is not known
+ * @param allAlive true under WHILE ALIVE: at the latest start each process was alive, or closes its
+ *     probe. Release 0.3.0 asked that only of open intervals, so its detections have null, like
+ *     those of other watches
  * @param afterGaps lost history in which an earlier match may hide
  */
 public record Detection(
@@ -19,4 +22,17 @@ public record Detection(
     List<CutEntry> cut,
     @Nullable Map<String, Long> join,
     @Nullable Boolean overlappedOnWallClock,
-    List<Gap> afterGaps) {}
+    @Nullable Boolean allAlive,
+    List<Gap> afterGaps) {
+  /** For a watch without WHILE ALIVE. */
+  public Detection(
+      String watch,
+      String instance,
+      Map<String, String> bindings,
+      List<CutEntry> cut,
+      @Nullable Map<String, Long> join,
+      @Nullable Boolean overlappedOnWallClock,
+      List<Gap> afterGaps) {
+    this(watch, instance, bindings, cut, join, overlappedOnWallClock, null, afterGaps);
+  }
+}

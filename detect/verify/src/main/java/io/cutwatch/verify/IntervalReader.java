@@ -7,6 +7,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
@@ -41,6 +42,11 @@ final class IntervalReader {
   private final List<StoredInterval> intervals;
   private final Queue<StoredInterval> waiting =
       new PriorityQueue<>(Comparator.comparingLong(interval -> interval.entry.from()));
+
+  /** Those that ended by themselves, and whose process has yet to be seen to live long enough. */
+  private final Queue<StoredInterval> surviving =
+      new PriorityQueue<>(Comparator.comparingLong(interval -> interval.livesUntil));
+
   private final Map<Set<Need>, Followed> parts = new HashMap<>();
   private final Map<FlagId, List<Followed>> partsByFlag = new HashMap<>();
   private final Set<String> flagNames = new HashSet<>();
@@ -79,6 +85,7 @@ final class IntervalReader {
               : "the history of %s is not in the store";
       walk(cursor);
       parts.values().forEach(part -> finish(part, cursor));
+      endLife(cursor);
       waiting.forEach(
           left -> left.giveUp(Objection.unproven(problem.formatted(left.entry.process()))));
     } catch (CorruptHistoryException e) {
@@ -91,7 +98,7 @@ final class IntervalReader {
     String process = record.text();
     long openedWall = record.wall();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-    for (; cursor.hasRecord() && (running > 0 || !waiting.isEmpty()); cursor.next()) {
+    for (; cursor.hasRecord() && wantsMore(); cursor.next()) {
       if (cursor.type() == HEARD) {
         continue;
       }
@@ -113,6 +120,23 @@ final class IntervalReader {
       wallBefore = record.wall();
       boolean ends = cursor.type() == MARK && record.argument() != MARK_ALIVE;
       ended = ends ? new Death(record.wall(), record.deadBy()) : null;
+      boolean closes = ends && record.argument() == MARK_CLOSED;
+      while (!surviving.isEmpty() && (closes || surviving.element().livesUntil <= record.wall())) {
+        surviving.remove();
+      }
+    }
+  }
+
+  private boolean wantsMore() {
+    return running > 0 || !waiting.isEmpty() || !surviving.isEmpty();
+  }
+
+  /** If the cursor is at a death, it came too soon for all that are still surviving. */
+  private void endLife(HistoryCursor cursor) {
+    Death death = deathAt(cursor);
+    if (death != null) {
+      surviving.forEach(interval -> interval.killed(cursor, death));
+      surviving.clear();
     }
   }
 
@@ -138,6 +162,7 @@ final class IntervalReader {
           finish(part, cursor);
           part.state.forget(type == RESTART, position);
         }
+        endLife(cursor);
       }
       case RESUME -> parts.values().forEach(part -> part.state.resume(position));
       default -> {
@@ -170,6 +195,7 @@ final class IntervalReader {
 
   private void finish(Followed part, HistoryCursor cursor) {
     part.running.forEach(interval -> interval.finish(cursor, deathAt(cursor)));
+    part.running.stream().filter(interval -> interval.end().byItself()).forEach(surviving::add);
     running -= part.running.size();
     part.running.clear();
   }

@@ -54,6 +54,7 @@ final class StagedVerification {
         || entries.stream().map(CutEntry::history).distinct().count() < entries.size()) {
       throw Objection.refuted("a cut has one interval for each of its histories");
     }
+    long livesUntil = livesUntil();
     for (List<Set<Need>> parts : Parts.readings(condition, detection, roster)) {
       var reading =
           new TermAssignment(
@@ -62,7 +63,8 @@ final class StagedVerification {
               Parts.counted(condition, detection),
               (i, part) ->
                   intervals.computeIfAbsent(
-                      new Role(i, part), role -> new StoredInterval(entries.get(i), part)));
+                      new Role(i, part),
+                      role -> new StoredInterval(entries.get(i), part, livesUntil)));
       if (reading.choose(any -> true).isPresent()) {
         readings.add(reading);
       }
@@ -70,6 +72,18 @@ final class StagedVerification {
     if (readings.isEmpty()) {
       throw Objection.refuted("the cut's processes are not those of the watch and its bindings");
     }
+  }
+
+  /** A detection is held to WHILE ALIVE as the release that made it meant it. */
+  private long livesUntil() {
+    if (!condition.whileAlive() || !Boolean.TRUE.equals(detection.allAlive())) {
+      return Long.MIN_VALUE;
+    }
+    return detection.cut().stream()
+        .map(CutEntry::startMicros)
+        .filter(Objects::nonNull)
+        .max(Long::compare)
+        .orElse(Long.MIN_VALUE);
   }
 
   /** The first stage: these must be read from the histories. */

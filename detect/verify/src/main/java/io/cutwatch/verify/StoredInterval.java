@@ -52,11 +52,16 @@ final class StoredInterval {
   final long history;
   final Set<Need> part;
 
+  /** The wall time until which its process must have lived, unless it closed its probe. */
+  final long livesUntil;
+
   private @Nullable Start start;
   private @Nullable End end;
+  private @Nullable End killedTooSoon;
   private @Nullable Objection objection;
 
-  StoredInterval(CutEntry entry, Set<Need> part) {
+  StoredInterval(CutEntry entry, Set<Need> part, long livesUntil) {
+    this.livesUntil = livesUntil;
     this.entry = entry;
     this.part = part;
     history = HistoryIds.parse(entry.history());
@@ -113,6 +118,26 @@ final class StoredInterval {
     require(
         entry.open() || (!open && entry.until() == until),
         "does not end at position " + entry.until());
+  }
+
+  /** The end of its process's life, if that was killed and last seen before {@link #livesUntil}. */
+  @Nullable End killedTooSoon() {
+    return killedTooSoon;
+  }
+
+  /** The cursor is on the restart after the death, or past the last record. */
+  void killed(HistoryCursor cursor, Death death) {
+    boolean last = !cursor.hasRecord();
+    long until = cursor.record.position() + (last ? 1 : 0);
+    killedTooSoon =
+        new End(
+            cursor.record.time(),
+            until,
+            last,
+            cursor.isFinal(),
+            false,
+            death.lastSeenMicros(),
+            death);
   }
 
   /** The history gives out before this interval has been read. */

@@ -54,6 +54,14 @@ final class WallTimes {
           String death = " starts after " + interval.entry.process() + " was last alive";
           require(interval, start, other + death);
         }
+        StoredInterval.End killed = interval.killedTooSoon();
+        if (killed != null) {
+          require(
+              interval,
+              killed,
+              start,
+              other + " starts after " + interval.entry.process() + " was killed");
+        }
         return Optional.empty();
       } catch (Objection objection) {
         return Optional.of(objection);
@@ -67,18 +75,22 @@ final class WallTimes {
   }
 
   private void require(StoredInterval interval, long wallMicros, String otherwise) {
-    if (interval.end().aliveMicros() >= wallMicros || aliveMicros(interval) >= wallMicros) {
+    require(interval, interval.end(), wallMicros, otherwise);
+  }
+
+  private void require(
+      StoredInterval interval, StoredInterval.End end, long wallMicros, String otherwise) {
+    if (end.aliveMicros() >= wallMicros || aliveMicros(interval, end) >= wallMicros) {
       return;
     }
-    Death death = interval.end().death();
+    Death death = end.death();
     throw death != null && death.deadByMicros() >= wallMicros
         ? Objection.unproven(otherwise + ", unless that process lived on unseen")
         : Objection.refuted(otherwise);
   }
 
   /** A process was alive at each event that it heard of, though not after it was found dead. */
-  private long aliveMicros(StoredInterval interval) {
-    StoredInterval.End end = interval.end();
+  private long aliveMicros(StoredInterval interval, StoredInterval.End end) {
     Death death = end.death();
     if (death == null || death.deadByMicros() <= end.aliveMicros()) {
       return end.aliveMicros();
@@ -117,6 +129,7 @@ final class WallTimes {
         entries,
         detection.join(),
         WallOverlap.of(entries, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE)),
+        detection.allAlive(),
         detection.afterGaps());
   }
 
@@ -134,7 +147,7 @@ final class WallTimes {
         end.open(),
         end.death() != null,
         entry.startMicros(),
-        aliveMicros(interval),
+        aliveMicros(interval, end),
         entry.note(),
         entry.unstamped());
   }

@@ -157,6 +157,32 @@ class VerifierTest {
   }
 
   @Test
+  void aKillRefutesAnIntervalThatHadEndedUnlessAnEarlierReleaseDetectedIt() {
+    kind = StampKind.DIRECT;
+    List<String> early = List.of("killed", "restarted", "closed", "survived", "running");
+    early.forEach(process -> set(process, true, false));
+    probe("killed").seal();
+    probe("restarted").restart();
+    probe("closed").probe().close();
+    probe("survived").setWall(50);
+    probe("survived").seal();
+    probe("b").setWall(50);
+    set("b", true);
+    CutEntry b =
+        new CutEntry(
+            "b", history("b"), 1, 1, 2, Map.of("b", 1L), false, true, false, 50L, 50L, null, 0);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (String process : early) {
+      WatchSpec watch = watch("up@b AND up@" + process + " WHILE ALIVE");
+      Detection old = detection(Map.of(), b, entry(process, 1, 1, 2, Map.of(process, 1L)));
+      assertThat(verify(watch, old)).isEqualTo(VERIFIED);
+      outcomes.add(
+          verify(watch, new Detection("w", "0", Map.of(), old.cut(), null, null, true, List.of())));
+    }
+    assertThat(outcomes).containsExactly(REFUTED, REFUTED, VERIFIED, VERIFIED, VERIFIED);
+  }
+
+  @Test
   void wallTimesAreHeldToWithinAndSince() {
     kind = StampKind.VECTOR;
     set("a", true, false);

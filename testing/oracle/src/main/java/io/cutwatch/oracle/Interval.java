@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param endMicros if open, the process's latest time
  * @param aliveMicros as {@code endMicros}, but if a restart ends it, the last time before that
  * @param endedByItself its ending event is a change of a flag
+ * @param life that of its process in which it lies
  * @param openedMicros the time of its process's first step, unless that is a restart
  */
 public record Interval(
@@ -26,13 +27,27 @@ public record Interval(
     @Nullable Long endMicros,
     @Nullable Long aliveMicros,
     boolean endedByItself,
+    Life life,
     @Nullable Long openedMicros) {
+  /**
+   * A process's steps up to a restart, or to its last.
+   *
+   * @param restartStep the index of that restart, or {@link Integer#MAX_VALUE}
+   * @param killed it died without closing its probe
+   * @param aliveMicros its latest time
+   */
+  public record Life(int restartStep, boolean killed, @Nullable Long aliveMicros) {
+    boolean endsBefore(long micros) {
+      return aliveMicros == null || aliveMicros < micros;
+    }
+  }
 
   public boolean isOpen() {
     return endStep == Integer.MAX_VALUE;
   }
 
-  Interval lastingUntil(@Nullable Long micros) {
+  /** Its process is killed at this time, which ends the interval unless that ended by itself. */
+  Interval killedAt(long micros) {
     return new Interval(
         process,
         number,
@@ -42,8 +57,9 @@ public record Interval(
         endStep,
         startMicros,
         endMicros,
-        micros,
+        endedByItself ? aliveMicros : Long.valueOf(micros),
         endedByItself,
+        new Life(life.restartStep, true, micros),
         openedMicros);
   }
 
@@ -53,7 +69,8 @@ public record Interval(
     return start != null
         && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
             || (watch.forMicros() != null && endsBefore(start + watch.forMicros()))
-            || (watch.whileAlive() && !endedByItself && endsBefore(start)));
+            || (watch.whileAlive() && !endedByItself && endsBefore(start))
+            || (watch.whileAlive() && life.killed && life.endsBefore(start)));
   }
 
   /** Where no interval of a cut has a start, FOR counts from when its first process opened. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -42,7 +43,9 @@ final class Kills {
   /** It lasts until its process was last seen, or heard of an event on one of these processes. */
   Interval asKnown(Interval interval, Set<String> processes) {
     if (!isKilled(interval)) {
-      return interval;
+      // It may have died since it was last seen, so a match that needs more of its life must wait.
+      return interval.killedAt(
+          Objects.requireNonNullElse(interval.life().aliveMicros(), NEVER_SEEN));
     }
     Kill kill = killOf(interval);
     long alive = kill.lastSeenMicros;
@@ -52,27 +55,26 @@ final class Kills {
         alive = Math.max(alive, Math.min(heard, kill.foundMicros));
       }
     }
-    return interval.lastingUntil(alive);
+    return interval.killedAt(alive);
   }
 
   Interval atMost(Interval interval, Set<String> processes) {
     if (isKilled(interval)) {
       Kill kill = killOf(interval);
       if (kill.foundMicros - kill.lastSeenMicros > NEGLIGIBLE_MICROS) {
-        return interval.lastingUntil(kill.foundMicros);
+        return interval.killedAt(kill.foundMicros);
       }
     }
     return asKnown(interval, processes);
   }
 
   private boolean isKilled(Interval interval) {
-    return interval.isOpen()
-        ? byEnd.containsKey(interval.process())
-        : byRestart.containsKey(interval.endStep());
+    return byRestart.containsKey(interval.life().restartStep())
+        || byEnd.containsKey(interval.process());
   }
 
   private Kill killOf(Interval interval) {
     return requireNonNull(
-        interval.isOpen() ? byEnd.get(interval.process()) : byRestart.get(interval.endStep()));
+        byRestart.getOrDefault(interval.life().restartStep(), byEnd.get(interval.process())));
   }
 }

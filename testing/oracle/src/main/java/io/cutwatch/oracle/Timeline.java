@@ -111,6 +111,16 @@ final class Timeline {
         end == null ? latestMicros : end.wallMicros(),
         end == null ? latestMicros : end.aliveMicros(),
         end != null && end.op() instanceof Step.SetFlag,
+        lifeAfter(from),
         openedMicros);
+  }
+
+  private Interval.Life lifeAfter(int position) {
+    return restartPositions.stream()
+        .filter(restart -> restart > position)
+        .findFirst()
+        .map(restart -> events.get(restart - 1))
+        .map(restart -> new Interval.Life(restart.step(), true, restart.aliveMicros()))
+        .orElse(new Interval.Life(Integer.MAX_VALUE, false, latestMicros));
   }
 }

@@ -80,8 +80,21 @@ class OracleTest {
     Execution execution = new Execution(new Scenario(steps, List.of()));
     assertThat(execution.intervals(Set.of(new Fact("a", new FlagId("up", null), false))))
         .containsExactly(
-            new Interval("a", 1, 0, 1, -1, 1, null, 10L, 0L, false, 0L),
-            new Interval("a", 2, 1, 2, 1, 2, 10L, 20L, 20L, true, 0L));
+            new Interval(
+                "a", 1, 0, 1, -1, 1, null, 10L, 0L, false, new Interval.Life(1, true, 0L), 0L),
+            new Interval(
+                "a",
+                2,
+                1,
+                2,
+                1,
+                2,
+                10L,
+                20L,
+                20L,
+                true,
+                new Interval.Life(Integer.MAX_VALUE, false, 20L),
+                0L));
   }
 
   @Test
@@ -100,7 +113,7 @@ class OracleTest {
   }
 
   @Test
-  void whileAliveRulesOutOnlyAnIntervalThatADeathCutShort() {
+  void whileAliveRulesOutAnIntervalThatADeathCutShortButNotTheNextLifes() {
     set("a", "up", true);
     add("a", new Step.Restart());
     set("a", "up", true);
@@ -110,6 +123,17 @@ class OracleTest {
     assertThat(answer(both).matches().get(0).cut().get("a").number()).isEqualTo(1);
     Answer alive = answer(both.withLimits(null, null, true, null));
     assertThat(alive.matches().get(0).cut().get("a").number()).isEqualTo(2);
+  }
+
+  @Test
+  void whileAliveRulesOutEveryIntervalOfALifeThatWasKilled() {
+    set("a", "up", true);
+    set("a", "up", false);
+    add("a", new Step.Restart());
+    set("b", "up", true);
+    Watch both = new Watch("w", List.of(up("a"), up("b")), null, null);
+    assertThat(answer(both).matches()).hasSize(1);
+    assertThat(answer(both.withLimits(null, null, true, null)).matches()).isEmpty();
   }
 
   @Test

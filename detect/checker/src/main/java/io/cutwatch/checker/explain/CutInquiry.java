@@ -278,6 +278,7 @@ public final class CutInquiry extends Inquiry {
         cut,
         joined ? join : null,
         Proof.overlapOnWallClock(run, cut),
+        detection.allAlive(),
         detection.afterGaps());
   }
 }

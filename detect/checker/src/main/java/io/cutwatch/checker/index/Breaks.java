@@ -22,6 +22,9 @@ public final class Breaks {
   /** The restarts of a process that was found dead after it was last seen: time, and when found. */
   private final Marks deaths;
 
+  /** The restarts: time, and 1 if the life before had closed its probe. */
+  private final Marks restarts;
+
   private long taintedAfter = NEVER;
   private long firstHole = NEVER;
 
@@ -30,6 +33,7 @@ public final class Breaks {
     holes = new Marks(scratch);
     damages = new Marks(scratch);
     deaths = new Marks(scratch);
+    restarts = new Marks(scratch);
   }
 
   void split(long time, int type) {
@@ -45,6 +49,20 @@ public final class Breaks {
     if (firstHole != NEVER && holes.value(holeCount() - 1) == NEVER) {
       holes.setLastValue(time);
     }
+  }
+
+  void restarted(long time, boolean hadClosed) {
+    restarts.add(time, hadClosed ? 1 : 0);
+  }
+
+  /** The time of the first restart after this time. */
+  long nextRestart(long time) {
+    long count = restarts.countBy(time);
+    return count == restarts.size() ? NEVER : restarts.time(count);
+  }
+
+  boolean hadClosedBefore(long restartTime) {
+    return restarts.value(restarts.countBy(restartTime) - 1) != 0;
   }
 
   void died(long restartTime, long deadByWall) {
@@ -146,12 +164,12 @@ public final class Breaks {
   }
 
   void save(Saver out) {
-    List.of(splits, holes, damages, deaths).forEach(marks -> marks.save(out));
+    List.of(splits, holes, damages, deaths, restarts).forEach(marks -> marks.save(out));
     out.put(taintedAfter).put(firstHole);
   }
 
   void load(Loader in) {
-    List.of(splits, holes, damages, deaths).forEach(marks -> marks.load(in));
+    List.of(splits, holes, damages, deaths, restarts).forEach(marks -> marks.load(in));
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
   }

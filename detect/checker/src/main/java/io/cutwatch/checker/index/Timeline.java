@@ -5,6 +5,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
@@ -19,6 +20,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.Life.Fate;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.Death;
@@ -39,6 +41,10 @@ public final class Timeline extends IndexedRecords {
   private String process = "";
   private boolean scripted;
   private boolean ended;
+
+  /** While the history has ended: its process closed it. */
+  private boolean closed;
+
   private long unstamped;
 
   /** While the history has ended: when its process was found dead. */
@@ -78,6 +84,7 @@ public final class Timeline extends IndexedRecords {
         if (record.argument() != MARK_ALIVE) {
           setEnded(true);
           deadBy = record.deadBy();
+          closed = record.argument() == MARK_CLOSED;
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
@@ -105,6 +112,7 @@ public final class Timeline extends IndexedRecords {
     addEvent(type, record);
     if (type == RESTART) {
       noteDeath(record);
+      breaks.restarted(record.time(), ended && closed);
     }
     breaks.split(record.time(), type);
     run.noteHole(breaks.firstHole());
@@ -242,10 +250,27 @@ public final class Timeline extends IndexedRecords {
     return foundWall == NO_WALL ? null : new Death(lastAliveBefore(time), foundWall);
   }
 
+  /** The life that goes on just after this time. */
+  public Life lifeAfter(long time) {
+    long restart = breaks.nextRestart(time);
+    if (restart != Breaks.NEVER) {
+      Fate fate = breaks.hadClosedBefore(restart) ? Fate.CLOSED : Fate.KILLED;
+      return new Life(restart, fate, lastAliveBefore(restart), deathBefore(restart));
+    }
+    Fate last = closed ? Fate.CLOSED : Fate.KILLED;
+    return new Life(
+        known() + 1, ended ? last : Fate.NOT_YET, lastAliveWall(), deathBefore(known() + 1));
+  }
+
+  /** All of a trace has been read, so a process that has not ended in it never died. */
+  public boolean isWholeTrace() {
+    return scripted && lossCause() == null && readProgress().isReadToListedEnd();
+  }
+
   @Override
   void save(Saver out) {
     super.save(out);
-    out.put(process).put(scripted).put(ended).put(unstamped).put(deadBy);
+    out.put(process).put(scripted).put(ended).put(closed).put(unstamped).put(deadBy);
     out.put(changes, changes.length).put(omitted, omitted.length);
     breaks.save(out);
     run.frontier().save(out, number);
@@ -257,6 +282,7 @@ public final class Timeline extends IndexedRecords {
     process = in.nextText();
     scripted = in.nextBoolean();
     setEnded(in.nextBoolean());
+    closed = in.nextBoolean();
     unstamped = in.nextLong();
     deadBy = in.nextLong();
     changes = in.nextLongs();

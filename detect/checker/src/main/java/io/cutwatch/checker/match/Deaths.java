@@ -2,6 +2,8 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.Life;
+import io.cutwatch.checker.index.Life.Fate;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -11,12 +13,13 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether a head that is open, or that a restart ended, lasted long enough for one watch's
- * {@link WallLimits}. It remembers the deaths whose unknown time has left a match undecided.
+ * {@link WallLimits}, and under WHILE ALIVE whether the process of any other head lived long
+ * enough. It remembers the deaths whose unknown time has left a match undecided.
  */
 final class Deaths {
   private static final int MAX_GAPS_NAMED = 64;
@@ -33,6 +36,14 @@ final class Deaths {
     }
   }
 
+  /** A head, or the rest of its process's life, and the wall time until which that must last. */
+  private record Stretch(
+      Timeline process, long end, long aliveMicros, @Nullable Death death, long neededMicros) {
+    boolean wasSeenToLast() {
+      return aliveMicros >= neededMicros;
+    }
+  }
+
   private final RunIndex run;
   private final Cones cones;
   private final WallLimits limits;
@@ -46,59 +57,116 @@ final class Deaths {
 
   /**
    * Whether the head is known to have lasted long enough for a start at that wall time. LOST if
-   * that depends on when exactly its process died. For a living process, a NO may become a YES.
+   * that depends on when exactly its process died. For an open head of a living process, a NO may
+   * become a YES.
    */
   Answer lasted(Intervals head, List<? extends Intervals> parts, long startWall) {
-    long needed = limits.neededUntil(head, startWall);
-    if (needed == Long.MIN_VALUE || head.aliveWall() >= needed) {
+    Life life = lifeInQuestion(head, startWall);
+    if (life != null && life.fate() == Fate.NOT_YET) {
+      return livedOn(head.timeline(), life, parts, startWall);
+    }
+    Stretch stretch = stretchOf(head, startWall);
+    Death death = stretch.death;
+    if (stretch.wasSeenToLast()) {
       return Answer.YES;
     }
-    Death death = head.death();
-    if (death == null || death.deadByMicros() < needed) {
+    if (death == null || death.deadByMicros() < stretch.neededMicros) {
       return Answer.NO;
     }
-    KnownLifetime lifetime = KnownLifetime.of(head, death, parts, cones);
-    if (lifetime.aliveMicros() >= needed) {
+    KnownLifetime lifetime = KnownLifetime.of(stretch.process, stretch.end, death, parts, cones);
+    if (lifetime.aliveMicros() >= stretch.neededMicros) {
       return Answer.YES;
     }
     if (lifetime.mayBeLater() != Answer.NO) {
       return lifetime.mayBeLater();
     }
-    return death.isUncertain() || mayHaveHeardInBase(head, parts, needed) ? Answer.LOST : Answer.NO;
+    return death.isUncertain() || mayHaveHeardInBase(stretch, parts) ? Answer.LOST : Answer.NO;
+  }
+
+  /**
+   * A kill can fall between a flag's fall and its stamp. So under WHILE ALIVE, a process whose head
+   * ended by itself must be seen alive at the start, or close its probe. Null if nothing more is
+   * needed.
+   */
+  private @Nullable Life lifeInQuestion(Intervals head, long startWall) {
+    if (!limits.whileAlive()
+        || head.isOpen()
+        || head.aliveWall() < limits.neededUntil(head, startWall)) {
+      return null;
+    }
+    Life life = head.timeline().lifeAfter(head.end() - 1);
+    return life.fate() == Fate.CLOSED || life.aliveMicros() >= startWall ? null : life;
+  }
+
+  private Stretch stretchOf(Intervals head, long startWall) {
+    Life life = lifeInQuestion(head, startWall);
+    if (life != null) {
+      return new Stretch(head.timeline(), life.end(), life.aliveMicros(), life.death(), startWall);
+    }
+    long needed = limits.neededUntil(head, startWall);
+    return needed == Long.MIN_VALUE
+        ? new Stretch(head.timeline(), head.end(), needed, null, needed)
+        : new Stretch(head.timeline(), head.end(), head.aliveWall(), head.death(), needed);
+  }
+
+  /** For a life that has neither ended nor been seen to last until the start. */
+  private Answer livedOn(
+      Timeline process, Life life, List<? extends Intervals> parts, long startWall) {
+    if (!process.isSpent()) {
+      return process.isWholeTrace() ? Answer.YES : Answer.LATE;
+    }
+    if (process.isScripted()) {
+      return Answer.LOST;
+    }
+    var unknown = new Death(life.aliveMicros(), Long.MAX_VALUE);
+    KnownLifetime lifetime = KnownLifetime.of(process, life.end(), unknown, parts, cones);
+    if (lifetime.aliveMicros() >= startWall) {
+      return Answer.YES;
+    }
+    return lifetime.mayBeLater() == Answer.LATE ? Answer.LATE : Answer.LOST;
   }
 
   /** A base keeps no receives. If it has the death and the starts, they were judged before it. */
-  private boolean mayHaveHeardInBase(
-      Intervals head, List<? extends Intervals> parts, long neededUntil) {
+  private boolean mayHaveHeardInBase(Stretch stretch, List<? extends Intervals> parts) {
     boolean judged =
-        head.timeline().isAllTrimmed()
+        stretch.process.isAllTrimmed()
             && parts.stream().allMatch(p -> p.start() <= limits.origin().floor(p.timeline()));
     return !judged
         && parts.stream()
             .mapToLong(part -> run.base().cutoff(part.timeline().history()).wall())
-            .anyMatch(wall -> wall >= neededUntil);
+            .anyMatch(wall -> wall >= stretch.neededMicros);
   }
 
   /** Whether an open head can give neither a match nor a new gap, as its history stands. */
   boolean isExhausted(Intervals head, List<? extends Intervals> parts, long startWall) {
     Answer lasted = lasted(head, parts, startWall);
-    return lasted == Answer.NO || (lasted == Answer.LOST && doubts.contains(doubtOf(head)));
+    return lasted == Answer.NO
+        || (lasted == Answer.LOST && doubts.contains(doubtOf(head, startWall)));
   }
 
   /** Whether the head may match only by what its process heard, which a base would not keep. */
   boolean needsReceives(Intervals head, List<? extends Intervals> parts, long startWall) {
-    return head.death() != null
-        && head.aliveWall() < limits.neededUntil(head, startWall)
+    Stretch stretch = stretchOf(head, startWall);
+    return stretch.death != null
+        && !stretch.wasSeenToLast()
         && !isExhausted(head, parts, startWall);
   }
 
-  /** The heads would match, but for this one's LOST. */
-  void leftUndecided(Intervals head) {
-    doubts.add(doubtOf(head));
+  /**
+   * The heads would match, but for this one's LOST. Returns false if no death is known: the rest of
+   * the history was lost, which is a gap already.
+   */
+  boolean leftUndecided(Intervals head, long startWall) {
+    Doubt doubt = doubtOf(head, startWall);
+    if (doubt != null) {
+      doubts.add(doubt);
+    }
+    return doubt != null;
   }
 
-  private static Doubt doubtOf(Intervals head) {
-    return new Doubt(head.timeline(), Objects.requireNonNull(head.death()));
+  private @Nullable Doubt doubtOf(Intervals head, long startWall) {
+    Death death = stretchOf(head, startWall).death;
+    return death == null ? null : new Doubt(head.timeline(), death);
   }
 
   List<Gap> gaps() {

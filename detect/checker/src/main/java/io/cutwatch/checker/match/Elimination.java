@@ -282,7 +282,9 @@ final class Elimination {
       return false;
     }
     for (Intervals part : doubtful) {
-      watch.deaths().leftUndecided(part);
+      if (!watch.deaths().leftUndecided(part, latestStartWall)) {
+        watch.skippedCandidate();
+      }
       awaited = null;
       doubt(part, null, false);
       if (!part.isOpen()) {

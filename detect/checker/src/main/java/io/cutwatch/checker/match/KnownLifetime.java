@@ -17,11 +17,13 @@ import java.util.List;
  */
 record KnownLifetime(long aliveMicros, Answer mayBeLater) {
 
-  /** For the process of a head that lasted until its death, among the parts of an instance. */
+  /**
+   * For a process of an instance that died before the restart at this time, or at its history's
+   * end.
+   */
   static KnownLifetime of(
-      Intervals head, Death death, List<? extends Intervals> parts, Cones cones) {
-    Timeline dead = head.timeline();
-    Cone past = cones.of(dead, Math.min(head.end(), dead.known()));
+      Timeline dead, long end, Death death, List<? extends Intervals> parts, Cones cones) {
+    Cone past = cones.of(dead, Math.min(end, dead.known()));
     long aliveMicros = death.lastSeenMicros();
     Answer mayBeLater = Answer.NO;
     for (Intervals part : parts) {
@@ -29,7 +31,7 @@ record KnownLifetime(long aliveMicros, Answer mayBeLater) {
       if (other == dead) {
         continue;
       }
-      long heard = head.isOpen() ? heardAfterLastEvent(dead, other) : 0;
+      long heard = end > dead.known() ? heardAfterLastEvent(dead, other) : 0;
       Answer further = past.contains(other, heard + 1);
       for (; further == Answer.YES; further = past.contains(other, heard + 1)) {
         heard = past.reached(other);

@@ -199,6 +199,7 @@ final class Origin {
         cut,
         join,
         Proof.overlapOnWallClock(run, cut),
+        found.allAlive(),
         gaps);
   }
 

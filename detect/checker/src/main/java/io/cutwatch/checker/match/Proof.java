@@ -189,7 +189,7 @@ public final class Proof {
     Death death = head.death();
     return death == null
         ? head.aliveWall()
-        : KnownLifetime.of(head, death, heads, cones).aliveMicros();
+        : KnownLifetime.of(head.timeline(), head.end(), death, heads, cones).aliveMicros();
   }
 
   private static boolean hadExited(Intervals head) {

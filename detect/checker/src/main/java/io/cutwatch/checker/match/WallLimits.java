@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
 import io.cutwatch.probe.internal.HistoryFormat;
@@ -74,7 +75,8 @@ final class WallLimits {
   boolean excludesClosed(Intervals head, long startWall) {
     Timeline timeline = head.timeline();
     return excludesEnd(timeline, head.end(), startWall)
-        || (diedIn(timeline, head.end()) && timeline.endsBy(head.end()) < startWall);
+        || (diedIn(timeline, head.end()) && timeline.endsBy(head.end()) < startWall)
+        || killedBy(timeline, head.end() - 1) < startWall;
   }
 
   /** As {@link #excludesClosed}, were its process to have died when it was last seen. */
@@ -82,7 +84,9 @@ final class WallLimits {
     long aliveWall = timeline.lastAliveBefore(end);
     return end <= origin.floor(timeline)
         || excludesAlive(aliveWall, startWall)
-        || (diedIn(timeline, end) && aliveWall < startWall);
+        || (diedIn(timeline, end) && aliveWall < startWall)
+        || (killedBy(timeline, end - 1) != UNLIMITED
+            && timeline.lifeAfter(end - 1).aliveMicros() < startWall);
   }
 
   /** Whether any interval that lasts until this wall time is too short. */
@@ -100,6 +104,12 @@ final class WallLimits {
     return whileAlive && (head.isOpen() || diedIn(head.timeline(), head.end()))
         ? Math.max(needed, startWall)
         : needed;
+  }
+
+  /** Under WHILE ALIVE, no later start matches any interval of the life that follows this time. */
+  private long killedBy(Timeline timeline, long time) {
+    Life life = whileAlive ? timeline.lifeAfter(time) : null;
+    return life != null && life.fate() == Life.Fate.KILLED ? life.deadByMicros() : UNLIMITED;
   }
 
   /** Whether WHILE ALIVE is about the interval that this event ends. A gap may hide a death. */
@@ -127,7 +137,10 @@ final class WallLimits {
     if (aliveWall < sinceMicros) {
       return Long.MIN_VALUE;
     }
-    long deadline = hasSlack() ? aliveWall + slackMicros : UNLIMITED;
+    long deadline =
+        Math.min(
+            hasSlack() ? aliveWall + slackMicros : UNLIMITED,
+            killedBy(timeline, open ? through : end - 1));
     return wholePart && whileAlive && (open || diedIn(timeline, end))
         ? Math.min(deadline, aliveWall)
         : deadline;

@@ -185,6 +185,7 @@ final class WatchContext {
             cut,
             join,
             Proof.overlapOnWallClock(run, cut),
+            limits.whileAlive() ? true : null,
             gapsBefore(proof.heads(), elsewhere));
     findings.detected(assignment.key(), origin().amend(found, instance, fromFloor));
     beginTurn();
