@@ -28,7 +28,7 @@ A killed shipper stayed on the list, and the only way off was `abandon`, which c
 | Excuse a host from a started run if it shipped nothing to it | That is just how a host looks whose processes ran while its shipper was dead. A second history under a name of the roster, whose stamps nobody received, leaves no other trace. `OperationsIT` plays that case |
 | **`forget` takes the host off the list for later runs only** | Chosen. The host is then like one that never had a shipper |
 
-A shipper registers again whenever it regains the cluster, so a host that was only cut off does not stay forgotten.
+A shipper registers again whenever it finds its host off the list, so a host that was only cut off does not stay forgotten.
 
 ## What went wrong
 

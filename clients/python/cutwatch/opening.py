@@ -153,7 +153,19 @@ def _run_directory(root: Path, run: str) -> Path:
 
 
 def _has_finished(directory: Path, run: str) -> bool:
-    finished = (directory / "finished").exists()
+    mark = directory / "finished"
+    if not mark.exists():
+        return False
+    # The mark may be that of an earlier run of this name, and the new one must then get a gap.
+    trace = directory / "turned-away"
+    try:
+        if not trace.exists():
+            trace.touch(0o600)
+            spool_file.sync_directory(directory)
+    except OSError as error:
+        logging.getLogger("cutwatch").warning("cannot note that a probe came too late: %s", error)
+    # A shipper removes the mark before it looks for the trace, so one sees what the other did.
+    finished = mark.exists()
     if finished:
         logging.getLogger("cutwatch").warning("run %s has finished, so nothing is recorded", run)
     return finished

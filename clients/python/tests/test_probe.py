@@ -82,6 +82,7 @@ class ProbeTest(unittest.TestCase):
         with self.assertLogs("cutwatch"):
             self.assertEqual(self.open("b").stamp(), UNREADABLE)
         self.assertEqual(len(self.histories()), 1)
+        self.assertTrue((self.histories()[0].parent / "turned-away").exists())
 
     def assert_in_child(self, check: Callable[[], bool]) -> None:
         child = os.fork()

@@ -9,6 +9,7 @@ import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolReader.State;
+import io.cutwatch.probe.spool.SpoolRun;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
@@ -266,7 +267,8 @@ class SpoolTest {
     try (Probe running = Shipment.probe(root, "b", DIRECT).open();
         Shipment closed = new Shipment(root, "a");
         Shipment open = new Shipment(root, "b")) {
-      new Spool(root).run(Shipment.RUN).markFinished();
+      Path run = new Spool(root).run(Shipment.RUN).directory();
+      Files.createFile(run.resolve(SpoolRun.FINISHED_FILE));
       for (String name : List.of("a", "c")) {
         try (Probe late = Shipment.probe(root, name, DIRECT).open()) {
           late.flag("x").set(true);
@@ -274,6 +276,7 @@ class SpoolTest {
         }
       }
 
+      assertThat(run.resolve(SpoolRun.TURNED_AWAY_FILE)).exists();
       assertThat(Shipment.histories(root)).hasSize(2);
       assertThat(closed.shipAll().records).containsExactly("open a", "closed");
       assertThat(open.shipAll().records).containsExactly("open b", "damage", "damage");

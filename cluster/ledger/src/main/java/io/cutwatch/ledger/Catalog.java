@@ -1,9 +1,12 @@
 package io.cutwatch.ledger;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.watch.Names;
+import io.cutwatch.wire.HostId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -14,7 +17,7 @@ final class Catalog {
 
   final Map<String, RunRecord> runs = new LinkedHashMap<>();
   final TreeSet<String> deletedRuns = new TreeSet<>();
-  final TreeSet<String> hosts = new TreeSet<>();
+  final HostRegistry registry = new HostRegistry();
   final Map<String, Member> members = new TreeMap<>();
   final TreeSet<String> leaving = new TreeSet<>();
 
@@ -24,6 +27,11 @@ final class Catalog {
   long version;
   long clusterId;
   private long lastRunId;
+
+  @JsonSetter("hosts")
+  void restoreHostsBeforeVersion6(List<String> names) {
+    names.forEach(name -> registry.add(HostId.named(name), List.of()));
+  }
 
   RunRecord run(String name) {
     RunRecord run = runs.get(name);
@@ -46,15 +54,19 @@ final class Catalog {
     run.retention = RetentionRecord.of(command);
     run.describe(command.roster(), command.hosts());
     run.addWatches(command.watches());
-    hosts.forEach(run::hostRegistered);
+    registry.all().forEach(host -> run.hostRegistered(host, List.of()));
     lastRunId++;
     runs.put(name, run);
   }
 
-  void forget(String host) {
-    if (!hosts.remove(host)) {
-      throw new BadInputException("the cluster has no host " + Names.excerpt(host));
-    }
+  void finish(Command.FinishRun command) {
+    RunRecord run = run(command.run());
+    run.describe(command.roster(), command.hosts());
+    Set<String> named = Set.copyOf(command.hosts());
+    registry.all().stream()
+        .filter(host -> named.contains(host.name()))
+        .forEach(host -> run.hostRegistered(host, List.of()));
+    run.finish(command.nowMicros());
   }
 
   void putMember(Member member) {

@@ -9,6 +9,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
+import io.cutwatch.wire.HostId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RetireHost.class),
   @JsonSubTypes.Type(Command.ForgetHost.class),
   @JsonSubTypes.Type(Command.ListHistories.class),
+  @JsonSubTypes.Type(Command.DoubtList.class),
   @JsonSubTypes.Type(Command.Lose.class),
+  @JsonSubTypes.Type(Command.LoseAll.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
   @JsonSubTypes.Type(Command.RecordDetections.class),
   @JsonSubTypes.Type(Command.RecordAll.class),
@@ -95,35 +98,79 @@ public sealed interface Command {
   record RearmWatch(String run, String watch, long sinceMicros, @Nullable Long nowMicros)
       implements Command {}
 
-  /** Makes a shipper a host of every run that is not finished, and of those to come. */
-  record RegisterHost(String host) implements Command {}
+  /** A change to the list of hosts, which may reach any run. */
+  sealed interface OfHost extends Command {}
 
-  /** Says that every history of the host has ended, is confirmed and is listed, in every run. */
-  record RetireHost(String host) implements Command {}
+  /**
+   * Makes a shipper a host of every run that is not finished, and of those to come.
+   *
+   * @param spool here and below, as in {@link HostId}. Logs before version 6 lack it
+   * @param earlierSpools the ids that the same spool had before, whose places it takes
+   */
+  record RegisterHost(
+      String host, long spool, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> earlierSpools)
+      implements OfHost {
+    public RegisterHost(String host) {
+      this(host, HostId.UNKNOWN_SPOOL, List.of());
+    }
+  }
+
+  /**
+   * Says that every history of the spool has ended, is confirmed and is listed, in some runs.
+   *
+   * @param runs null in logs before version 6, where it meant all
+   * @param stays runs to come must still wait for it
+   */
+  record RetireHost(String host, long spool, @Nullable List<String> runs, boolean stays)
+      implements OfHost {}
 
   /**
    * Leaves a host out of the runs to come, unless it registers again. Runs that have started still
    * wait for it, since only its shipper can tell what its spools hold.
+   *
+   * @param connected the spools under that name whose shippers are connected, which stay
    */
-  record ForgetHost(String host) implements Command {}
+  record ForgetHost(String host, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> connected)
+      implements OfHost {}
 
   /**
    * Lists histories whose bytes are confirmed. Lists add up; of one history, the longest counts.
    *
    * @param complete the host looked for histories after it had learned of the finish, and has now
-   *     listed them all. This confirms the host
+   *     listed them all. This confirms its spool
    */
-  record ListHistories(String run, String host, List<RunFacts.Listed> histories, boolean complete)
-      implements Command {}
+  record ListHistories(
+      String run, String host, long spool, List<RunFacts.Listed> histories, boolean complete)
+      implements Command {
+    public ListHistories(
+        String run, String host, List<RunFacts.Listed> histories, boolean complete) {
+      this(run, host, HostId.UNKNOWN_SPOOL, histories, complete);
+    }
+  }
+
+  /**
+   * Records for good that a spool's list may lack histories, if the run still waits for that list.
+   *
+   * @param run null for every run
+   */
+  record DoubtList(@Nullable String run, String host, long spool, String cause) implements OfHost {}
 
   /** Records for good that the rest of a history, or a process that never appeared, is lost. */
   record Lose(String run, RunFacts.Loss loss) implements Command {}
 
+  /** As {@link Lose}, for several at once. */
+  record LoseAll(String run, List<RunFacts.Loss> losses) implements Command {}
+
   /**
    * Records for good that a host will not list its histories of this run. Runs that start later do
    * not wait for it, unless it registers again.
+   *
+   * @param connected the spools under that name whose shippers are connected. They stay registered,
+   *     and are abandoned only if the run waits for no other spool of the name
    */
-  record AbandonHost(String run, String host) implements Command {}
+  record AbandonHost(
+      String run, String host, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> connected)
+      implements OfHost {}
 
   /** Those of an instance that has one already, or of a watch that is gone, are dropped. */
   record RecordDetections(String run, long watchId, List<Encoded> detections) implements Command {

@@ -12,13 +12,17 @@ import java.util.List;
 public final class DataPath {
   private DataPath() {}
 
+  /** Not for {@link HostRequest.ConfirmView}, which changes nothing. */
   public static Command commandFor(HostRequest request) {
-    if (request instanceof HostRequest.Register register) {
-      return new Command.RegisterHost(register.host());
-    } else if (request instanceof HostRequest.Retire retire) {
-      return new Command.RetireHost(retire.host());
-    } else if (request instanceof HostRequest.ListHistories list) {
-      return new Command.ListHistories(list.run(), list.host(), list.histories(), list.complete());
+    if (request instanceof HostRequest.Register r) {
+      return new Command.RegisterHost(r.host().name(), r.host().spool(), r.earlierSpools());
+    } else if (request instanceof HostRequest.Retire r) {
+      return new Command.RetireHost(r.host().name(), r.host().spool(), r.runs(), r.stays());
+    } else if (request instanceof HostRequest.ListHistories r) {
+      return new Command.ListHistories(
+          r.run(), r.host().name(), r.host().spool(), r.histories(), r.complete());
+    } else if (request instanceof HostRequest.DoubtList r) {
+      return new Command.DoubtList(r.run(), r.host().name(), r.host().spool(), r.cause());
     }
     var loss = (HostRequest.ReportLoss) request;
     return new Command.Lose(loss.run(), loss.loss());
@@ -28,8 +32,13 @@ public final class DataPath {
   public static List<ClusterView.Run> runsOf(LedgerView ledger) {
     List<ClusterView.Run> runs = new ArrayList<>();
     for (Run run : ledger.runs()) {
-      RunState state = run.facts().finished() ? RunState.FINISHED : RunState.RUNNING;
-      runs.add(new ClusterView.Run(run.name(), state, run.facts().unconfirmedHosts()));
+      boolean finished = run.facts().finished();
+      runs.add(
+          new ClusterView.Run(
+              run.name(),
+              finished ? RunState.FINISHED : RunState.RUNNING,
+              finished ? ledger.awaitedHosts(run.name()) : List.of(),
+              run.startedMicros()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.HostId;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -122,20 +123,10 @@ public final class LedgerState implements LedgerView {
   }
 
   private void change(Command command, List<Consumer<LedgerListener>> news) {
-    if (command instanceof Command.RegisterHost register) {
-      Refusals.checkName("host", register.host());
-      catalog.hosts.add(register.host());
-      catalog.runs.values().forEach(run -> run.hostRegistered(register.host()));
-      news.add(LedgerListener::clusterChanged);
-    } else if (command instanceof Command.RetireHost retire) {
-      catalog.hosts.remove(retire.host());
-      for (RunRecord run : catalog.runs.values()) {
-        run.hostRetired(retire.host());
-        news.add(listener -> listener.runChanged(run.name));
+    if (command instanceof Command.OfHost change) {
+      for (String run : HostChanges.apply(change, catalog)) {
+        news.add(listener -> listener.runChanged(run));
       }
-      news.add(LedgerListener::clusterChanged);
-    } else if (command instanceof Command.ForgetHost forget) {
-      catalog.forget(forget.host());
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.PutMember put) {
       change(new Command.PutMembers(List.of(put.member())), news);
@@ -160,9 +151,6 @@ public final class LedgerState implements LedgerView {
     } else {
       String run = changeRun(command);
       news.add(listener -> listener.runChanged(run));
-      if (command instanceof Command.AbandonHost abandon && catalog.hosts.remove(abandon.host())) {
-        news.add(LedgerListener::clusterChanged);
-      }
     }
   }
 
@@ -172,9 +160,7 @@ public final class LedgerState implements LedgerView {
       catalog.start(start);
       return start.run();
     } else if (command instanceof Command.FinishRun finish) {
-      RunRecord run = catalog.run(finish.run());
-      run.describe(finish.roster(), finish.hosts());
-      run.finish(finish.nowMicros());
+      catalog.finish(finish);
       return finish.run();
     } else if (command instanceof Command.DeleteRun delete) {
       detections.deleteRun(catalog.run(delete.run()).id);
@@ -191,14 +177,15 @@ public final class LedgerState implements LedgerView {
       catalog.run(rearm.run()).rearm(rearm.watch(), rearm.sinceMicros(), rearm.nowMicros());
       return rearm.run();
     } else if (command instanceof Command.ListHistories list) {
-      catalog.run(list.run()).list(list.host(), list.histories(), list.complete());
+      var host = new HostId(list.host(), list.spool());
+      catalog.run(list.run()).list(host, list.histories(), list.complete());
       return list.run();
     } else if (command instanceof Command.Lose lose) {
       catalog.run(lose.run()).lose(lose.loss());
       return lose.run();
-    } else if (command instanceof Command.AbandonHost abandon) {
-      catalog.run(abandon.run()).abandonHost(abandon.host());
-      return abandon.run();
+    } else if (command instanceof Command.LoseAll lose) {
+      lose.losses().forEach(catalog.run(lose.run())::lose);
+      return lose.run();
     } else if (command instanceof Command.RaiseSpread raise) {
       if (!catalog.deletedRuns.contains(raise.run())) {
         catalog.run(raise.run()).raiseSpread(raise.spread());
@@ -289,14 +276,19 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
-  public synchronized List<String> hosts() {
-    return List.copyOf(catalog.hosts);
+  public synchronized List<HostId> hosts() {
+    return catalog.registry.all();
   }
 
   @Override
-  public synchronized List<String> awaitedHosts(String run) {
+  public synchronized List<HostId> awaitedHosts(String run) {
     RunRecord record = catalog.runs.get(run);
     return record == null ? List.of() : record.awaitedHosts();
+  }
+
+  @Override
+  public synchronized Optional<String> outcome(UUID request) {
+    return Optional.ofNullable(catalog.outcomes.get(request));
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.HostId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one node's copy of the ledger. Thread-safe; what it returns never changes. */
@@ -37,10 +39,13 @@ public interface LedgerView {
   List<String> deletedRuns();
 
   /** The shippers that are registered and not retired, by name. */
-  List<String> hosts();
+  List<HostId> hosts();
 
   /** The hosts whose lists the run needs and lacks so far; none if there is no such run. */
-  List<String> awaitedHosts(String run);
+  List<HostId> awaitedHosts(String run);
+
+  /** If a recent command had this id, its refusal, or the empty string if it was accepted. */
+  Optional<String> outcome(UUID request);
 
   /** The nodes of the cluster, by name. */
   List<Member> members();

@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
@@ -13,6 +14,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.RosterCheck;
+import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,20 +32,6 @@ import org.jspecify.annotations.Nullable;
  * it touches anything. The fields are a stored format.
  */
 final class RunRecord {
-  /** Where a host stands with the run. */
-  private enum HostState {
-    /** Awaited because its shipper is registered. Retiring excuses it. */
-    REGISTERED,
-    /** Awaited because the user named it. It must be heard from after the finish. */
-    NAMED,
-    CONFIRMED,
-    ABANDONED;
-
-    boolean awaited() {
-      return this == REGISTERED || this == NAMED;
-    }
-  }
-
   final long id;
   final String name;
   long detections;
@@ -57,7 +45,7 @@ final class RunRecord {
   private final boolean onlyNamedHosts;
   private @Nullable Long finishedMicros;
   private @Nullable List<String> roster;
-  private final Map<String, HostState> hosts = new TreeMap<>();
+  private final RunHosts spools = new RunHosts();
   private final Map<Long, Listed> listed = new TreeMap<>();
   private final List<Loss> losses = new ArrayList<>();
   private long factsVersion = 1;
@@ -79,6 +67,11 @@ final class RunRecord {
     this.onlyNamedHosts = onlyNamedHosts;
   }
 
+  @JsonSetter("hosts")
+  void restoreHostsBeforeVersion6(Map<String, RunHosts.State> states) {
+    states.forEach(spools::restore);
+  }
+
   void describe(@Nullable List<String> givenRoster, List<String> namedHosts) {
     namedHosts.forEach(host -> Refusals.checkName("host", host));
     if (givenRoster != null) {
@@ -94,9 +87,8 @@ final class RunRecord {
       }
     }
     for (String host : namedHosts) {
-      HostState state = hosts.get(host);
-      if (state == null || state == HostState.REGISTERED) {
-        setHost(host, HostState.NAMED);
+      if (spools.name(host)) {
+        hostsChanged();
       }
     }
   }
@@ -220,21 +212,27 @@ final class RunRecord {
     }
   }
 
-  void hostRegistered(String host) {
-    if (finishedMicros == null && !onlyNamedHosts && !hosts.containsKey(host)) {
-      setHost(host, HostState.REGISTERED);
-    }
+  /** This and the like return whether the run's facts have changed. */
+  boolean hostRegistered(HostId host, List<Long> earlierSpools) {
+    boolean wasAwaited = spools.awaitsName(host.name());
+    boolean joins = finishedMicros == null && (!onlyNamedHosts || spools.isNamed(host.name()));
+    spools.register(host, earlierSpools, joins);
+    return spools.awaitsName(host.name()) != wasAwaited && hostsChanged();
   }
 
-  void hostRetired(String host) {
-    if (finishedMicros != null) {
-      confirm(host);
-    } else {
-      hosts.remove(host, HostState.REGISTERED);
+  boolean hostRetired(HostId host) {
+    if (finishedMicros == null) {
+      spools.release(host);
+      return false;
     }
+    return confirm(host);
   }
 
-  void list(String host, List<Listed> histories, boolean complete) {
+  boolean doubtList(HostId host, String cause) {
+    return spools.awaits(host) && loseUnlisted(cause);
+  }
+
+  void list(HostId host, List<Listed> histories, boolean complete) {
     if (complete && finishedMicros == null) {
       throw new BadInputException("run \"" + name + "\" is not finished");
     }
@@ -256,11 +254,8 @@ final class RunRecord {
     }
   }
 
-  private void confirm(String host) {
-    HostState state = hosts.get(host);
-    if (state != null && state.awaited()) {
-      setHost(host, HostState.CONFIRMED);
-    }
+  private boolean confirm(HostId host) {
+    return spools.confirm(host) && hostsChanged();
   }
 
   void lose(Loss loss) {
@@ -277,29 +272,31 @@ final class RunRecord {
     return loss.history() == null ? loss.process() : loss.history();
   }
 
-  void abandonHost(String host) {
-    HostState state = hosts.get(host);
-    if (state == null) {
-      throw new BadInputException("run \"" + name + "\" has no host \"" + host + '"');
-    }
-    if (state == HostState.CONFIRMED) {
-      throw new BadInputException(
-          "host \"" + host + "\" has listed its histories; abandon those that will never arrive");
-    }
-    if (state != HostState.ABANDONED) {
-      hosts.put(host, HostState.ABANDONED);
-      losses.add(new Loss(null, Gap.WHOLE_RUN, "host \"" + host + "\" was abandoned"));
-      lost = null;
-      factsChanged();
+  void abandonHost(String host, List<Long> connected) {
+    if (spools.abandon(name, host, connected)
+        && !loseUnlisted("host \"" + host + "\" was abandoned")) {
+      hostsChanged();
     }
   }
 
-  private void setHost(String host, HostState state) {
-    hosts.put(host, state);
-    // Hosts come and go during a run, but are part of its facts only from the finish on.
+  /** Gives up whatever no host will list. */
+  private boolean loseUnlisted(String cause) {
+    var loss = new Loss(null, Gap.WHOLE_RUN, cause);
+    if (losses.contains(loss)) {
+      return false;
+    }
+    losses.add(loss);
+    lost = null;
+    factsChanged();
+    return true;
+  }
+
+  /** Hosts come and go during a run, but are part of its facts only from the finish on. */
+  private boolean hostsChanged() {
     if (finishedMicros != null) {
       factsChanged();
     }
+    return finishedMicros != null;
   }
 
   void countDetections(int added, int largestBytes) {
@@ -328,17 +325,14 @@ final class RunRecord {
     watches.values().forEach(WatchRecord::reopenAll);
   }
 
-  List<String> awaitedHosts() {
-    return hosts.entrySet().stream()
-        .filter(host -> host.getValue().awaited())
-        .map(Map.Entry::getKey)
-        .toList();
+  List<HostId> awaitedHosts() {
+    return spools.awaited();
   }
 
   private RunFacts facts() {
     if (facts == null) {
       boolean finished = finishedMicros != null;
-      List<String> unconfirmed = finished ? awaitedHosts() : List.of();
+      List<String> unconfirmed = finished ? HostId.names(awaitedHosts()) : List.of();
       facts =
           new RunFacts(
               factsVersion,

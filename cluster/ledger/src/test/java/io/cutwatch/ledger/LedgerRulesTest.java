@@ -12,6 +12,7 @@ import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,7 @@ class LedgerRulesTest {
     commit(new Command.RegisterHost("early"));
     start(ROSTER);
     commit(new Command.RegisterHost("retired"));
-    commit(new Command.RetireHost("retired"));
+    commit(new Command.RetireHost("retired", 0, List.of(RUN), false));
     commit(new Command.FinishRun(RUN, null, List.of("named"), 2));
     assertThat(facts().unconfirmedHosts()).containsExactly("early", "named");
     refused(conclusion(0, 1), "lacks the gaps");
@@ -138,15 +139,15 @@ class LedgerRulesTest {
   void aForgottenHostIsLeftOutOfLaterRunsOnly() {
     commit(new Command.RegisterHost("idle"));
     start(ROSTER);
-    commit(new Command.ForgetHost("idle"));
-    refused(new Command.ForgetHost("idle"), "has no host");
+    commit(new Command.ForgetHost("idle", List.of()));
+    refused(new Command.ForgetHost("idle", List.of()), "has no host");
     commit(new Command.FinishRun(RUN, null, List.of(), 2));
     refused(conclusion(0, 1), "lacks the gaps");
 
     commit(new Command.StartRun("later", ROSTER, List.of(), List.of(BOTH), 3));
     assertThat(view.awaitedHosts("later")).isEmpty();
     commit(new Command.RegisterHost("idle"));
-    assertThat(view.awaitedHosts("later")).containsExactly("idle");
+    assertThat(view.awaitedHosts("later")).containsExactly(HostId.named("idle"));
   }
 
   @Test
@@ -219,7 +220,7 @@ class LedgerRulesTest {
     commit(new Command.RegisterHost("gone"));
     start(ROSTER);
     commit(new Command.FinishRun(RUN, null, List.of(), 2));
-    commit(new Command.AbandonHost(RUN, "gone"));
+    commit(new Command.AbandonHost(RUN, "gone", List.of()));
     commit(new Command.Lose(RUN, new Loss(7L, "a", "abandoned")));
     commit(new Command.Lose(RUN, new Loss(7L, "a", "rebooted")));
     commit(new Command.ListHistories(RUN, "gone", List.of(), true));

@@ -2,23 +2,16 @@ package io.cutwatch.shipper;
 
 import static io.cutwatch.wire.Message.Hints.SHORTEST_TICK_MILLIS;
 
+import io.cutwatch.shipper.RunIntake.Depth;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
-import io.cutwatch.wire.ClusterView.RunState;
-import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,26 +50,21 @@ public final class Dispatcher {
   final String host;
   final Clock clock;
   final Requests requests;
-  final Warnings warnings;
+  final Views views;
+  final Registration registration;
   final Streams streams;
 
-  private final @Nullable String onlyRun;
   private final Spools spools;
-  private final int endedKept;
+  private final Warnings warnings;
   private final Warnings spoolTrouble;
   private final Router router;
-  private final Map<String, RunShipping> runs = new LinkedHashMap<>();
-  private final Set<String> foreignRuns = new HashSet<>();
+  private final RunIntake intake;
+  private final Retirement retirement;
   private @Nullable String cluster;
-  private @Nullable ClusterView view;
-  private Map<String, ClusterView.Run> knownRuns = Map.of();
   private Placement placement = new Placement(List.of());
   private boolean routed;
   private boolean viewHandled;
-  private boolean registered;
-  private boolean retiring;
-  private boolean leaving;
-  private boolean retired;
+  private boolean stopping;
   private long tickMillis = SHORTEST_TICK_MILLIS;
   private long lagMicros;
   private long lastLazyTurn;
@@ -89,12 +77,14 @@ public final class Dispatcher {
   public Dispatcher(
       String host, List<Address> stores, @Nullable String onlyRun, Environment world) {
     this.host = host;
-    this.onlyRun = onlyRun;
     clock = world.clock();
     spools = world.spools();
-    endedKept = world.endedKept();
     spoolTrouble = new Warnings(clock);
-    requests = new Requests(clock);
+    requests = new Requests(clock, Requests.Lane.CHANGES);
+    views = new Views(new ViewListener(), requests, clock);
+    registration = new Registration(host, onlyRun == null, spools, requests, clock, this::greet);
+    intake = new RunIntake(this, spools, onlyRun, world.endedKept());
+    retirement = new Retirement(this, intake);
     warnings = new Warnings(clock);
     streams = new Streams(world.streamNumbers(), world.windowBytes(), spoolTrouble);
     router = new Router(this, world.dialer(), stores);
@@ -110,30 +100,25 @@ public final class Dispatcher {
     long now = clock.millis();
     boolean upkeep = now >= upkeepAtMillis;
     if (upkeep || !viewHandled) {
-      attempt(() -> findRuns(!viewHandled));
+      findRuns(!viewHandled ? Depth.FRESH : now >= reportAtMillis ? Depth.REVIEW : Depth.GLANCE);
       viewHandled = true;
     }
-    runs.values().forEach(run -> attempt(() -> run.discover(false)));
+    intake.runs().forEach(run -> attempt(() -> run.discover(false)));
     long wallMillis = Math.round(arrivalMillis() / tickMillis) * tickMillis;
     ship(wallMillis);
     boolean checked = now >= processCheckAtMillis;
     if (checked) {
       checkProcesses(now);
     }
-    runs.forEach(
-        (name, run) -> {
-          if (isFinished(name)) {
-            attempt(run::finish);
-          } else {
-            attempt(() -> run.archive(checked));
-          }
-        });
+    for (RunShipping run : intake.runs()) {
+      attempt(run.directory.isFinished() ? run::finish : () -> run.archive(checked));
+    }
     if (upkeep) {
       upkeep(now);
     }
-    requests.send(router.links());
-    boolean idle = view != null && requests.isEmpty();
-    for (RunShipping run : runs.values()) {
+    views.sendRequests(router.links());
+    boolean idle = views.current() != null && requests.isEmpty() && !views.isConfirming();
+    for (RunShipping run : intake.runs()) {
       idle &= run.isDone();
     }
     long untilNextMillis = wallMillis + tickMillis - Math.round(arrivalMillis());
@@ -173,10 +158,12 @@ public final class Dispatcher {
     if (now >= reportAtMillis) {
       reportAtMillis = now + REPORT_MILLIS;
       reportSpoolUse();
+      ClusterView view = views.current();
+      if (view != null && registration.isWrongIn(view)) {
+        views.confirm();
+      }
     }
-    if (retiring && !leaving && view != null && requests.isEmpty()) {
-      attempt(this::tryToRetire);
-    }
+    retirement.advance(false);
   }
 
   private void checkProcesses(long now) {
@@ -197,74 +184,35 @@ public final class Dispatcher {
             shipments.size(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.released())).sum(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum(),
-            spoolTrouble.recent());
+            intake.problem().isEmpty() ? spoolTrouble.recent() : intake.problem());
     router.links().stream().filter(StoreLink::isWritable).forEach(link -> link.send(use));
   }
 
-  /** Takes up the runs that the cluster knows. The spools of any other wait untouched. */
-  private void findRuns(boolean fresh) throws IOException {
-    if (view == null) {
-      return;
-    }
-    String clusterId = view.cluster();
-    Set<String> names = new LinkedHashSet<>(spools.runNames(fresh, this::noteTrouble));
-    names.addAll(runs.keySet());
-    view.runs().stream()
-        .filter(run -> run.awaitedHosts().contains(host))
-        .forEach(run -> names.add(run.name()));
-    for (String name : names) {
-      if (onlyRun == null || onlyRun.equals(name)) {
-        attempt(() -> takeUp(name, clusterId));
-      }
+  private void findRuns(Depth depth) {
+    ClusterView view = views.current();
+    if (view != null) {
+      registration.isRootIntact();
+      intake.look(view, depth);
     }
   }
 
-  private void takeUp(String name, String clusterId) throws IOException {
-    ClusterView.Run known = knownRuns.get(name);
-    boolean deleted = known != null && known.state() == RunState.DELETED;
-    if (known == null || foreignRuns.contains(name) || (runs.containsKey(name) && !deleted)) {
-      return;
+  private final class ViewListener implements Views.Listener {
+    @Override
+    public void viewChanged(ClusterView view, boolean setBack) {
+      if (setBack) {
+        warnings.warn("The cluster has gone back to an earlier state, as after a restore");
+        startOver();
+      }
+      placement = new Placement(view.members());
+      viewHandled = false;
+      routeSoon();
     }
-    Spools.Run run = spools.run(name);
-    if (!run.claimFor(clusterId)) {
-      if (run.histories(true).isEmpty()) {
-        run.delete();
-      } else {
-        foreignRuns.add(name);
-        warnings.warn(
-            "Not shipping run "
-                + name
-                + ": its spools here belong to a run of that name on another cluster");
-      }
-    } else if (deleted) {
-      RunShipping shipping = runs.remove(name);
-      if (shipping != null) {
-        shipping.close();
-      }
-      run.delete();
-      spools.runNames(true, this::noteTrouble);
-    } else {
-      runs.put(name, new RunShipping(name, run, this, endedKept));
-      if (known.state() == RunState.RUNNING && registered && !leaving) {
-        // An earlier shipper's request to retire may have been committed late.
-        register();
-      }
-    }
-  }
 
-  private void tryToRetire() throws IOException {
-    findRuns(true);
-    boolean ready = true;
-    for (Map.Entry<String, RunShipping> run : runs.entrySet()) {
-      ready &= run.getValue().prepareToRetire(isFinished(run.getKey()));
-    }
-    if (ready && requests.isEmpty()) {
-      leaving = true;
-      if (onlyRun == null) {
-        requests.add(new HostRequest.Retire(host), () -> retired = true);
-      } else {
-        retired = true;
-      }
+    @Override
+    public void viewConfirmed(ClusterView view) {
+      registration.mend(view);
+      findRuns(Depth.CONFIRMED);
+      retirement.advance(true);
     }
   }
 
@@ -275,31 +223,23 @@ public final class Dispatcher {
         warnings.warn("Ignoring " + store + ", which belongs to another cluster");
         return false;
       }
-      forgetCluster();
       cluster = storesCluster;
-      register();
-    } else if (registered && !leaving && !router.isConnected()) {
-      register(); // A user may have had the host forgotten while it was away.
+      views.forget();
+      startOver();
     }
     routeSoon();
     return true;
   }
 
-  private void register() {
-    if (onlyRun == null) {
-      requests.add(new HostRequest.Register(host), () -> registered = true);
-    }
+  /** Drops all that rested on what the cluster had said. */
+  private void startOver() {
+    intake.close();
+    requests.clear();
+    retirement.startOver();
   }
 
-  void viewReceived(ClusterView next) {
-    if (view == null || next.version() >= view.version()) {
-      view = next;
-      knownRuns = new HashMap<>();
-      next.runs().forEach(run -> knownRuns.put(run.name(), run));
-      placement = new Placement(next.members());
-      viewHandled = false;
-      routeSoon();
-    }
+  private void greet() {
+    router.links().forEach(link -> link.send(registration.greeting()));
   }
 
   void routeSoon() {
@@ -308,55 +248,62 @@ public final class Dispatcher {
 
   /** Whether the cluster has answered and, unless it ships only one run, knows this host. */
   public boolean isReady() {
-    return view != null && (registered || onlyRun != null);
+    return views.current() != null && registration.isKnown();
   }
 
   /** Asks it to take the host off the cluster's list, once everything is shipped and listed. */
   public void retire() {
-    retiring = true;
+    stopping = true;
+    retirement.retire();
+  }
+
+  public boolean isRetired() {
+    return retirement.isRetired();
+  }
+
+  /** Asks it to give up retiring, and to leave only those runs of which all is shipped. */
+  public void leaveShippedRuns() {
+    stopping = true;
+    retirement.leaveShippedRuns();
+  }
+
+  public boolean hasLeft() {
+    return retirement.hasLeft();
+  }
+
+  boolean isStopping() {
+    return stopping;
   }
 
   /**
-   * Whether some history may be unshipped: a process lives, bytes are unconfirmed, or it cannot
-   * tell.
+   * Whether some history may be unshipped: a process lives, bytes are unconfirmed, spools are held
+   * back, or it cannot tell. It is for a shipper that is about to stop.
    */
   public boolean hasUnshipped() {
+    stopping = true;
     try {
-      return view == null
-          ? !spools.runNames(true, this::noteTrouble).isEmpty()
-          : !spoolTrouble.recent().isEmpty()
-              || !shipments().stream().allMatch(Shipment::isDelivered);
+      if (views.current() == null) {
+        return !spools.runNames(true, this::noteTrouble).isEmpty();
+      }
+      findRuns(Depth.FRESH);
+      for (RunShipping run : intake.runs()) {
+        run.checkAll();
+      }
+      return !intake.coversEverything()
+          || !spoolTrouble.recent().isEmpty()
+          || !shipments().stream().allMatch(Shipment::isDelivered);
     } catch (IOException e) {
       return true;
     }
   }
 
-  public boolean isRetired() {
-    return retired;
-  }
-
   /** Lets go of the spools. */
   public void close() {
-    forgetCluster();
-  }
-
-  private void forgetCluster() {
-    runs.values().forEach(RunShipping::close);
-    runs.clear();
-    foreignRuns.clear();
-    requests.clear();
-    view = null;
-    registered = false;
-    leaving = false;
-  }
-
-  private boolean isFinished(String run) {
-    ClusterView.Run known = knownRuns.get(run);
-    return known != null && known.state() == RunState.FINISHED;
+    intake.close();
   }
 
   private List<Shipment> shipments() {
-    return runs.values().stream().flatMap(run -> run.shipments().stream()).toList();
+    return intake.runs().stream().flatMap(run -> run.shipments().stream()).toList();
   }
 
   /** Trouble with one spool must not stop the others. Everything here is tried again later. */
@@ -368,7 +315,7 @@ public final class Dispatcher {
     }
   }
 
-  private void noteTrouble(IOException e) {
+  void noteTrouble(IOException e) {
     spoolTrouble.warn(
         e instanceof AccessDeniedException
             ? "Cannot use " + e.getMessage() + ": run the shipper as the user of the application"

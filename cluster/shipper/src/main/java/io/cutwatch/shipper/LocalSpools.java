@@ -1,6 +1,5 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
@@ -14,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The spools under a root directory. */
 final class LocalSpools implements Spools {
@@ -23,14 +21,41 @@ final class LocalSpools implements Spools {
   /** The mapping of a deleted file keeps its disk space, and so counts as many. */
   private static final int DELETED_MAPPING_WEIGHT = 50;
 
+  private final SpoolRoot root;
   private final Spool spool;
   private final DirectoryWatch watch;
   private List<String> runNames = List.of();
   private int staleMappings;
 
-  LocalSpools(Path root) {
-    spool = new Spool(root);
-    watch = new DirectoryWatch(root);
+  LocalSpools(SpoolRoot root) {
+    this.root = root;
+    spool = new Spool(root.path);
+    watch = new DirectoryWatch(root.path);
+  }
+
+  @Override
+  public List<Long> renewIds() {
+    return root.renewIds();
+  }
+
+  @Override
+  public void idRegistered() {
+    root.dropOldestIds();
+  }
+
+  @Override
+  public boolean wasRemoved() {
+    return root.wasRemoved();
+  }
+
+  @Override
+  public boolean remembers(RunId run) {
+    return Files.exists(Claims.memento(root.path, run));
+  }
+
+  @Override
+  public void remember(RunId run) throws IOException {
+    EmptyFiles.createWithDirectory(Claims.memento(root.path, run));
   }
 
   @Override
@@ -52,9 +77,6 @@ final class LocalSpools implements Spools {
   }
 
   private final class LocalRun implements Run {
-    /** The claim is the name of an empty file, which cannot be half written. */
-    private static final String CLAIM_PREFIX = "cluster-";
-
     private final SpoolRun run;
     private final DirectoryWatch watch;
     private final Map<Long, SpoolEntry> entries = new HashMap<>();
@@ -66,18 +88,51 @@ final class LocalSpools implements Spools {
     }
 
     @Override
-    public boolean claimFor(String cluster) throws IOException {
-      Path claim = run.directory().resolve(CLAIM_PREFIX + Integer.toHexString(cluster.hashCode()));
-      if (Files.exists(claim)) {
-        return true;
-      }
-      try (Stream<Path> files = Files.list(run.directory())) {
-        if (files.anyMatch(file -> file.getFileName().toString().startsWith(CLAIM_PREFIX))) {
-          return false;
-        }
-      }
-      Files.createFile(claim, OwnerOnly.FILE);
-      return true;
+    public Owner owner(RunId id) throws IOException {
+      return Claims.owner(run.directory(), id);
+    }
+
+    @Override
+    public void claimFor(RunId id) throws IOException {
+      Claims.claim(spool.run(run.name()).directory(), id);
+    }
+
+    @Override
+    public void disown() throws IOException {
+      remove(Mark.FINISHED);
+      remove(Mark.LISTED);
+      run.deleteArchived();
+      Claims.withdraw(run.directory());
+    }
+
+    @Override
+    public boolean has(Mark mark) {
+      return Files.exists(fileOf(mark));
+    }
+
+    @Override
+    public void put(Mark mark) throws IOException {
+      EmptyFiles.create(fileOf(mark));
+    }
+
+    @Override
+    public void remove(Mark mark) throws IOException {
+      Files.deleteIfExists(fileOf(mark));
+    }
+
+    @Override
+    public String toString() {
+      return run.directory().toString();
+    }
+
+    private Path fileOf(Mark mark) {
+      return run.directory()
+          .resolve(
+              switch (mark) {
+                case FINISHED -> SpoolRun.FINISHED_FILE;
+                case TURNED_AWAY -> SpoolRun.TURNED_AWAY_FILE;
+                case LISTED -> "listed";
+              });
     }
 
     @Override
@@ -122,11 +177,6 @@ final class LocalSpools implements Spools {
           scan.sighted(wallMicros);
         }
       };
-    }
-
-    @Override
-    public void markFinished() throws IOException {
-      run.markFinished();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,12 +27,47 @@ public abstract class OneRunSpools implements Spools, Spools.Run {
   }
 
   @Override
-  public final boolean claimFor(String cluster) {
-    return true;
+  public List<Long> renewIds() {
+    return List.of(HostId.UNKNOWN_SPOOL);
   }
 
   @Override
-  public final void markFinished() {}
+  public final void idRegistered() {}
+
+  @Override
+  public final boolean wasRemoved() {
+    return false;
+  }
+
+  @Override
+  public final boolean remembers(RunId id) {
+    return false;
+  }
+
+  @Override
+  public final void remember(RunId id) {}
+
+  @Override
+  public final Owner owner(RunId id) {
+    return Owner.THIS_RUN;
+  }
+
+  @Override
+  public final void claimFor(RunId id) {}
+
+  @Override
+  public final void disown() {}
+
+  @Override
+  public final boolean has(Mark mark) {
+    return false;
+  }
+
+  @Override
+  public final void put(Mark mark) {}
+
+  @Override
+  public final void remove(Mark mark) {}
 
   @Override
   public final boolean deleteSomeArchived() {

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,19 @@ import org.jspecify.annotations.Nullable;
  * is never complete before its earlier parts and its losses are in.
  */
 final class Requests {
-  private record Entry(HostRequest request, Runnable onCommit) {}
+  /** Two queues share the links. One has the even ids, and the other the odd ones. */
+  enum Lane {
+    CHANGES(0),
+    QUESTIONS(1);
+
+    private final int firstId;
+
+    Lane(int firstId) {
+      this.firstId = firstId;
+    }
+  }
+
+  private record Entry(HostRequest request, Consumer<StoreLink> onCommit) {}
 
   private static final long PATIENCE_MILLIS = 1_000;
   private static final int MAX_DOUBLINGS = 2;
@@ -24,12 +37,14 @@ final class Requests {
   private final Warnings warnings;
   private final Queue<Entry> queue = new ArrayDeque<>();
   private long id;
+  private long answered;
   private int turn;
   private int tries;
   private long sendAtMillis;
   private @Nullable StoreLink asked;
 
-  Requests(Clock clock) {
+  Requests(Clock clock, Lane lane) {
+    id = lane.firstId;
     this.clock = clock;
     this.warnings = new Warnings(clock);
   }
@@ -39,7 +54,17 @@ final class Requests {
   }
 
   void add(HostRequest request, Runnable onCommit) {
+    ask(request, store -> onCommit.run());
+  }
+
+  /** {@code onCommit} is given the store that answered. */
+  void ask(HostRequest request, Consumer<StoreLink> onCommit) {
     queue.add(new Entry(request, onCommit));
+  }
+
+  /** How many requests are known to have been committed. */
+  long answered() {
+    return answered;
   }
 
   boolean isEmpty() {
@@ -55,7 +80,8 @@ final class Requests {
     if (queue.isEmpty() || (clock.millis() < sendAtMillis && asked != null && asked.isUp())) {
       return;
     }
-    List<StoreLink> usable = links.stream().filter(StoreLink::isWritable).toList();
+    List<StoreLink> usable =
+        links.stream().filter(link -> link.isWritable() && link.view() != null).toList();
     if (!usable.isEmpty()) {
       turn += asked == null ? 0 : 1;
       asked = usable.get(Math.floorMod(turn, usable.size()));
@@ -71,7 +97,8 @@ final class Requests {
     }
     if (reply.problem().isEmpty()) {
       advance();
-      queue.remove().onCommit().run();
+      answered++;
+      queue.remove().onCommit().accept(from);
     } else if (from == asked) {
       warnings.warn(
           "The ledger has not taken a request, which will be repeated: " + reply.problem());
@@ -80,7 +107,7 @@ final class Requests {
   }
 
   private void advance() {
-    id++;
+    id += 2;
     tries = 0;
     asked = null;
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,11 +9,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A host's part in one run: it finds the histories, and tells the ledger about them. */
 final class RunShipping {
   static final String REBOOT = "its host restarted before the history was stored in full";
+  static final String DELETED = "its spool was deleted before the history had ended";
 
   /** After this long a history is listed though unconfirmed, so that the gap can name it. */
   private static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
@@ -22,7 +25,9 @@ final class RunShipping {
   /** A backlog of ended processes is opened so many at a time, since each takes a file handle. */
   private static final int MAX_ENDED_OPEN = 2_000;
 
-  private final String name;
+  final String name;
+  final RunDirectory directory;
+
   private final Spools.Run spools;
   private final Dispatcher dispatcher;
   private final Archiver archiver;
@@ -30,19 +35,25 @@ final class RunShipping {
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
   private long listByMillis;
-  private boolean marked;
   private boolean listed;
+  private boolean markListed;
   private boolean archiveDeleted;
 
-  RunShipping(String name, Spools.Run spools, Dispatcher dispatcher, int endedKept) {
-    this.name = name;
-    this.spools = spools;
+  RunShipping(RunDirectory directory, Dispatcher dispatcher, int endedKept) {
+    this.directory = directory;
+    this.name = directory.id.name();
+    this.spools = directory.spools;
     this.dispatcher = dispatcher;
     this.archiver = new Archiver(this, endedKept);
   }
 
   Collection<Shipment> shipments() {
     return shipments.values();
+  }
+
+  /** Whether the host's complete list has been given. */
+  boolean hasListed() {
+    return listed;
   }
 
   /** Whether the run has finished, and all that it had here is listed and gone. */
@@ -92,10 +103,14 @@ final class RunShipping {
       dispatcher.routeSoon();
     }
     if (shipment.isLost()) {
-      dispatcher.requests.add(
-          new HostRequest.ReportLoss(name, new RunFacts.Loss(id, spool.process(), REBOOT)));
+      reportLoss(shipment, REBOOT);
     }
     return shipment;
+  }
+
+  private void reportLoss(Shipment shipment, String cause) {
+    var loss = new RunFacts.Loss(shipment.id, shipment.spool.process(), cause);
+    dispatcher.requests.add(new HostRequest.ReportLoss(name, loss));
   }
 
   /** Does the next step of letting ended processes go. It is for a run that has not finished. */
@@ -109,6 +124,9 @@ final class RunShipping {
   /** Lets go of a history whose spool has left the run's directory. */
   void forget(Shipment shipment) {
     shipments.remove(shipment.id);
+    if (lengthsAtFinish != null) {
+      lengthsAtFinish.remove(shipment);
+    }
     close(shipment);
     opened = null;
   }
@@ -116,12 +134,19 @@ final class RunShipping {
   /** Does the next step of what a finish calls for. */
   void finish() throws IOException {
     if (listed) {
+      if (markListed && dispatcher.requests.isEmpty()) {
+        markListed = false;
+        spools.put(Spools.Mark.LISTED);
+      }
       archiveDeleted = archiveDeleted || spools.deleteSomeArchived();
       listEndings();
       return;
     }
     if (lengthsAtFinish == null) {
       lengthsAtFinish = takeStock();
+      if (lengthsAtFinish == null) {
+        return;
+      }
     }
     boolean patient = dispatcher.clock.millis() < listByMillis;
     for (Map.Entry<Shipment, Long> entry : lengthsAtFinish.entrySet()) {
@@ -137,25 +162,37 @@ final class RunShipping {
     }
     list(List.copyOf(shipments.values()), true, () -> {});
     listed = true;
+    markListed = directory.isAwaited();
     lengthsAtFinish = null;
   }
 
-  private Map<Shipment, Long> takeStock() throws IOException {
-    if (!marked) {
-      spools.markFinished();
-      marked = true;
+  /** Null while the directory may lack histories, and the ledger does not know that yet. */
+  private @Nullable Map<Shipment, Long> takeStock() throws IOException {
+    if (!directory.isSound(false)) {
+      return null;
     }
+    spools.put(Spools.Mark.FINISHED);
     checkAll();
+    if (!directory.isSound(false) || !dispatcher.registration.isRootIntact()) {
+      return null;
+    }
     listByMillis = dispatcher.clock.millis() + CONFIRMATION_PATIENCE_MILLIS;
     Map<Shipment, Long> lengths = new LinkedHashMap<>();
     shipments.values().forEach(shipment -> lengths.put(shipment, shipment.length));
     return lengths;
   }
 
-  private void checkAll() throws IOException {
+  /** Finds every history, and the state of each. */
+  void checkAll() throws IOException {
     discover(true);
-    for (Shipment shipment : shipments.values()) {
-      shipment.checkProcess(dispatcher.clock.wallMicros());
+    Set<Long> present = listed || opened == null ? shipments.keySet() : Set.copyOf(opened);
+    for (Shipment shipment : List.copyOf(shipments.values())) {
+      if (present.contains(shipment.id)) {
+        shipment.checkProcess(dispatcher.clock.wallMicros());
+      } else if (!shipment.isOver()) {
+        reportLoss(shipment, DELETED);
+        forget(shipment);
+      }
     }
   }
 
@@ -186,19 +223,20 @@ final class RunShipping {
   }
 
   /** Whether nothing is left to ship or list, so that the host can leave. It lists if it can. */
-  boolean prepareToRetire(boolean finished) throws IOException {
+  boolean prepareToRetire() throws IOException {
     checkAll();
-    return (listed || !finished)
+    return (listed || (!directory.isFinished() && directory.isSound(false)))
         && shipments.values().stream().allMatch(Shipment::isDelivered)
         && !listDelivered();
   }
 
   /** Asks the ledger to list histories. {@code then} runs once it has them all. */
   void list(List<Shipment> all, boolean complete, Runnable then) {
+    HostId host = dispatcher.registration.id();
     List<RunFacts.Listed> part = new ArrayList<>();
     for (Shipment shipment : all) {
       if (part.size() == MAX_HISTORIES_PER_REQUEST) {
-        dispatcher.requests.add(new HostRequest.ListHistories(name, dispatcher.host, part, false));
+        dispatcher.requests.add(new HostRequest.ListHistories(name, host, part, false));
         part = new ArrayList<>();
       }
       shipment.listedLength = shipment.length;
@@ -207,8 +245,7 @@ final class RunShipping {
       }
     }
     if (complete || !part.isEmpty()) {
-      dispatcher.requests.add(
-          new HostRequest.ListHistories(name, dispatcher.host, part, complete), then);
+      dispatcher.requests.add(new HostRequest.ListHistories(name, host, part, complete), then);
     } else {
       then.run();
     }

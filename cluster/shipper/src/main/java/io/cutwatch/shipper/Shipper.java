@@ -3,14 +3,10 @@ package io.cutwatch.shipper;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.os.DirectoryLock;
-import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Credential;
 import io.cutwatch.wire.Transport;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +28,7 @@ public final class Shipper implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<Boolean> retired = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   private Shipper(
@@ -58,16 +55,14 @@ public final class Shipper implements AutoCloseable {
   /** Returns at once, and keeps trying while the cluster is unreachable. */
   public static Shipper start(ShipperConfig config) {
     checkAddresses(config.stores(), config.credential());
-    Path root = config.spoolRoot();
-    DirectoryLock lock = lock(root);
-    new Spool(root).announceShipper();
+    var root = new SpoolRoot(config.spoolRoot());
     return new Shipper(
         config.host(),
         config.stores(),
         config.credential(),
         config.onlyRun(),
         new LocalSpools(root),
-        lock::close);
+        root::unlock);
   }
 
   /**
@@ -99,12 +94,16 @@ public final class Shipper implements AutoCloseable {
       stopped.completeExceptionally(e);
       ready.complete(false);
       retired.complete(false);
+      left.complete(false);
     }
     if (dispatcher.isReady()) {
       ready.complete(true);
     }
     if (dispatcher.isRetired()) {
       retired.complete(true);
+    }
+    if (dispatcher.hasLeft()) {
+      left.complete(true);
     }
   }
 
@@ -121,6 +120,16 @@ public final class Shipper implements AutoCloseable {
   public boolean retire(Duration timeout) throws InterruptedException {
     transport.execute(dispatcher::retire);
     return await(retired, timeout.toNanos());
+  }
+
+  /**
+   * For a host that cannot retire: has the runs of which all is shipped stop waiting for it.
+   *
+   * @return false if time ran out
+   */
+  public boolean leaveShippedRuns(Duration timeout) throws InterruptedException {
+    transport.execute(dispatcher::leaveShippedRuns);
+    return await(left, timeout.toNanos());
   }
 
   /** As {@link Dispatcher#hasUnshipped}. A shipper that has stopped cannot tell. */
@@ -154,16 +163,7 @@ public final class Shipper implements AutoCloseable {
     unlock.run();
     ready.complete(false);
     retired.complete(false);
+    left.complete(false);
     stopped.complete(true);
-  }
-
-  /** Keeps a second shipper away, since a spool must have one reader. */
-  private static DirectoryLock lock(Path root) {
-    try {
-      return DirectoryLock.tryTake(root, Spool.SHIPPER_LOCK_FILE)
-          .orElseThrow(() -> new BadInputException("the spool " + root + " already has a shipper"));
-    } catch (IOException e) {
-      throw new BadInputException("cannot use " + root + " as a spool: " + e);
-    }
   }
 }

@@ -19,10 +19,59 @@ public interface Spools {
   /** The spools of a run, which may be none yet. */
   Run run(String name) throws IOException;
 
-  /** The spools of one run. */
+  /**
+   * Gives the spool root a new id, which no copy of it has. Returns that id and then its earlier
+   * ones, newest first.
+   */
+  List<Long> renewIds();
+
+  /** The ledger has the newest id, so the oldest need not be kept. */
+  void idRegistered();
+
+  /** Whether the root has been emptied since its ids were renewed. */
+  boolean wasRemoved();
+
+  /** Whether histories of this run were ever expected here, though its directory may be gone. */
+  boolean remembers(RunId run);
+
+  /** Makes {@link #remembers} true, for good. */
+  void remember(RunId run) throws IOException;
+
+  /** Tells a run from its namesakes on other clusters, and on this one before a restore. */
+  record RunId(String name, String cluster, long startedMicros) {}
+
+  /** Whose spools a directory holds. */
+  enum Owner {
+    NOBODY,
+    THIS_RUN,
+    A_NAMESAKE
+  }
+
+  /** What a run's directory says of its past. */
+  enum Mark {
+    /** No history starts or restarts here. */
+    FINISHED,
+    /** A probe found the finish mark, and so recorded nothing. Only probes leave this. */
+    TURNED_AWAY,
+    /** The ledger took the host's complete list, after which spools were deleted. */
+    LISTED
+  }
+
+  /** The spools of one run. Its {@code toString} tells a user where they are. */
   interface Run {
-    /** Ties the spools to a cluster. False if they went to another, whose run had the same name. */
-    boolean claimFor(String cluster) throws IOException;
+    Owner owner(RunId run) throws IOException;
+
+    /** Ties the spools to a run, and makes their directory again if it is gone. */
+    void claimFor(RunId run) throws IOException;
+
+    /** Readies a directory without histories for another run. Probes may open meanwhile. */
+    void disown() throws IOException;
+
+    boolean has(Mark mark);
+
+    void put(Mark mark) throws IOException;
+
+    void remove(Mark mark) throws IOException;
 
     /** The ids of its histories, with {@code fresh} as in {@link #runNames}. */
     List<Long> histories(boolean fresh) throws IOException;
@@ -48,9 +97,6 @@ public interface Spools {
         }
       };
     }
-
-    /** From now on no history starts or restarts here. */
-    void markFinished() throws IOException;
 
     /** Deletes some of the archived spools, and returns whether all are gone. */
     boolean deleteSomeArchived() throws IOException;

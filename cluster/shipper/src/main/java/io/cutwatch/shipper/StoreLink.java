@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
@@ -25,13 +26,14 @@ final class StoreLink extends DialledLink {
   private long lagMicros;
   private Message.Hints hints = new Message.Hints(List.of(), Message.Hints.SHORTEST_TICK_MILLIS);
   private @Nullable String cluster;
+  private @Nullable ClusterView view;
   private String member = "";
   private long awaitingSinceMillis = NOTHING_AWAITED;
 
   StoreLink(Dispatcher dispatcher, Link.Dialer dialer, Address address) {
     super(dialer, address);
     this.dispatcher = dispatcher;
-    link.send(new Message.Ship(dispatcher.host));
+    link.send(dispatcher.registration.greeting());
   }
 
   @Override
@@ -44,8 +46,9 @@ final class StoreLink extends DialledLink {
       } else {
         close();
       }
-    } else if (message instanceof Message.View view && view.view().cluster().equals(cluster)) {
-      dispatcher.viewReceived(view.view());
+    } else if (message instanceof Message.View shown && shown.view().cluster().equals(cluster)) {
+      view = shown.view();
+      dispatcher.views.received(view);
     } else if (message instanceof Message.Positions positions) {
       positions.positions().forEach(position -> dispatcher.streams.note(this, position));
     } else if (message instanceof Message.Hints latest) {
@@ -54,7 +57,7 @@ final class StoreLink extends DialledLink {
     } else if (message instanceof Message.Lag lag) {
       lagMicros = lag.micros();
     } else if (message instanceof Message.Reply reply) {
-      dispatcher.requests.replied(reply, this);
+      dispatcher.views.replied(reply, this);
     } else {
       throw new MalformedException("a store may not send " + message.getClass().getSimpleName());
     }
@@ -98,6 +101,11 @@ final class StoreLink extends DialledLink {
 
   boolean isStalled() {
     return dispatcher.clock.millis() - awaitingSinceMillis > STALLED_TICKS * hints.tickMillis();
+  }
+
+  /** The last that this store has sent. */
+  @Nullable ClusterView view() {
+    return view;
   }
 
   long lagMicros() {

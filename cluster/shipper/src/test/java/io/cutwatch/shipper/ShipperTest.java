@@ -83,7 +83,8 @@ class ShipperTest {
       try (Shipper shipper = ship(cluster, null)) {
         assertThat(shipper.retire(PATIENCE)).isTrue();
       }
-      assertThat(cluster.requests).endsWith(new HostRequest.Retire("host"));
+      assertThat(cluster.requests)
+          .endsWith(new HostRequest.Retire(cluster.host(), List.of(RUN), false));
       assertThat(listed(cluster)).hasSize(1);
 
       cluster.restart(2);
@@ -181,7 +182,7 @@ class ShipperTest {
           .containsSubsequence(
               new HostRequest.ReportLoss(
                   RUN, new RunFacts.Loss(entry.id(), "a", RunShipping.REBOOT)),
-              new HostRequest.ListHistories(RUN, "host", List.of(), true));
+              new HostRequest.ListHistories(RUN, cluster.host(), List.of(), true));
       assertThat(cluster.lengths(0)).isEmpty();
     }
   }
@@ -238,8 +239,11 @@ class ShipperTest {
     try (TestCluster second = new TestCluster(directory.resolve("second"), 1, null)) {
       second.setRun(RunState.FINISHED, "host");
       try (Shipper shipper = ship(second, null)) {
-        assertThat(shipper.retire(PATIENCE)).isTrue();
+        assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+        assertThat(shipper.hasUnshipped()).isTrue();
+        assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
       }
+      assertThat(second.requests).endsWith(new HostRequest.Retire(second.host(), List.of(), true));
       assertThat(second.requests).noneMatch(HostRequest.ListHistories.class::isInstance);
       assertThat(second.lengths(0)).isEmpty();
     }

@@ -5,9 +5,9 @@ import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Real stores on loopback, with a list of requests in place of the ledger. */
@@ -22,12 +23,13 @@ final class TestCluster implements AutoCloseable {
   static final String RUN = "soak";
 
   final List<HostRequest> requests = new CopyOnWriteArrayList<>();
-  final List<Address> addresses = new ArrayList<>();
+  final List<Address> addresses = new CopyOnWriteArrayList<>();
 
   private final Path directory;
   private final @Nullable Credential credential;
-  private final List<StoreServer> stores = new ArrayList<>();
+  private final List<StoreServer> stores = new CopyOnWriteArrayList<>();
   private List<ClusterView.Run> runs = List.of();
+  private List<HostId> hosts = List.of();
   private long version;
 
   TestCluster(Path directory, int nodes, @Nullable Credential credential) {
@@ -57,8 +59,10 @@ final class TestCluster implements AutoCloseable {
     publish();
   }
 
-  void setRun(ClusterView.RunState state, String... awaitedHosts) {
-    runs = List.of(new ClusterView.Run(RUN, state, List.of(awaitedHosts)));
+  synchronized void setRun(ClusterView.RunState state, String... awaitedHosts) {
+    runs =
+        List.of(
+            new ClusterView.Run(RUN, state, Stream.of(awaitedHosts).map(HostId::named).toList()));
     publish();
   }
 
@@ -88,7 +92,23 @@ final class TestCluster implements AutoCloseable {
     return StoreServer.start(
         new StoreConfig("n" + node, directory(node), address, credential),
         (run, history, length, alive) -> {},
-        request -> CompletableFuture.completedFuture(requests.add(request)));
+        this::take);
+  }
+
+  private synchronized CompletableFuture<?> take(HostRequest request) {
+    if (request instanceof HostRequest.Register register) {
+      hosts = List.of(register.host());
+      publish();
+    }
+    if (!(request instanceof HostRequest.ConfirmView)) {
+      requests.add(request);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** The last to register. */
+  synchronized HostId host() {
+    return hosts.get(0);
   }
 
   List<ClusterView.Member> members() {
@@ -97,8 +117,8 @@ final class TestCluster implements AutoCloseable {
         .toList();
   }
 
-  private void publish() {
-    ClusterView view = new ClusterView(directory.toString(), ++version, members(), runs);
+  private synchronized void publish() {
+    ClusterView view = new ClusterView(directory.toString(), ++version, members(), runs, hosts);
     stores.forEach(store -> store.viewChanged(view));
   }
 

@@ -1,31 +1,40 @@
 package io.cutwatch.store;
 
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A view of the cluster, cut down for each shipper to what concerns its host. */
 final class HostViews {
   final ClusterView whole;
 
-  private final List<Set<String>> awaitedByRun;
+  private final Map<String, List<HostId>> registered;
+  private final List<Map<String, List<HostId>>> awaitedByRun;
 
   HostViews(ClusterView whole) {
     this.whole = whole;
-    awaitedByRun = whole.runs().stream().map(run -> Set.copyOf(run.awaitedHosts())).toList();
+    registered = byName(whole.hosts());
+    awaitedByRun = whole.runs().stream().map(run -> byName(run.awaitedHosts())).toList();
   }
 
   ClusterView forHost(String host) {
     List<ClusterView.Run> runs = new ArrayList<>(awaitedByRun.size());
     for (int i = 0; i < awaitedByRun.size(); i++) {
       ClusterView.Run run = whole.runs().get(i);
-      List<String> awaited = awaitedByRun.get(i).contains(host) ? List.of(host) : List.of();
+      List<HostId> awaited = awaitedByRun.get(i).getOrDefault(host, List.of());
       runs.add(
           run.awaitedHosts().isEmpty()
               ? run
-              : new ClusterView.Run(run.name(), run.state(), awaited));
+              : new ClusterView.Run(run.name(), run.state(), awaited, run.startedMicros()));
     }
-    return new ClusterView(whole.cluster(), whole.version(), whole.members(), runs);
+    List<HostId> hosts = registered.getOrDefault(host, List.of());
+    return new ClusterView(whole.cluster(), whole.version(), whole.members(), runs, hosts);
+  }
+
+  private static Map<String, List<HostId>> byName(List<HostId> hosts) {
+    return hosts.isEmpty() ? Map.of() : hosts.stream().collect(Collectors.groupingBy(HostId::name));
   }
 }

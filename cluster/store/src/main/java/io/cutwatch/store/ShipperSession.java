@@ -1,6 +1,7 @@
 package io.cutwatch.store;
 
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
@@ -33,6 +34,7 @@ final class ShipperSession implements Link.Handler {
   /** The streams of which this link has brought pages that the shipper does not know to be safe. */
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
 
+  private List<Long> spoolIds;
   private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0, "");
   private @Nullable ClusterView shown;
   private Message.@Nullable Hints shownHints;
@@ -40,10 +42,11 @@ final class ShipperSession implements Link.Handler {
   private int turnsWaited;
   private int openRequests;
 
-  ShipperSession(Store store, Link link, String host) {
+  ShipperSession(Store store, Link link, Message.Ship greeting) {
     this.store = store;
     this.link = link;
-    this.host = host;
+    host = greeting.host();
+    spoolIds = greeting.spoolIds();
     share = new SplittableRandom(host.hashCode()).nextInt(Integer.MAX_VALUE);
   }
 
@@ -55,6 +58,8 @@ final class ShipperSession implements Link.Handler {
       forward(request);
     } else if (message instanceof Message.SpoolUse latest) {
       use = latest;
+    } else if (message instanceof Message.Ship greeting) {
+      spoolIds = greeting.spoolIds();
     } else {
       throw new MalformedException("a shipper may not send " + message.getClass().getSimpleName());
     }
@@ -121,6 +126,10 @@ final class ShipperSession implements Link.Handler {
 
   private void reply(Message.Request request, @Nullable Throwable failure) {
     openRequests--;
+    if (failure == null && request.request() instanceof HostRequest.ConfirmView) {
+      shown = store.shippers.viewFor(host);
+      link.send(new Message.View(shown));
+    }
     link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
   }
 
@@ -135,9 +144,7 @@ final class ShipperSession implements Link.Handler {
       return false;
     }
     ClusterView view = views.forHost(host);
-    if (shown == null
-        || !shown.members().equals(view.members())
-        || !shown.runs().equals(view.runs())) {
+    if (!view.saysTheSameAs(shown)) {
       shown = view;
       link.send(new Message.View(view));
     }
@@ -172,6 +179,7 @@ final class ShipperSession implements Link.Handler {
   StoreStatus.Host status() {
     return new StoreStatus.Host(
         host,
+        spoolIds,
         use.spools(),
         use.spoolBytes(),
         use.unconfirmedBytes(),

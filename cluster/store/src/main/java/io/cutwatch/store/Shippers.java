@@ -42,12 +42,16 @@ final class Shippers {
   }
 
   /** Call only after the first view. */
-  ShipperSession open(Link link, String host) {
-    ShipperSession session = new ShipperSession(store, link, host);
+  ShipperSession open(Link link, Message.Ship greeting) {
+    ShipperSession session = new ShipperSession(store, link, greeting);
     sessions.add(session);
     shown &= session.show(Objects.requireNonNull(views), hints);
     session.setReading(reading);
     return session;
+  }
+
+  ClusterView viewFor(String host) {
+    return Objects.requireNonNull(views).forHost(host);
   }
 
   int count() {

@@ -103,7 +103,7 @@ public final class Store {
     }
     link.send(new Message.Welcome(view.cluster(), member));
     if (first instanceof Message.Ship ship) {
-      return shippers.open(link, ship.host());
+      return shippers.open(link, ship);
     }
     if (first instanceof Message.Follow) {
       FollowerSession session = new FollowerSession(this, link);

@@ -33,5 +33,10 @@ public record StoreStatus(
 
   /** A shipper's latest account of its spools. */
   public record Host(
-      String host, int spools, long spoolBytes, long unconfirmedBytes, @Nullable String problem) {}
+      String host,
+      List<Long> spoolIds,
+      int spools,
+      long spoolBytes,
+      long unconfirmedBytes,
+      @Nullable String problem) {}
 }

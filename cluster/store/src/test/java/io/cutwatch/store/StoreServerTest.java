@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostControl;
+import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -40,7 +41,8 @@ class StoreServerTest {
           throw BUG;
         };
     try (StoreServer store = start(DEAF, broken)) {
-      shipUntilClosed(store, new Message.Request(1, new HostRequest.Register("host")));
+      shipUntilClosed(
+          store, new Message.Request(1, new HostRequest.Register(HostId.named("host"), List.of())));
       assertStopped(store);
     }
   }

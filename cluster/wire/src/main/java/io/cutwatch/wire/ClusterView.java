@@ -1,15 +1,31 @@
 package io.cutwatch.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What stores and shippers need to know of the ledger.
  *
  * @param cluster the same on every node of one cluster, and different between clusters
- * @param version of two views, the one with the higher version is the newer
+ * @param version of two views, the one with the higher version is the newer, unless the cluster was
+ *     restored from a backup
  * @param runs deleted runs included; a run that is not listed has not started yet
+ * @param hosts those that are registered
  */
-public record ClusterView(String cluster, long version, List<Member> members, List<Run> runs) {
+public record ClusterView(
+    String cluster, long version, List<Member> members, List<Run> runs, List<HostId> hosts) {
+  public ClusterView(String cluster, long version, List<Member> members, List<Run> runs) {
+    this(cluster, version, members, runs, List.of());
+  }
+
+  /** Whether they differ in nothing but the version. */
+  public boolean saysTheSameAs(@Nullable ClusterView other) {
+    return other != null
+        && members.equals(other.members)
+        && runs.equals(other.runs)
+        && hosts.equals(other.hosts);
+  }
+
   /**
    * A node, and where its store listens.
    *
@@ -21,8 +37,26 @@ public record ClusterView(String cluster, long version, List<Member> members, Li
     }
   }
 
-  /** A run, and the hosts that have yet to list their histories since it finished. */
-  public record Run(String name, RunState state, List<String> awaitedHosts) {}
+  /**
+   * A run, and the hosts that have yet to list their histories since it finished.
+   *
+   * @param startedMicros tells it from a namesake that a restore has undone
+   */
+  public record Run(String name, RunState state, List<HostId> awaitedHosts, long startedMicros) {
+    /** The ledger keeps only the name of a deleted run. */
+    public static final long UNKNOWN_START = 0;
+
+    public Run(String name, RunState state, List<HostId> awaitedHosts) {
+      this(name, state, awaitedHosts, UNKNOWN_START);
+    }
+
+    /** Whether a later view can have this in its place, with no restore in between. */
+    public boolean canBecome(@Nullable Run later) {
+      return later != null
+          && later.state.compareTo(state) >= 0
+          && (later.state == RunState.DELETED || later.startedMicros == startedMicros);
+    }
+  }
 
   /** The stages of a run. Their order is part of the protocol. */
   public enum RunState {

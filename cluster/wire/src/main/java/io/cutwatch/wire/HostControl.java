@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface HostControl {
   /**
    * Must not block. The result completes once the request is committed, or is moot because its run
-   * was deleted. After a failure or a few seconds of silence, the shipper asks another node.
+   * was deleted. For {@link HostRequest.ConfirmView} it completes once the store has been given the
+   * view. After a failure or a few seconds of silence, the shipper asks another node.
    */
   CompletableFuture<?> submit(HostRequest request);
 }

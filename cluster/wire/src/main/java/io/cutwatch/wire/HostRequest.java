@@ -2,6 +2,7 @@ package io.cutwatch.wire;
 
 import io.cutwatch.model.RunFacts;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a shipper asks of the ledger. Any request may be repeated. */
 public sealed interface HostRequest {
@@ -10,11 +11,20 @@ public sealed interface HostRequest {
     String run();
   }
 
-  /** From now on, every run waits at its finish for this host's list. */
-  record Register(String host) implements HostRequest {}
+  /**
+   * From now on, every run waits at its finish for this host's list.
+   *
+   * @param earlierSpools the ids that the same spool had before, whose places it takes
+   */
+  record Register(HostId host, List<Long> earlierSpools) implements HostRequest {}
 
-  /** The host has shipped and listed all that it has, and no run need wait for it any more. */
-  record Retire(String host) implements HostRequest {}
+  /**
+   * The host has shipped and listed all that it has of these runs, which need not wait for it any
+   * more. It names them, since it may be committed long after the host has looked.
+   *
+   * @param stays runs to come must still wait for it
+   */
+  record Retire(HostId host, List<String> runs, boolean stays) implements HostRequest {}
 
   /**
    * Adds to a run's listed histories; for one history, the greatest length counts.
@@ -22,9 +32,22 @@ public sealed interface HostRequest {
    * @param complete the host has now listed all that it had when the run finished. If false, the
    *     run may be unfinished: a host also lists before it retires
    */
-  record ListHistories(String run, String host, List<RunFacts.Listed> histories, boolean complete)
+  record ListHistories(String run, HostId host, List<RunFacts.Listed> histories, boolean complete)
       implements OfRun {}
 
   /** The rest of a history will never arrive. */
   record ReportLoss(String run, RunFacts.Loss loss) implements OfRun {}
+
+  /**
+   * The host's list may lack histories. That is a gap if the run still waits for the list.
+   *
+   * @param run null for every run
+   */
+  record DoubtList(@Nullable String run, HostId host, String cause) implements HostRequest {}
+
+  /**
+   * Changes nothing. Just before its reply, the store sends a view that has all that the ledger had
+   * committed when this was sent.
+   */
+  record ConfirmView() implements HostRequest {}
 }

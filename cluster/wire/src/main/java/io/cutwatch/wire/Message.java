@@ -6,7 +6,7 @@ import java.util.List;
  * What travels on a link to a store. The end that dials is a shipper or a following store.
  *
  * <pre>
- * shipper:  Ship, then Pages, Request, SpoolUse
+ * shipper:  Ship, then Ship, Pages, Request, SpoolUse
  *   store:  Welcome, then View, Hints, Lag, Positions, Reply
  * follower: Follow, then Follow, FetchPages, FetchBytes
  *   store:  Welcome, then Positions, Holdings, AllTold, Pages, Bytes
@@ -16,8 +16,16 @@ public sealed interface Message {
   /** The most that one {@link FetchBytes} may ask for. */
   int MAX_FETCH_BYTES = 4 << 20;
 
-  /** Opens a shipper's link. */
-  record Ship(String host) implements Message {}
+  /**
+   * Opens a shipper's link, and is repeated when its spool gets a new id.
+   *
+   * @param spoolIds as in {@link HostId}, newest first
+   */
+  record Ship(String host, List<Long> spoolIds) implements Message {
+    public Ship(String host) {
+      this(host, List.of(HostId.UNKNOWN_SPOOL));
+    }
+  }
 
   /**
    * Asks to hear of the groups that belong on a member, and all those of some runs.
@@ -56,7 +64,7 @@ public sealed interface Message {
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}
 
-  /** The cluster as it concerns one shipper: no other host is among those awaited. */
+  /** The cluster as it concerns one shipper: it has no host of another name. */
   record View(ClusterView view) implements Message {}
 
   /**

@@ -44,7 +44,7 @@ public final class MessageReader {
 
   private Message message() {
     return switch (type()) {
-      case SHIP -> new Message.Ship(versioned().text());
+      case SHIP -> new Message.Ship(versioned().text(), in.list(in::signed));
       case FOLLOW ->
           new Message.Follow(
               versioned().text(),
@@ -56,7 +56,12 @@ public final class MessageReader {
       case WELCOME -> new Message.Welcome(in.text(), in.text());
       case VIEW ->
           new Message.View(
-              new ClusterView(in.text(), in.signed(), in.list(this::member), in.list(this::run)));
+              new ClusterView(
+                  in.text(),
+                  in.signed(),
+                  in.list(this::member),
+                  in.list(this::run),
+                  in.list(this::host)));
       case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)), in.signed());
       case POSITIONS -> new Message.Positions(in.list(this::position));
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
@@ -65,13 +70,20 @@ public final class MessageReader {
       case ALL_TOLD -> new Message.AllTold(in.signed());
       case FETCH_BYTES -> new Message.FetchBytes(in.number(), in.text(), in.list(this::range));
       case BYTES -> new Message.Bytes(in.number(), Stretch.page(in));
-      case REGISTER -> new Message.Request(in.number(), new HostRequest.Register(in.text()));
-      case RETIRE -> new Message.Request(in.number(), new HostRequest.Retire(in.text()));
+      case REGISTER ->
+          new Message.Request(in.number(), new HostRequest.Register(host(), in.list(in::signed)));
+      case RETIRE ->
+          new Message.Request(
+              in.number(), new HostRequest.Retire(host(), in.list(in::text), in.flag()));
+      case DOUBT_LIST ->
+          new Message.Request(
+              in.number(),
+              new HostRequest.DoubtList(in.flag() ? in.text() : null, host(), in.text()));
+      case CONFIRM_VIEW -> new Message.Request(in.number(), new HostRequest.ConfirmView());
       case LIST_HISTORIES ->
           new Message.Request(
               in.number(),
-              new HostRequest.ListHistories(
-                  in.text(), in.text(), in.list(this::listed), in.flag()));
+              new HostRequest.ListHistories(in.text(), host(), in.list(this::listed), in.flag()));
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case REPLY -> new Message.Reply(in.number(), in.text());
@@ -107,7 +119,11 @@ public final class MessageReader {
 
   private ClusterView.Run run() {
     return new ClusterView.Run(
-        in.text(), RUN_STATES[in.upTo(RUN_STATES.length - 1)], in.list(in::text));
+        in.text(), RUN_STATES[in.upTo(RUN_STATES.length - 1)], in.list(this::host), in.signed());
+  }
+
+  private HostId host() {
+    return new HostId(in.text(), in.signed());
   }
 
   private RunFacts.Listed listed() {

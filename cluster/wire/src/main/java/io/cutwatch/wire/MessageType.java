@@ -23,7 +23,9 @@ enum MessageType {
   FETCH_BYTES(23),
   BYTES(24),
   LAG(25),
-  ALL_TOLD(26);
+  ALL_TOLD(26),
+  DOUBT_LIST(27),
+  CONFIRM_VIEW(28);
 
   private static final MessageType[] ALL = values();
 

@@ -40,7 +40,7 @@ public final class MessageWriter {
     } else if (message instanceof Message.Bytes m) {
       type(MessageType.BYTES).number(m.id()).bytes(m.page().bytes(), 0, m.page().length());
     } else if (message instanceof Message.Ship m) {
-      type(MessageType.SHIP).number(VERSION).text(m.host());
+      type(MessageType.SHIP).number(VERSION).text(m.host()).list(m.spoolIds(), out::signed);
     } else if (message instanceof Message.Follow m) {
       type(MessageType.FOLLOW).number(VERSION).text(m.member()).signed(m.placement());
       out.list(m.mirroredRuns(), out::text).list(m.surplusGroups(), group -> out.number(group));
@@ -81,16 +81,36 @@ public final class MessageWriter {
         m -> out.text(m.id()).text(m.store().host()).number(m.store().port()).flag(m.leaving()));
     out.list(
         view.runs(),
-        r -> out.text(r.name()).number(r.state().ordinal()).list(r.awaitedHosts(), out::text));
+        r ->
+            out.text(r.name())
+                .number(r.state().ordinal())
+                .list(r.awaitedHosts(), this::host)
+                .signed(r.startedMicros()));
+    out.list(view.hosts(), this::host);
+  }
+
+  private Encoder host(HostId host) {
+    return out.text(host.name()).signed(host.spool());
   }
 
   private void request(long id, HostRequest request) {
     if (request instanceof HostRequest.Register r) {
-      type(MessageType.REGISTER).number(id).text(r.host());
+      type(MessageType.REGISTER).number(id);
+      host(r.host()).list(r.earlierSpools(), out::signed);
     } else if (request instanceof HostRequest.Retire r) {
-      type(MessageType.RETIRE).number(id).text(r.host());
+      type(MessageType.RETIRE).number(id);
+      host(r.host()).list(r.runs(), out::text).flag(r.stays());
+    } else if (request instanceof HostRequest.DoubtList r) {
+      type(MessageType.DOUBT_LIST).number(id).flag(r.run() != null);
+      if (r.run() != null) {
+        out.text(r.run());
+      }
+      host(r.host()).text(r.cause());
+    } else if (request instanceof HostRequest.ConfirmView) {
+      type(MessageType.CONFIRM_VIEW).number(id);
     } else if (request instanceof HostRequest.ListHistories r) {
-      type(MessageType.LIST_HISTORIES).number(id).text(r.run()).text(r.host());
+      type(MessageType.LIST_HISTORIES).number(id).text(r.run());
+      host(r.host());
       out.list(
           r.histories(),
           h ->

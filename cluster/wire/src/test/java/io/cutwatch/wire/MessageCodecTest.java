@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
+  private static final HostId HOST = new HostId("host", 1L << 62);
   private static final long NOW = 1_800_000_000_000_000L;
   private static final Page PAGE =
       new PageBuilder()
@@ -21,7 +22,7 @@ class MessageCodecTest {
   private static final StreamId STREAM = new StreamId("a", 63, -5);
   private static final List<Message> ONE_OF_EACH =
       List.of(
-          new Message.Ship("hôte"),
+          new Message.Ship("hôte", List.of(Long.MAX_VALUE, 0L)),
           new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 63)),
           new Message.Hints(List.of("a"), 20),
           new Message.Lag(-7_000),
@@ -31,7 +32,8 @@ class MessageCodecTest {
                   "cluster",
                   9,
                   List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true)),
-                  List.of(new ClusterView.Run("a", RunState.FINISHED, List.of("host"))))),
+                  List.of(new ClusterView.Run("a", RunState.FINISHED, List.of(HOST), 17)),
+                  List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE)))),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
           new Message.FetchPages(List.of(new Message.Position(STREAM, 10, 0))),
@@ -44,12 +46,16 @@ class MessageCodecTest {
           new Message.AllTold(-7),
           new Message.FetchBytes(1, "a", List.of(new Message.Range(1, 5, 100))),
           new Message.Bytes(1, PAGE),
-          new Message.Request(1, new HostRequest.Register("host")),
-          new Message.Request(2, new HostRequest.Retire("host")),
+          new Message.Request(1, new HostRequest.Register(HOST, List.of(3L, 0L))),
+          new Message.Request(2, new HostRequest.Retire(HOST, List.of(), false)),
+          new Message.Request(2, new HostRequest.Retire(HOST, List.of("a", "b"), true)),
+          new Message.Request(6, new HostRequest.DoubtList("a", HOST, "why")),
+          new Message.Request(6, new HostRequest.DoubtList(null, HOST, "why")),
+          new Message.Request(7, new HostRequest.ConfirmView()),
           new Message.Request(
               3,
               new HostRequest.ListHistories(
-                  "a", "host", List.of(new RunFacts.Listed(4, "p", 50, NOW)), true)),
+                  "a", HOST, List.of(new RunFacts.Listed(4, "p", 50, NOW)), true)),
           new Message.Request(
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
           new Message.Request(

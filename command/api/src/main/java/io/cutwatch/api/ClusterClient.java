@@ -158,6 +158,11 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public List<String> processes(String run) {
+    return List.of(get(String[].class, target("/api/processes", "run", run)));
+  }
+
+  @Override
   public byte[] readHistory(String run, long history, long offset, int length) {
     return failover.call(
         node -> node.readHistory("/api/history", run, history, offset, length, SILENCE));

@@ -106,6 +106,12 @@ public interface Debugger extends AutoCloseable {
   /** The run's histories, as far as they are confirmed. */
   List<StoredHistory> histories(String run);
 
+  /**
+   * The sorted names of the processes that have a history, be it stored, listed or lost. Those are
+   * all once every host has listed its own.
+   */
+  List<String> processes(String run);
+
   /** Reads confirmed bytes of a history: exactly {@code length}, up to {@link #MAX_READ_BYTES}. */
   byte[] readHistory(String run, long history, long offset, int length);
 

@@ -38,8 +38,9 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
   /**
    * An application host.
    *
+   * @param connected every spool under its name has a shipper that is connected
    * @param spoolBytes what waits in its spools to be confirmed
-   * @param problem why its shipper cannot read some spools
+   * @param problem why some spools are not shipped
    */
   public record Host(String name, boolean connected, long spoolBytes, @Nullable String problem) {}
 

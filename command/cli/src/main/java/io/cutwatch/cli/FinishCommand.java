@@ -51,7 +51,7 @@ final class FinishCommand implements Callable<Integer> {
       debugger.finishRun(run, new RunFinish(roster, hosts.names));
       if (rosterSeen) {
         VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, false);
-        debugger.finishRun(run, RunFinish.of(RosterOptions.seen(debugger, run)));
+        debugger.finishRun(run, RunFinish.of(debugger.processes(run)));
       }
       boolean hasRoster =
           debugger.runs().stream()

@@ -154,7 +154,7 @@ final class RunCommand implements Callable<Integer> {
    * so that the others keep their answers. Returns those refusals.
    */
   private List<RunError> giveRoster(Debugger node, String run, List<Watch> watches) {
-    List<String> seen = RosterOptions.seen(node, run);
+    List<String> seen = node.processes(run);
     if (seen.isEmpty()) {
       Terminal.tell("no process of the program opened a probe, so nothing was checked");
       return List.of();

@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
     })
 final class ShipCommand implements Callable<Integer> {
   private static final Duration RETIRE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DRAIN_STEP = Duration.ofMillis(200);
 
   @Option(
@@ -41,7 +42,7 @@ final class ShipCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "NAME",
-      description = "This host's name, different for each shipper. Default: the machine's name.")
+      description = "This host's name, best different for each spool. Default: the machine's name.")
   @Nullable String host;
 
   @Option(
@@ -90,10 +91,14 @@ final class ShipCommand implements Callable<Integer> {
       while (!retired && shipper.hasUnshipped() && System.nanoTime() < deadlineNanos) {
         retired = shipper.retire(DRAIN_STEP);
       }
-      if (!retired && shipper.hasUnshipped()) {
+      if (retired || (!shipper.hasUnshipped() && shipper.retire(RETIRE_TIMEOUT))) {
+        return;
+      }
+      if (shipper.hasUnshipped()) {
         status = ExitStatus.INCOMPLETE;
         Terminal.tell("not all is shipped, so runs will wait for a shipper of host " + name);
-      } else if (!retired && !shipper.retire(RETIRE_TIMEOUT)) {
+        shipper.leaveShippedRuns(LEAVE_TIMEOUT);
+      } else {
         Terminal.tell(
             "all is shipped, but runs will wait for a shipper of host " + name + " to say so");
       }

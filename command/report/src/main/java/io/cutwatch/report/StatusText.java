@@ -84,7 +84,7 @@ public final class StatusText {
 
   private static String shipper(Status.Host host) {
     if (!host.connected()) {
-      return "DISCONNECTED";
+      return host.problem() == null ? "DISCONNECTED" : "DISCONNECTED: " + host.problem();
     }
     return host.problem() == null ? "connected" : "FAILING: " + host.problem();
   }

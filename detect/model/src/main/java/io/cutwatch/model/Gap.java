@@ -20,6 +20,9 @@ public record Gap(
     @Nullable Long toMicros) {
   public static final String WHOLE_RUN = "*";
 
+  /** Stands for the process of a history that is known only from a stamp. */
+  public static final String UNKNOWN_PROCESS = "?";
+
   public static Gap late(String process, String reason) {
     return new Gap(process, reason, false, null, null, null);
   }

@@ -26,7 +26,8 @@ final class GapAdvice {
                   + " `cutwatch status` shows how far behind they are."),
           rule(
               "host .* has not listed its histories",
-              "Start `cutwatch ship` on that host again. If the host is gone for good,"
+              "Start `cutwatch ship` on that host again, with the same spool directory. If that is"
+                  + " gone for good,"
                   + " `cutwatch abandon RUN --host NAME` ends the wait, and leaves it out of"
                   + " later runs."),
           rule(
@@ -74,6 +75,16 @@ final class GapAdvice {
               "its host restarted before .*",
               "Stop the shipper with SIGTERM, and let it finish, before its host restarts."
                   + FOR_GOOD),
+          rule(
+              "spools on host .* were deleted .*|its spool was deleted .*",
+              "Keep the spool directory until the run has finished and its verdicts are final."
+                  + FOR_GOOD),
+          rule(
+              "the cluster was restored after .*",
+              "The backup is older than this run's history. Repeat the run." + FOR_GOOD),
+          rule(
+              "a process on host .* was not recorded.*",
+              "Give each run a new name, or start the run before its processes." + FOR_GOOD),
           rule(
               "(host .* was )?abandoned",
               "What was abandoned stays lost: repeat the run for a full answer." + FOR_GOOD),

@@ -14,5 +14,8 @@ enum PlantedBug {
   CHECKPOINT_AHEAD_OF_DETECTION,
 
   /** The spool of a dead process looks alive, so it is sighted after its death. */
-  SIGHTING_OF_THE_DEAD
+  SIGHTING_OF_THE_DEAD,
+
+  /** Every spool has the same id, so a replacement vouches for the host whose name it has. */
+  SPOOL_KNOWN_BY_NAME
 }

@@ -4,6 +4,7 @@ import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.ledger.Verdict;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Pieces;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.properties.Judge;
 import io.cutwatch.store.Store;
@@ -125,6 +126,7 @@ final class Promises {
     if (!world.ledger.hasRun()) {
       return;
     }
+    checkLists();
     for (RunWatch watch : world.ledger.run().watches()) {
       if (watch.conclusion() != null && watch.conclusion().gaps().isEmpty()) {
         for (FakeSpool spool : world.spools.values()) {
@@ -133,6 +135,19 @@ final class Promises {
               watch.name() + " was concluded without all of " + spool.process());
         }
         require(missed(watch).isEmpty(), watch.name() + " was concluded, but missed a match");
+      }
+    }
+  }
+
+  /** A run stops waiting for hosts only when the ledger knows of every history. */
+  private void checkLists() {
+    RunFacts facts = world.ledger.run().facts();
+    if (facts.finished() && facts.unconfirmedHosts().isEmpty()) {
+      for (FakeSpool spool : world.spools.values()) {
+        require(
+            isListedAsLost(spool)
+                || facts.listed().stream().anyMatch(each -> each.history() == spool.history.id()),
+            "every host is confirmed, but none has listed " + spool.process());
       }
     }
   }

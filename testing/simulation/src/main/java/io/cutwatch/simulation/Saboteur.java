@@ -38,6 +38,7 @@ final class Saboteur {
             this::fillDisk,
             this::slowDisk,
             this::killShipper,
+            this::replaceHost,
             this::moveChecking));
     if (world.ledger.members().size() > 1 || anyDiskMayFail) {
       faults.addAll(List.of(this::wipe, this::rollBack, this::corrupt));
@@ -140,6 +141,18 @@ final class Saboteur {
     SimulatedHost host = world.pick(world.hosts);
     host.killShipper();
     later(host::startShipper);
+  }
+
+  /** A machine with an empty disk takes a host's name, while that host is away or beside it. */
+  private void replaceHost() {
+    SimulatedHost host = world.pick(world.hosts);
+    // Nothing can tell that a host is missing if the cluster has never heard of it.
+    if (world.faulty && host.isRegistered()) {
+      if (random.nextBoolean()) {
+        host.killShipper();
+      }
+      new SimulatedHost(host.name, World.RUN, world).startShipper();
+    }
   }
 
   private void rebootHost() {

@@ -4,6 +4,7 @@ import io.cutwatch.shipper.Dispatcher;
 import io.cutwatch.shipper.OneRunSpools;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ final class SimulatedHost extends OneRunSpools {
   Life life;
 
   private final World world;
+  private final List<Long> ids = new ArrayList<>();
 
   SimulatedHost(String name, String run, World world) {
     super(run);
@@ -58,6 +60,18 @@ final class SimulatedHost extends OneRunSpools {
     for (FakeSpool spool : spools.values()) {
       spool.reboot(world.random.nextBoolean());
     }
+  }
+
+  /** Whether the ledger has ever heard of this very spool. */
+  boolean isRegistered() {
+    return world.ledger.hosts().stream().anyMatch(host -> ids.contains(host.spool()));
+  }
+
+  @Override
+  public List<Long> renewIds() {
+    long drawn = world.random.nextLong(1, Long.MAX_VALUE);
+    ids.add(0, world.bug == PlantedBug.SPOOL_KNOWN_BY_NAME ? 1 : drawn);
+    return ids.stream().distinct().toList();
   }
 
   @Override

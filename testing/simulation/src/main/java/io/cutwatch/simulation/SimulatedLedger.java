@@ -6,6 +6,7 @@ import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Detection;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -53,6 +54,10 @@ final class SimulatedLedger {
     return members;
   }
 
+  List<HostId> hosts() {
+    return ledger.view().hosts();
+  }
+
   List<SimulatedNode> memberNodes() {
     return memberNodes;
   }
@@ -70,7 +75,7 @@ final class SimulatedLedger {
   ClusterView view() {
     List<ClusterView.Run> runs = new ArrayList<>(List.of(world.neighbour.inView()));
     runs.addAll(DataPath.runsOf(ledger.view()));
-    return new ClusterView("simulated", version, members, runs);
+    return new ClusterView("simulated", version, members, runs, hosts());
   }
 
   boolean isReachableFrom(SimulatedNode node) {

@@ -7,8 +7,10 @@ import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Page;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,9 +85,7 @@ final class SimulatedNode {
               environment,
               world.limits,
               new Witness(),
-              request ->
-                  world.ledger.commit(
-                      this, () -> world.ledger.apply(DataPath.commandFor(request))));
+              request -> world.ledger.commit(this, () -> serve(request)));
       store = opened;
       world.network.listen(address, current, opened::accept);
       current.every(Store.TICK_MILLIS, opened::tick);
@@ -93,6 +93,14 @@ final class SimulatedNode {
       current.every(FOLLOW_MILLIS, () -> followLedger(opened, replica));
     } catch (IOException diskIsFull) {
       throw new Life.Death();
+    }
+  }
+
+  private void serve(HostRequest request) {
+    if (request instanceof HostRequest.ConfirmView) {
+      Objects.requireNonNull(store).viewChanged(world.ledger.view());
+    } else {
+      world.ledger.apply(DataPath.commandFor(request));
     }
   }
 

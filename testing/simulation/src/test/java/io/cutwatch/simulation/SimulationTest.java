@@ -39,7 +39,8 @@ class SimulationTest {
     "CONFIRM_BEFORE_SYNC, confirmed bytes are safe on only",
     "UNSYNCED_DIRECTORY, confirmed bytes are safe on only",
     "CHECKPOINT_AHEAD_OF_DETECTION, missed a match",
-    "SIGHTING_OF_THE_DEAD, a false sighting"
+    "SIGHTING_OF_THE_DEAD, a false sighting",
+    "SPOOL_KNOWN_BY_NAME, every host is confirmed, but none has listed"
   })
   void catchesAPlantedBug(PlantedBug bug, String symptom) {
     List<AssertionError> failures = Campaign.run(0, SEEDS_FOR_A_PLANTED_BUG, bug).failures();

@@ -45,7 +45,7 @@ final class ProbeOpener {
   }
 
   Probe open() throws IOException {
-    if (run.isFinished()) {
+    if (run.turnsProbeAway()) {
       return tooLate();
     }
     NameIndex index = NameIndex.of(run);
@@ -124,7 +124,7 @@ final class ProbeOpener {
     try {
       if (!exists) {
         probe = start(entry, SpoolFile.create(entry, process, kind), lock);
-      } else if (run.isFinished()) {
+      } else if (run.turnsProbeAway()) {
         probe = tooLate();
       } else {
         Archive.restore(entry, kind);
@@ -141,7 +141,7 @@ final class ProbeOpener {
   private Probe start(SpoolEntry entry, SpoolFile file, WriterLock lock) throws IOException {
     // The file and the lock can now be seen. The shipper marks the finish before it looks at them,
     // so either it sees this probe or this probe sees its mark.
-    if (run.isFinished()) {
+    if (run.turnsProbeAway()) {
       return tooLate();
     }
     file.markArchivable();

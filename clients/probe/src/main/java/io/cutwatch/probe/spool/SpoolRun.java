@@ -2,6 +2,7 @@ package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,15 @@ import java.util.List;
 
 /** One run's directory in a spool. */
 public final class SpoolRun {
-  private static final String FINISHED_FILE = "finished";
+  /**
+   * Once a shipper has made this file, a probe that opens here records nothing. So the histories
+   * listed after that are all that the run has here, and one then seen to be {@link
+   * SpoolReader.State#ENDED} is final.
+   */
+  public static final String FINISHED_FILE = "finished";
+
+  /** Left by such a probe, since it may belong to a later run of the same name. */
+  public static final String TURNED_AWAY_FILE = "turned-away";
 
   private final String name;
   private final Path directory;
@@ -40,14 +49,20 @@ public final class SpoolRun {
     return entries;
   }
 
-  /**
-   * From now on a probe that opens here records nothing. So the histories listed after this call
-   * are all that the run has here, and one then seen to be {@link SpoolReader.State#ENDED} is
-   * final.
-   */
-  public void markFinished() throws IOException {
-    PrivateFiles.create(directory.resolve(FINISHED_FILE));
-    PrivateFiles.sync(directory);
+  /** Whether a probe that is opening must record nothing. If so, it leaves a trace. */
+  boolean turnsProbeAway() {
+    if (!isFinished()) {
+      return false;
+    }
+    try {
+      if (PrivateFiles.create(directory.resolve(TURNED_AWAY_FILE))) {
+        PrivateFiles.sync(directory);
+      }
+    } catch (IOException e) {
+      Warnings.warn("cannot note in " + directory + " that a probe came too late: " + e);
+    }
+    // A shipper removes the mark before it looks for the trace, so one sees what the other did.
+    return isFinished();
   }
 
   public boolean isFinished() {
@@ -62,12 +77,16 @@ public final class SpoolRun {
     return Archive.deleteSome(directory);
   }
 
-  /** Removes the run's directory with all that is in it, the finish mark included. */
-  public void delete() throws IOException {
+  public void deleteArchived() throws IOException {
     boolean gone = false;
     while (!gone) {
       gone = deleteSomeArchived();
     }
+  }
+
+  /** Removes the run's directory with all that is in it, the finish mark included. */
+  public void delete() throws IOException {
+    deleteArchived();
     for (Path file : PrivateFiles.list(directory, "", "")) {
       Files.deleteIfExists(file);
     }

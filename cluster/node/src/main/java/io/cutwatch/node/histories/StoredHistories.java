@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A store, joined to the ledger: it hears of members and runs, and passes on what shippers ask. */
 public final class StoredHistories implements Histories, LedgerListener {
+  private static final int PATIENCE_SECONDS = 5;
+
   private final Ledger ledger;
   private final StoreServer store;
   private final Supplier<List<ClusterView.Member>> members;
@@ -34,7 +36,7 @@ public final class StoredHistories implements Histories, LedgerListener {
       Ledger ledger,
       Function<Address, List<ClusterView.Member>> membersGivenOwnAddress) {
     this.ledger = ledger;
-    StoreServer started = StoreServer.start(config, growth, request -> submit(ledger, request));
+    StoreServer started = StoreServer.start(config, growth, this::submit);
     store = started;
     members = () -> membersGivenOwnAddress.apply(started.address());
   }
@@ -70,9 +72,7 @@ public final class StoredHistories implements Histories, LedgerListener {
       view = viewOf(source);
     } while (view.version() != source.version());
     // Every view goes to every shipper, and most changes of a run are nothing to them.
-    boolean news =
-        told == null || !told.members().equals(view.members()) || !told.runs().equals(view.runs());
-    if (news && source.clusterId() != 0) {
+    if (!view.saysTheSameAs(told) && source.clusterId() != 0) {
       told = view;
       store.viewChanged(view);
     }
@@ -81,14 +81,21 @@ public final class StoredHistories implements Histories, LedgerListener {
   private ClusterView viewOf(LedgerView source) {
     long version = source.version();
     List<ClusterView.Run> runs = DataPath.runsOf(source);
-    return new ClusterView(Long.toHexString(source.clusterId()), version, members.get(), runs);
+    return new ClusterView(
+        Long.toHexString(source.clusterId()), version, members.get(), runs, source.hosts());
   }
 
   /** The shipper repeats its request, so one that cannot commit must not stay open for ever. */
-  private static CompletableFuture<?> submit(Ledger ledger, HostRequest request) {
+  private CompletableFuture<?> submit(HostRequest request) {
+    if (request instanceof HostRequest.ConfirmView) {
+      return ledger
+          .barrier()
+          .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+          .thenRun(this::clusterChanged);
+    }
     return ledger
         .submit(DataPath.commandFor(request))
-        .orTimeout(5, TimeUnit.SECONDS)
+        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .exceptionallyCompose(
             failure ->
                 request instanceof HostRequest.OfRun moot

@@ -25,7 +25,6 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Split;
@@ -37,12 +36,12 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.verify.FinalOverlaps;
-import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -163,19 +162,24 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void abandon(String run, Abandon what) {
-    if (what.kind() == Abandon.Kind.HOST) {
-      commit(new Command.AbandonHost(run, what.name()));
-      return;
-    }
-    var known =
-        new Losses(
-            caughtUp().run(run), peers.histories(run, peers.addresses()), reports.report(run));
-    for (RunFacts.Loss loss :
-        what.kind() == Abandon.Kind.HISTORY
-            ? known.ofHistory(what.name())
-            : known.ofProcess(what.name())) {
-      Threads.await(ledger.submit(new Command.Lose(run, loss)), WRITE_PATIENCE);
-    }
+    commitOnce(
+        () -> {
+          if (what.kind() == Abandon.Kind.HOST) {
+            return new Command.AbandonHost(run, what.name(), connectedSpools(what.name()));
+          }
+          var known =
+              new Losses(
+                  ledger.view().run(run), new HistoryHealth(peers, run), reports.report(run));
+          return new Command.LoseAll(
+              run,
+              what.kind() == Abandon.Kind.HISTORY
+                  ? known.ofHistory(what.name())
+                  : known.ofProcess(what.name()));
+        });
+  }
+
+  private List<Long> connectedSpools(String host) {
+    return HostSurvey.take(peers).connectedSpools(host);
   }
 
   @Override
@@ -315,6 +319,11 @@ public class LocalDebugger implements Debugger {
   }
 
   @Override
+  public List<String> processes(String run) {
+    return KnownProcesses.of(caughtUp().run(run).facts(), peers.histories(run, peers.addresses()));
+  }
+
+  @Override
   public byte[] readHistory(String run, long history, long offset, int length) {
     Inputs.checkStretch(offset, length);
     String name = caughtUp().run(run).name();
@@ -338,12 +347,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void forgetHost(String host) {
-    caughtUp();
-    if (StatusSurvey.isConnected(host, peers)) {
-      throw new BadInputException(
-          "the shipper of host " + Names.excerpt(host) + " is connected; stop it with SIGTERM");
-    }
-    commit(new Command.ForgetHost(host));
+    commitOnce(() -> new Command.ForgetHost(host, connectedSpools(host)));
   }
 
   @Override
@@ -361,6 +365,17 @@ public class LocalDebugger implements Debugger {
   public LedgerView caughtUp() {
     Threads.await(ledger.barrier(), READ_PATIENCE);
     return ledger.view();
+  }
+
+  /** For a command that depends on how things stand, which a repeat must not work out afresh. */
+  private void commitOnce(Supplier<Command> command) {
+    UUID request = requestIds.get();
+    Optional<String> outcome = caughtUp().outcome(request);
+    if (outcome.isEmpty()) {
+      Threads.await(ledger.submit(request, command.get()), WRITE_PATIENCE);
+    } else if (!outcome.get().isEmpty()) {
+      throw new BadInputException(outcome.get());
+    }
   }
 
   public void commit(Command command) {

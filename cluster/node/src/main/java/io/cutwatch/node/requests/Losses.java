@@ -8,10 +8,14 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.watch.Names;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Works out what a user's {@code abandon} gives up. It is final, so a slip of the pen is refused.
@@ -20,12 +24,14 @@ final class Losses {
   private static final String CAUSE = "abandoned";
 
   private final Run run;
+  private final HistoryHealth health;
   private final List<Gap> gaps;
   private final boolean checkedToTheEnd;
   private final Map<Long, String> processByHistory = new TreeMap<>();
 
-  Losses(Run run, List<Peer.Held> stored, Report report) {
+  Losses(Run run, HistoryHealth health, Report report) {
     this.run = run;
+    this.health = health;
     gaps = report.watches().stream().flatMap(watch -> watch.gaps().stream()).toList();
     checkedToTheEnd = report.settled() && !report.watches().isEmpty();
     for (Gap gap : gaps) {
@@ -33,7 +39,7 @@ final class Losses {
         processByHistory.put(HistoryIds.parse(gap.history()), gap.process());
       }
     }
-    stored.forEach(held -> processByHistory.put(held.history(), held.process()));
+    health.stored().forEach(held -> processByHistory.put(held.history(), held.process()));
     run.facts()
         .listed()
         .forEach(listed -> processByHistory.put(listed.history(), listed.process()));
@@ -56,7 +62,7 @@ final class Losses {
             .map(history -> new RunFacts.Loss(history.getKey(), process, CAUSE))
             .toList();
     if (!losses.isEmpty()) {
-      return unlessWhole(losses, process);
+      return unlessWhole(losses.size() == 1 ? losses : unlessHealthy(losses), process);
     }
     List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
     boolean awaited =
@@ -67,13 +73,34 @@ final class Losses {
     return List.of(new RunFacts.Loss(null, process, CAUSE));
   }
 
+  /** A process that was lost with its host may have started again on another. */
+  private List<RunFacts.Loss> unlessHealthy(List<RunFacts.Loss> losses) {
+    Set<Long> healthy = new HashSet<>(health.arriving());
+    if (!checkedToTheEnd) {
+      Map<Long, Long> listed = new HashMap<>();
+      run.facts().listed().forEach(each -> listed.put(each.history(), each.length()));
+      Set<Long> wanted = losses.stream().map(RunFacts.Loss::history).collect(Collectors.toSet());
+      for (Peer.Held held : health.stored()) {
+        if (wanted.contains(held.history())
+            && !healthy.contains(held.history())
+            && held.length() >= listed.getOrDefault(held.history(), 0L)
+            && health.hasEnded(held)) {
+          healthy.add(held.history());
+        }
+      }
+    }
+    return losses.stream().filter(loss -> !healthy.contains(loss.history())).toList();
+  }
+
   /** Abandoning is final, so it must not turn a history that arrived whole into a gap. */
   private List<RunFacts.Loss> unlessWhole(List<RunFacts.Loss> losses, String process) {
     List<RunFacts.Loss> missing =
         losses.stream().filter(loss -> !checkedToTheEnd || hasGap(loss)).toList();
     if (missing.isEmpty()) {
       throw new BadInputException(
-          "the history of " + Names.excerpt(process) + " is whole, so there is nothing to abandon");
+          "the history of "
+              + Names.excerpt(process)
+              + " is whole, or still arriving, so there is nothing to abandon");
     }
     return missing;
   }

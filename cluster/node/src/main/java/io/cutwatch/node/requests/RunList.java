@@ -4,6 +4,7 @@ import io.cutwatch.api.RunInfo;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.wire.HostId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,9 @@ final class RunList {
   private RunList() {}
 
   static List<RunInfo> of(LedgerView ledger) {
-    return ledger.runs().stream().map(run -> info(run, ledger.awaitedHosts(run.name()))).toList();
+    return ledger.runs().stream()
+        .map(run -> info(run, HostId.names(ledger.awaitedHosts(run.name()))))
+        .toList();
   }
 
   private static RunInfo info(Run run, List<String> awaitedHosts) {

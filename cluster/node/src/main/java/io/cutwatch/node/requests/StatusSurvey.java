@@ -13,13 +13,11 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
-import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +42,11 @@ final class StatusSurvey {
     var survey = new StatusSurvey(ledger, peers);
     return new Status(
         peers.addresses().stream().map(survey::node).toList(),
-        survey.hosts(),
+        new HostSurvey(survey.inventories.values()).status(ledger.hosts()),
         ledger.runs().stream()
             .filter(run -> !run.facts().finished() || JobPlacement.needsChecking(run))
             .map(survey::run)
             .toList());
-  }
-
-  static boolean isConnected(String host, Peers peers) {
-    return peers.ask(peers.addresses(), Peer::inventory).values().stream()
-        .flatMap(inventory -> inventory.hosts().stream())
-        .anyMatch(shipper -> shipper.host().equals(host));
   }
 
   private Status.Node node(Address address) {
@@ -119,19 +111,6 @@ final class StatusSurvey {
 
   private static Status.Job job(NodeHealth.Checking worker) {
     return new Status.Job(worker.job().run(), worker.job().part(), worker.behind());
-  }
-
-  private List<Status.Host> hosts() {
-    Map<String, Status.Host> hosts = new TreeMap<>();
-    ledger.hosts().forEach(host -> hosts.put(host, new Status.Host(host, false, 0, null)));
-    for (Peer.Inventory inventory : inventories.values()) {
-      for (StoreStatus.Host host : inventory.hosts()) {
-        hosts.put(
-            host.host(),
-            new Status.Host(host.host(), true, host.unconfirmedBytes(), host.problem()));
-      }
-    }
-    return List.copyOf(hosts.values());
   }
 
   private Status.Run run(Run run) {

@@ -110,6 +110,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
+    routes.get("/api/processes", query(r -> debugger.processes(run(r))));
     routes.get(
         "/api/history",
         granted(r -> number(r, "length"), r -> Routes.answerWithHistory(r, debugger::readHistory)));

@@ -13,6 +13,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ class ReleasedLedgerTest extends ClusterFixture {
     try (RaftLedger ledger = open()) {
       LedgerView view = ledger.view();
       assertThat(view.deletedRuns()).containsExactly("deleted");
-      assertThat(view.hosts()).containsExactly("host");
+      assertThat(view.hosts()).containsExactly(HostId.named("host"));
       for (String name : RUNS) {
         assertAsWritten(view, view.run(name));
         long facts = view.run(name).facts().version();

@@ -1,7 +1,5 @@
 package io.cutwatch.cli.options;
 
-import io.cutwatch.api.Debugger;
-import io.cutwatch.api.StoredHistory;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.RosterFile;
 import java.nio.file.Path;
@@ -36,14 +34,5 @@ public final class RosterOptions {
       all.addAll(RosterFile.read(file));
     }
     return all.stream().distinct().toList();
-  }
-
-  /** The processes that have a history, which is all of them once every host has listed its own. */
-  public static List<String> seen(Debugger debugger, String run) {
-    return debugger.histories(run).stream()
-        .map(StoredHistory::process)
-        .distinct()
-        .sorted()
-        .toList();
   }
 }

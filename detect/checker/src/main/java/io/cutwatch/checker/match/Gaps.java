@@ -23,8 +23,6 @@ public final class Gaps {
   /** Further stretches of one history are given as one. */
   private static final int MAX_STRETCHES = 8;
 
-  private static final String UNKNOWN_PROCESS = "?";
-
   private final Map<Long, String> listedNames = new HashMap<>();
   private final List<Gap> gaps = new ArrayList<>();
 
@@ -79,7 +77,7 @@ public final class Gaps {
     run.all().stream()
         .filter(timeline -> !timeline.isOpened())
         .forEach(timeline -> found.addTail(timeline, run.facts().finished()));
-    List<String> anyone = List.of(Gap.WHOLE_RUN, UNKNOWN_PROCESS);
+    List<String> anyone = List.of(Gap.WHOLE_RUN, Gap.UNKNOWN_PROCESS);
     return found.gaps.stream()
         .filter(gap -> anyone.contains(gap.process()) || wanted.test(gap.process()))
         .toList();
@@ -170,6 +168,6 @@ public final class Gaps {
   private String nameOf(Timeline timeline) {
     return timeline.isOpened()
         ? timeline.process()
-        : listedNames.getOrDefault(timeline.history(), UNKNOWN_PROCESS);
+        : listedNames.getOrDefault(timeline.history(), Gap.UNKNOWN_PROCESS);
   }
 }

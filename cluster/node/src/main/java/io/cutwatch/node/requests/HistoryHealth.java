@@ -1,0 +1,85 @@
+package io.cutwatch.node.requests;
+
+import static io.cutwatch.probe.internal.HistoryFormat.MARK;
+import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+
+import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.waiting.Threads;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Asks the stores which histories lack nothing, so that {@code abandon} can spare them. */
+final class HistoryHealth {
+  /** A shipper reports a living process several times a second, even if it is idle or paused. */
+  private static final long WATCH_MILLIS = 1_500;
+
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  /** For all histories together, so that the client does not give up on its request. */
+  private static final long MAX_READ_BYTES = 128 << 20;
+
+  private final Peers peers;
+  private final String run;
+  private final List<Peer.Held> stored;
+  private long bytesLeft = MAX_READ_BYTES;
+
+  HistoryHealth(Peers peers, String run) {
+    this.peers = peers;
+    this.run = run;
+    stored = peers.histories(run, peers.addresses());
+  }
+
+  List<Peer.Held> stored() {
+    return stored;
+  }
+
+  /** Those of which a shipper brings news. It takes a moment to tell. */
+  Set<Long> arriving() {
+    try {
+      Thread.sleep(WATCH_MILLIS);
+    } catch (InterruptedException e) {
+      throw Threads.interrupted(e);
+    }
+    Map<Long, Long> sightings =
+        stored.stream().collect(Collectors.toMap(Peer.Held::history, Peer.Held::aliveMicros));
+    Set<Long> arriving = new HashSet<>();
+    for (Peer.Held now : peers.histories(run, peers.addresses())) {
+      if (now.aliveMicros() > sightings.getOrDefault(now.history(), now.aliveMicros())) {
+        arriving.add(now.history());
+      }
+    }
+    return arriving;
+  }
+
+  /** Whether its stored bytes can be read, and end with a close or a seal. */
+  boolean hasEnded(Peer.Held held) {
+    if (held.length() > bytesLeft) {
+      return false;
+    }
+    bytesLeft -= held.length();
+    var decoder = new HistoryDecoder();
+    boolean ended = false;
+    try {
+      for (long offset = 0; offset < held.length(); offset += decoder.offset()) {
+        int count = (int) Math.min(WINDOW_BYTES, held.length() - offset);
+        decoder.feed(peers.read(run, held.history(), offset, count), 0, count);
+        for (int type = decoder.next(); type != HistoryDecoder.INCOMPLETE; type = decoder.next()) {
+          ended = type == MARK && decoder.argument() != MARK_ALIVE;
+        }
+        if (decoder.offset() == 0) {
+          return false;
+        }
+      }
+    } catch (BadInputException | CorruptHistoryException unreadable) {
+      return false;
+    }
+    return ended;
+  }
+}

@@ -1,0 +1,112 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.PATIENCE;
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Abandon;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.shipper.Shipper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a user gives up is final, so it must be no more than what is missing. */
+class AbandoningTest extends HostFixture {
+  private static final String ABANDON_A = "{\"kind\": \"process\", \"name\": \"a\"}";
+
+  @Test
+  void aRepeatedRequestAbandonsNothingMore() throws Exception {
+    start(RUN);
+    long first = loseWithItsHost("first");
+    assertThat(send("POST", "/api/abandon?run=" + RUN, ABANDON_A)).isEqualTo(204);
+    loseWithItsHost("second");
+
+    assertThat(send("POST", "/api/abandon?run=" + RUN, ABANDON_A)).isEqualTo(204);
+
+    assertThat(lostHistories()).containsExactly(first);
+  }
+
+  @Test
+  void aRepeatedForgettingHasTheFirstOutcomeThoughTheShipperIsBack() throws Exception {
+    ship("h", "spool").close();
+    eventually("it is away", () -> !host("h").connected());
+    assertThat(send("DELETE", "/api/hosts?host=h", "")).isEqualTo(204);
+    ship("h", "spool");
+
+    assertThat(send("DELETE", "/api/hosts?host=h", "")).isEqualTo(204);
+
+    assertThat(cluster.ledger(0).view().hosts()).hasSize(1);
+  }
+
+  @Test
+  void aProcessKeepsTheHistoriesThatItHasOnHealthyHosts() throws Exception {
+    start(RUN);
+    long lost = loseWithItsHost("lost");
+    live(RUN, "ended", "a", true);
+    assertThat(ship("ended", "ended").retire(PATIENCE)).isTrue();
+    ship("alive", "alive");
+    try (Probe unused = open(RUN, "alive", "a")) {
+      awaitHistories(RUN, 3);
+
+      cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
+    }
+
+    assertThat(lostHistories()).containsExactly(lost);
+  }
+
+  @Test
+  void theProcessesSeenIncludeThoseOfWhichNothingIsStored() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    live(RUN, "spool", "stored", false);
+    awaitHistories(RUN, 1);
+    var listed = List.of(new RunFacts.Listed(1, "listed", 10, 0));
+    cluster.ledger(0).submit(new Command.ListHistories(RUN, "far", listed, false)).join();
+    var lost = List.of(new RunFacts.Loss(2L, "rebooted", "why"), new RunFacts.Loss(3L, "?", "why"));
+    cluster.ledger(0).submit(new Command.LoseAll(RUN, lost)).join();
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "h"));
+
+    assertThat(cluster.client.processes(RUN)).containsExactly("listed", "rebooted", "stored");
+  }
+
+  /** Starts process "a" on a host that then goes away. Returns its history. */
+  private long loseWithItsHost(String host) throws InterruptedException {
+    List<Long> before = histories();
+    Shipper shipper = ship(host, host);
+    try (Probe unused = open(RUN, host, "a")) {
+      awaitHistories(RUN, before.size() + 1);
+      shipper.close();
+    }
+    return histories().stream().filter(id -> !before.contains(id)).findAny().orElseThrow();
+  }
+
+  private List<Long> histories() {
+    return cluster.client.histories(RUN).stream().map(h -> HistoryIds.parse(h.history())).toList();
+  }
+
+  private List<Long> lostHistories() {
+    return cluster.run(RUN).facts().losses().stream().map(RunFacts.Loss::history).toList();
+  }
+
+  /** Always with the same key. */
+  private int send(String method, String target, String body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + cluster.addresses.get(0) + target))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", "once")
+            .build();
+    return HttpClient.newHttpClient()
+        .send(request, HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+}

@@ -1,0 +1,209 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.api.Verdict.DETECTED;
+import static io.cutwatch.api.Verdict.NEVER_HELD;
+import static io.cutwatch.node.Patience.PATIENCE;
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Abandon;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.shipper.Shipper;
+import io.cutwatch.wire.HostId;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Only the spool that a run waits for can say that it holds no more. */
+class HostIdentityTest extends HostFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"empty", "copied", "twin"})
+  void anotherSpoolUnderTheNameDoesNotVouchForTheFirst(String other) throws Exception {
+    Shipper first = ship("h", "real");
+    if (other.equals("twin")) {
+      ship("h", other);
+    }
+    start(RUN);
+    first.close();
+    if (other.equals("copied")) {
+      copy(root.resolve("real"), root.resolve(other));
+    }
+    live(RUN, "real", "b", true);
+    if (!other.equals("twin")) {
+      ship("h", other);
+    }
+    liveHarmlessly(RUN, other);
+
+    finish(RUN);
+    awaitListsBut(RUN, 1);
+    eventually("a list is in", () -> cluster.run(RUN).facts().listed().size() == 2);
+
+    assertThat(cluster.run(RUN).facts().unconfirmedHosts()).containsExactly("h");
+    eventually("the status says so", () -> !host("h").connected());
+    assertThat(host("h").problem()).contains("another spool");
+    ship("h", "real");
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
+  }
+
+  @Test
+  void abandoningAReplacedHostSparesItsSuccessor() throws Exception {
+    Shipper lost = ship("h", "lost");
+    start(RUN);
+    lost.close();
+    eventually("it is away", () -> !host("h").connected());
+    List<HostId> before = cluster.ledger(0).view().hosts();
+    ship("h", "new");
+    HostId successor =
+        cluster.ledger(0).view().hosts().stream()
+            .filter(id -> !before.contains(id))
+            .findAny()
+            .orElseThrow();
+
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "h"));
+
+    assertThat(cluster.ledger(0).view().hosts()).containsExactly(successor);
+    assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).containsExactly(successor);
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "h"));
+    assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).isEmpty();
+    assertThat(cluster.ledger(0).view().hosts()).as("it is connected").containsExactly(successor);
+  }
+
+  @Test
+  void aCloneOfTheDiskCannotKeepTheOriginalOffTheList() throws Exception {
+    ship("h", "original");
+    long original = cluster.ledger(0).view().hosts().get(0).spool();
+
+    cluster.ledger(0).submit(new Command.RegisterHost("h", 7, List.of(original))).join();
+
+    eventually("both are listed", () -> cluster.ledger(0).view().hosts().size() == 2);
+    assertThat(cluster.ledger(0).view().hosts()).extracting(HostId::spool).doesNotContain(original);
+  }
+
+  @Test
+  void aSpoolOfAnOlderReleaseTakesThePlaceOfItsName() throws Exception {
+    cluster.client.runs();
+    cluster.ledger(0).submit(new Command.RegisterHost("h")).join();
+    start(RUN);
+    live(RUN, "old", "b", true);
+    Files.createFile(root.resolve("old").resolve(Spool.SHIPPER_LOCK_FILE));
+    ship("h", "other");
+    liveHarmlessly(RUN, "other");
+    finish(RUN);
+    awaitListsBut(RUN, 1);
+    assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).containsExactly(HostId.named("h"));
+
+    ship("h", "old");
+
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
+    assertThat(host("h").connected()).isTrue();
+  }
+
+  @Test
+  void aSpoolThatIsDeletedUnderItsShipperIsAFinalGapOfThatRunAlone() throws Exception {
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    awaitHistories(RUN, 2);
+    eventually("all is confirmed", () -> !hasUnshipped(shipper));
+
+    Directories.deleteTree(root.resolve("spool"));
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+    start("next");
+    liveHarmlessly("next", "spool");
+    shipper.close();
+    ship("h", "spool");
+    finish("next");
+    assertThat(finalWatch("next").verdict()).isEqualTo(NEVER_HELD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunsDirectoryThatIsDeletedWhileNoShipperRunsIsAGap(boolean retires) throws Exception {
+    ship("other", "other");
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "other");
+    new Spool(root.resolve("spool")).run(RUN);
+    eventually("it has the run", () -> Files.exists(root.resolve("spool/runs-taken")));
+    shipper.close();
+    live(RUN, "spool", "b", true);
+    new Spool(root.resolve("spool")).run(RUN).delete();
+
+    shipper = ship("h", "spool");
+    assertThat(!retires || shipper.retire(PATIENCE)).isTrue();
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void spoolsOfAnUnknownRunKeepTheHostListedButHoldUpNoOtherRun() throws Exception {
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    live("later", "spool", "b", true);
+    awaitHistories(RUN, 2);
+
+    assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
+    assertThat(shipper.hasUnshipped()).isTrue();
+    eventually("the status says so", () -> String.valueOf(host("h").problem()).contains("later"));
+    assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
+    shipper.close();
+
+    finish(RUN);
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(NEVER_HELD);
+    start("later");
+    assertThat(cluster.ledger(0).view().awaitedHosts("later")).hasSize(1);
+  }
+
+  @Test
+  void aDirectoryThatCannotBeReadIsNotVouchedFor() throws Exception {
+    Shipper shipper = ship("h", "spool");
+    shipper.close();
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    var name = new Spool(root.resolve("spool")).run(RUN).directory().resolve("name");
+    Files.delete(name);
+    Files.createDirectory(name);
+    finish(RUN);
+    shipper = ship("h", "spool");
+
+    assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
+    assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
+
+    assertThat(cluster.run(RUN).facts().unconfirmedHosts()).containsExactly("h");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a host that never had a shipper leaves no trace in the cluster",
+      withExceptions = AssertionError.class)
+  void aSecondHistoryOnAHostWithNoShipperPreventsNeverHeld() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    live(RUN, "never-shipped", "b", true);
+    finish(RUN);
+    if (!cluster.client.awaitVerdicts(RUN, PATIENCE)) {
+      throw new IllegalStateException("the run has no verdict");
+    }
+
+    assertThat(cluster.client.report(RUN, 0).watches().get(0).verdict()).isNotEqualTo(NEVER_HELD);
+  }
+
+  private static boolean hasUnshipped(Shipper shipper) {
+    try {
+      return shipper.hasUnshipped();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.api.Verdict.DETECTED;
+import static io.cutwatch.node.Patience.PATIENCE;
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.RunStart;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolRun;
+import io.cutwatch.shipper.Shipper;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What another cluster, or an undone state of this one, has said of a run is never obeyed. */
+class NamesakeRunsTest extends HostFixture {
+  @Test
+  void aShipperThatRefusesARunsSpoolsNeverVouchesForThem() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    live(RUN, "spool", "b", false);
+    awaitHistories(RUN, 1);
+    replaceCluster();
+    ship("other", "other");
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "other");
+    live(RUN, "spool", "b", true);
+
+    eventually("the status says so", () -> String.valueOf(host("h").problem()).contains(RUN));
+    assertThat(shipper.retire(Duration.ofSeconds(1))).isFalse();
+    assertThat(shipper.hasUnshipped()).isTrue();
+    assertThat(shipper.leaveShippedRuns(PATIENCE)).isTrue();
+    shipper.close();
+    finish(RUN);
+    awaitListsBut(RUN, 1);
+    assertThat(cluster.run(RUN).facts().unconfirmedHosts()).containsExactly("h");
+
+    directory().delete();
+    ship("h", "spool");
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void aShipperClearsTheFinishMarkOfAnotherCluster() throws Exception {
+    finishOnAnEarlierCluster();
+    ship("h", "spool");
+    eventually("the mark is gone", () -> !directory().isFinished());
+    live(RUN, "spool", "a", true);
+
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
+  }
+
+  @Test
+  void aProbeThatObeyedSuchAMarkIsAGap() throws Exception {
+    finishOnAnEarlierCluster();
+    live(RUN, "spool", "b", true);
+    ship("h", "spool");
+    eventually("the mark is gone", () -> !directory().isFinished());
+
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "was not recorded");
+  }
+
+  @Test
+  void aRunningShipperFollowsARestoredClusterWhereADeletedNameIsFreeAgain() throws Exception {
+    ship("h", "spool");
+    backUp();
+    for (int day = 0; day < 30; day++) {
+      cluster.client.startRun("day-" + day, RunStart.watching(List.of()));
+      cluster.client.deleteRun("day-" + day);
+    }
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    awaitHistories(RUN, 2);
+    SpoolRun deleted = directory();
+    cluster.client.deleteRun(RUN);
+    eventually("its spools are gone", () -> !Files.exists(deleted.directory()));
+    cluster.stop(0);
+    live(RUN, "spool", "a", true);
+    restore();
+
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
+  }
+
+  @Test
+  void historyThatWasLetGoAfterTheBackupIsAGap() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    backUp();
+    live(RUN, "spool", "b", true);
+    finish(RUN);
+    awaitListsBut(RUN, 0);
+    awaitNoSpools();
+    cluster.stop(0);
+    restore();
+
+    ship("other", "other");
+    liveHarmlessly(RUN, "other");
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "was restored");
+  }
+
+  private void finishOnAnEarlierCluster() throws InterruptedException {
+    ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+    finalWatch(RUN);
+    awaitNoSpools();
+    replaceCluster();
+  }
+
+  private void backUp() throws IOException, InterruptedException {
+    cluster.stop(0);
+    copy(cluster.directory(0), root.resolve("backup"));
+    cluster.start(0, NodeConfig.Start.RESTART);
+  }
+
+  private void restore() throws IOException, InterruptedException {
+    Directories.deleteTree(cluster.directory(0));
+    copy(root.resolve("backup"), cluster.directory(0));
+    cluster.start(0, NodeConfig.Start.RESTART);
+  }
+
+  private void awaitNoSpools() {
+    File files = directory().directory().toFile();
+    eventually(
+        "the spools are deleted",
+        () -> files.list((in, name) -> name.endsWith(".spool")).length == 0);
+  }
+
+  private SpoolRun directory() {
+    try {
+      return new Spool(root.resolve("spool")).run(RUN);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

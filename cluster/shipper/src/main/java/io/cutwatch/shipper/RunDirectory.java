@@ -1,0 +1,102 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.shipper.Spools.Mark;
+import io.cutwatch.shipper.Spools.Owner;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.ClusterView.RunState;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a listing of a run's directory shows all that the run has had on this host. */
+final class RunDirectory {
+  final Spools.RunId id;
+  final Spools.Run spools;
+
+  private final Spools root;
+  private final Dispatcher dispatcher;
+  private @Nullable Doubt doubt;
+
+  RunDirectory(Spools.RunId id, Spools.Run spools, Spools root, Dispatcher dispatcher) {
+    this.id = id;
+    this.spools = spools;
+    this.root = root;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Ties the directory to the run, unless its lack of a claim shows that it was deleted. */
+  void claim() throws IOException {
+    if (!root.remembers(id) && spools.owner(id) != Owner.THIS_RUN) {
+      spools.claimFor(id);
+    }
+  }
+
+  /** Lets a later shipper tell that the directory was deleted, or whose it was. */
+  void makeClaimLast() throws IOException {
+    if (spools.owner(id) == Owner.THIS_RUN) {
+      spools.claimFor(id);
+      root.remember(id);
+    }
+  }
+
+  /**
+   * Whether the host may vouch for the directory now. If not, it sees to it that the run gets a
+   * gap, after which it may.
+   *
+   * @param confirmed a majority has just confirmed the view
+   */
+  boolean isSound(boolean confirmed) throws IOException {
+    if (doubt != null && doubt.isSettled()) {
+      clearSigns();
+      doubt = null;
+    }
+    Doubt.Cause cause = doubt == null ? causeForDoubt() : null;
+    if (cause == Doubt.Cause.SET_BACK && !confirmed) {
+      dispatcher.views.confirm();
+    } else if (cause != null) {
+      doubt =
+          new Doubt(
+              id.name(),
+              dispatcher.registration.id(),
+              cause,
+              dispatcher.requests,
+              dispatcher.clock);
+    }
+    return cause == null && doubt == null;
+  }
+
+  private Doubt.@Nullable Cause causeForDoubt() throws IOException {
+    if (spools.owner(id) != Owner.THIS_RUN) {
+      return Doubt.Cause.REMOVED;
+    }
+    if (!spools.has(Mark.FINISHED)) {
+      return spools.has(Mark.TURNED_AWAY) ? Doubt.Cause.TURNED_AWAY : null;
+    }
+    boolean forgotten =
+        known().state() == RunState.RUNNING || (spools.has(Mark.LISTED) && isAwaited());
+    return forgotten ? Doubt.Cause.SET_BACK : null;
+  }
+
+  private void clearSigns() throws IOException {
+    spools.claimFor(id);
+    root.remember(id);
+    spools.remove(Mark.TURNED_AWAY);
+    spools.remove(Mark.LISTED);
+    if (known().state() == RunState.RUNNING) {
+      spools.remove(Mark.FINISHED);
+    }
+  }
+
+  /** Whether the run has finished, and waits for the list of this very spool. */
+  boolean isAwaited() {
+    return dispatcher.registration.isAwaitedBy(known());
+  }
+
+  boolean isFinished() {
+    return known().state() == RunState.FINISHED;
+  }
+
+  private ClusterView.Run known() {
+    return Objects.requireNonNull(dispatcher.views.run(id.name()));
+  }
+}

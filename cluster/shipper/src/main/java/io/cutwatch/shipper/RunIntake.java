@@ -1,0 +1,253 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.shipper.Spools.Mark;
+import io.cutwatch.shipper.Spools.Owner;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.ClusterView.RunState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Matches a host's directories with the cluster's runs: which to ship, hold back or delete. */
+final class RunIntake {
+  /** How hard to look. Each includes those before it. */
+  enum Depth {
+    /** For directories that are new. */
+    GLANCE,
+    /** Also at those that were dealt with before. */
+    REVIEW,
+    /** With no cached listing. */
+    FRESH,
+    /** A majority has just confirmed the view, so what cannot be undone may be done. */
+    CONFIRMED;
+
+    boolean includes(Depth other) {
+      return compareTo(other) >= 0;
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RunIntake.class);
+
+  private final Dispatcher dispatcher;
+  private final Spools spools;
+  private final @Nullable String onlyRun;
+  private final int endedKept;
+  private final Map<String, RunShipping> runs = new LinkedHashMap<>();
+
+  /** Those that are not shipped, and have been looked at. */
+  private final Set<String> passedOver = new HashSet<>();
+
+  /** Those of them that may hold history which no cluster has, each with the reason. */
+  private final Map<String, String> heldBack = new LinkedHashMap<>();
+
+  private boolean sawEverything;
+
+  RunIntake(Dispatcher dispatcher, Spools spools, @Nullable String onlyRun, int endedKept) {
+    this.dispatcher = dispatcher;
+    this.spools = spools;
+    this.onlyRun = onlyRun;
+    this.endedKept = endedKept;
+  }
+
+  Collection<RunShipping> runs() {
+    return runs.values();
+  }
+
+  /** Why some spools are not shipped, or nothing. */
+  String problem() {
+    return heldBack.values().stream().findFirst().orElse("");
+  }
+
+  /** Whether, at the last look, every spool could be read and belonged to one of {@link #runs}. */
+  boolean coversEverything() {
+    return sawEverything && heldBack.isEmpty();
+  }
+
+  /** The runs of the view that, at the last look, had nothing here. */
+  List<String> absentRuns(ClusterView view) {
+    return view.runs().stream()
+        .filter(run -> sawEverything && run.state() != RunState.DELETED)
+        .map(ClusterView.Run::name)
+        .filter(name -> !runs.containsKey(name) && !passedOver.contains(name))
+        .toList();
+  }
+
+  void look(ClusterView view, Depth depth) {
+    sawEverything = true;
+    Set<String> names = new LinkedHashSet<>();
+    try {
+      names.addAll(spools.runNames(depth.includes(Depth.FRESH), this::failed));
+    } catch (IOException e) {
+      failed(e);
+    }
+    names.addAll(runs.keySet());
+    for (ClusterView.Run run : view.runs()) {
+      if (dispatcher.registration.mayListFor(run)
+          || (depth.includes(Depth.FRESH)
+              && run.state() == RunState.RUNNING
+              && spools.remembers(idOf(run, view)))) {
+        names.add(run.name());
+      }
+    }
+    names.removeIf(name -> onlyRun != null && !onlyRun.equals(name));
+    passedOver.retainAll(names);
+    heldBack.keySet().retainAll(names);
+    for (String name : names) {
+      try {
+        if (depth.includes(Depth.REVIEW)
+            || !(runs.containsKey(name) || passedOver.contains(name))) {
+          lookAt(name, view, depth == Depth.CONFIRMED);
+        }
+      } catch (IOException e) {
+        failed(e);
+      }
+    }
+  }
+
+  private void failed(IOException e) {
+    sawEverything = false;
+    dispatcher.noteTrouble(e);
+  }
+
+  private void lookAt(String name, ClusterView view, boolean confirmed) throws IOException {
+    ClusterView.Run known = dispatcher.views.run(name);
+    RunShipping shipping = runs.get(name);
+    if (known == null) {
+      leaveWaiting(name, confirmed);
+    } else if (known.state() == RunState.DELETED) {
+      drop(name);
+      delete(idOf(known, view), confirmed);
+    } else if (shipping == null) {
+      takeUp(idOf(known, view));
+    } else if (!shipping.hasListed()) {
+      shipping.directory.isSound(confirmed);
+    } else if (shipping.directory.isAwaited() && dispatcher.requests.isEmpty()) {
+      // The view is behind, or else the ledger has lost the list.
+      if (confirmed) {
+        drop(name);
+        takeUp(idOf(known, view));
+      } else {
+        dispatcher.views.confirm();
+      }
+    }
+  }
+
+  private void takeUp(Spools.RunId id) throws IOException {
+    Spools.Run run = spools.run(id.name());
+    if (run.owner(id) == Owner.A_NAMESAKE) {
+      if (!run.histories(true).isEmpty()) {
+        refuse(id, run);
+        return;
+      }
+      run.disown();
+    }
+    var directory = new RunDirectory(id, run, spools, dispatcher);
+    directory.claim();
+    passedOver.remove(id.name());
+    heldBack.remove(id.name());
+    runs.put(id.name(), new RunShipping(directory, dispatcher, endedKept));
+    directory.makeClaimLast();
+    directory.isSound(false);
+  }
+
+  private void refuse(Spools.RunId id, Spools.Run run) throws IOException {
+    holdBack(
+        id.name(),
+        run
+            + " has spools of an earlier run of that name, on another cluster or before a"
+            + " restore. Use a new name for the run");
+    // This run's processes write there too, so deleting the directory must leave a gap.
+    if (!spools.remembers(id) && (run.has(Mark.TURNED_AWAY) || holdsUnshipped(run))) {
+      spools.remember(id);
+    }
+  }
+
+  /** The run may yet start. Its probes must not obey the finish of an earlier namesake. */
+  private void leaveWaiting(String name, boolean confirmed) throws IOException {
+    Spools.Run run = spools.run(name);
+    if (run.has(Mark.FINISHED) && run.histories(true).isEmpty()) {
+      if (confirmed) {
+        run.disown();
+      } else {
+        dispatcher.views.confirm();
+      }
+    }
+    passOver(name, run, "the cluster has no such run. Start it, or delete " + run);
+  }
+
+  private void delete(Spools.RunId id, boolean confirmed) throws IOException {
+    Spools.Run run = spools.run(id.name());
+    if (run.owner(id) == Owner.A_NAMESAKE && !run.histories(true).isEmpty()) {
+      passOver(id.name(), run, run + " has spools of a run of that name on another cluster");
+      return;
+    }
+    passedOver.remove(id.name());
+    heldBack.remove(id.name());
+    if (confirmed) {
+      run.delete();
+      spools.runNames(true, this::failed);
+    } else {
+      dispatcher.views.confirm(); // A restore may have freed the name for a new run.
+    }
+  }
+
+  /** Such spools trouble no run, so it reads them only when the host is about to leave. */
+  private void passOver(String name, Spools.Run run, String reason) throws IOException {
+    if (dispatcher.isStopping() && holdsUnshipped(run)) {
+      holdBack(name, reason);
+    } else {
+      passedOver.add(name);
+      heldBack.remove(name);
+    }
+  }
+
+  private void holdBack(String name, String reason) {
+    passedOver.add(name);
+    String problem = "Not shipping run " + name + ": " + reason;
+    if (!problem.equals(heldBack.put(name, problem))) {
+      LOG.warn("{}", problem);
+    }
+  }
+
+  private static boolean holdsUnshipped(Spools.Run run) throws IOException {
+    for (long id : run.histories(true)) {
+      Spools.History history = run.open(id);
+      try {
+        if (!history.isEndedAndReleased() && history.state() != SpoolReader.State.EMPTY) {
+          return true;
+        }
+      } finally {
+        history.close();
+      }
+    }
+    return false;
+  }
+
+  private static Spools.RunId idOf(ClusterView.Run run, ClusterView view) {
+    return new Spools.RunId(run.name(), view.cluster(), run.startedMicros());
+  }
+
+  private void drop(String name) {
+    RunShipping shipping = runs.remove(name);
+    if (shipping != null) {
+      shipping.close();
+    }
+  }
+
+  /** Lets go of the spools. */
+  void close() {
+    new ArrayList<>(runs.keySet()).forEach(this::drop);
+    passedOver.clear();
+    heldBack.clear();
+  }
+}
