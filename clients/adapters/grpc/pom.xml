@@ -67,6 +67,9 @@
               <includes>
                 <include>GrpcVerdictsTest</include>
                 <include>BlockingIteratorTest</include>
+                <include>LargeMessageTest</include>
+                <include>RetryTest</include>
+                <include>WaitingTest</include>
               </includes>
               <systemPropertyVariables>
                 <library.version>${grpc.oldest}</library.version>

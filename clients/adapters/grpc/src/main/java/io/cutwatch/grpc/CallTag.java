@@ -3,35 +3,37 @@ package io.cutwatch.grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.nio.ByteBuffer;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header by which a client with this adapter introduces a call.
+ * The header by which a client with this adapter introduces an attempt at a call.
  *
  * <pre>
- * version (1 byte) | id (8) | hash of the method's name (4) | opensEnvelopes (1) | streams (1)
+ * version (1 byte) | id (8) | hash of the method's name (4) | opens (1) | streams (1)
  * </pre>
  *
- * @param opensEnvelopes the server may put its messages in envelopes
+ * @param opens what the server may send beside plain messages
  * @param streams the request's header stamp does not cover its messages or its half-close
  */
-record CallTag(long id, boolean opensEnvelopes, boolean streams) {
+record CallTag(long id, Opens opens, boolean streams) {
   private static final Metadata.Key<byte[]> KEY = Headers.binaryKey("cutwatch-call");
   private static final byte VERSION = 1;
   private static final int BYTES = 15;
 
-  static CallTag forNewCall(MethodDescriptor.MethodType type) {
-    return new CallTag(
-        ThreadLocalRandom.current().nextLong(),
-        type != MethodDescriptor.MethodType.UNARY,
-        !type.clientSendsOneMessage());
+  /** The header holds the ordinal. */
+  enum Opens {
+    NOTHING,
+    /** Clients of 0.3.0 and before. */
+    ENVELOPES,
+    /** Envelopes, and stamps that go ahead of a message. */
+    ALL
   }
 
-  CallTag coveredByHeaders() {
-    return new CallTag(id, opensEnvelopes, false);
+  boolean opensEnvelopes() {
+    return opens != Opens.NOTHING;
   }
 
+  @SuppressWarnings("EnumOrdinal")
   void putIn(Metadata headers, MethodDescriptor<?, ?> method) {
     headers.discardAll(KEY);
     headers.put(
@@ -40,11 +42,12 @@ record CallTag(long id, boolean opensEnvelopes, boolean streams) {
             .put(VERSION)
             .putLong(id)
             .putInt(method.getFullMethodName().hashCode())
-            .put((byte) (opensEnvelopes ? 1 : 0))
+            .put((byte) opens.ordinal())
             .put((byte) (streams ? 1 : 0))
             .array());
   }
 
+  @SuppressWarnings("EnumOrdinal")
   static @Nullable CallTag takeFrom(Metadata headers, MethodDescriptor<?, ?> method) {
     byte[] bytes = headers.get(KEY);
     headers.discardAll(KEY);
@@ -57,6 +60,7 @@ record CallTag(long id, boolean opensEnvelopes, boolean streams) {
     if (fields.getInt() != method.getFullMethodName().hashCode()) {
       return null;
     }
-    return new CallTag(id, fields.get() != 0, fields.get() != 0);
+    int opens = Math.min(Byte.toUnsignedInt(fields.get()), Opens.ALL.ordinal());
+    return new CallTag(id, Opens.values()[opens], fields.get() != 0);
   }
 }

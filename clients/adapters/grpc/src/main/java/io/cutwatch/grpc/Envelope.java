@@ -1,4 +1,10 @@
 package io.cutwatch.grpc;
 
-/** A message of a stream with its stamp. It is sent only to a peer that has said it can open it. */
-record Envelope(byte[] stamp, Object message) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message of a stream with its stamp, as it was received.
+ *
+ * @param message null if the stamp was sent ahead of the next message
+ */
+record Envelope(byte[] stamp, @Nullable Object message) {}

@@ -1,29 +1,29 @@
 package io.cutwatch.grpc;
 
-import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
- * Reads and writes {@link Envelope}s, and passes any other message through.
+ * Reads {@link Envelope}s and writes what is {@link Outgoing}, and passes any other message
+ * through.
  *
  * <pre>
- * magic (7 bytes) | version (1) | length of the stamp (4) | stamp | message
+ * magic (7 bytes) | kind (1) | length of the stamp (4) | stamp | message, unless the stamp goes ahead
  * </pre>
  *
  * <p>A server's marshaller serves all calls, so an envelope has to identify itself. The magic
  * starts with a zero, as no protocol buffer or JSON text does.
  */
 final class EnvelopeMarshaller<T> implements MethodDescriptor.Marshaller<Object> {
-  private static final byte[] PREFIX = HexFormat.of().parseHex("00c7a7c4e19b5d01");
+  static final byte[] MAGIC = HexFormat.of().parseHex("00c7a7c4e19b5d");
+  static final byte WITH_MESSAGE = 1;
+  static final byte STAMP_AHEAD = 2;
 
   private final MethodDescriptor.Marshaller<T> contents;
 
@@ -42,26 +42,16 @@ final class EnvelopeMarshaller<T> implements MethodDescriptor.Marshaller<Object>
   @Override
   @SuppressWarnings("unchecked")
   public InputStream stream(Object value) {
-    if (!(value instanceof Envelope envelope)) {
-      return contents.stream((T) value);
-    }
-    try (InputStream stream = contents.stream((T) envelope.message())) {
-      byte[] stamp = envelope.stamp();
-      byte[] message = stream.readAllBytes();
-      ByteBuffer all =
-          ByteBuffer.allocate(PREFIX.length + Integer.BYTES + stamp.length + message.length);
-      return new SizedStream(all.put(PREFIX).putInt(stamp.length).put(stamp).put(message).array());
-    } catch (IOException e) {
-      throw failure("could not write a stamped message", e);
-    }
+    return value instanceof Outgoing outgoing ? outgoing.bytes().get() : contents.stream((T) value);
   }
 
   @Override
   public Object parse(InputStream raw) {
     InputStream stream = raw.markSupported() ? raw : new BufferedInputStream(raw);
     try {
-      stream.mark(PREFIX.length);
-      if (!Arrays.equals(stream.readNBytes(PREFIX.length), PREFIX)) {
+      stream.mark(MAGIC.length + 1);
+      int kind = Arrays.equals(stream.readNBytes(MAGIC.length), MAGIC) ? stream.read() : -1;
+      if (kind != WITH_MESSAGE && kind != STAMP_AHEAD) {
         stream.reset();
         return contents.parse(stream);
       }
@@ -70,22 +60,16 @@ final class EnvelopeMarshaller<T> implements MethodDescriptor.Marshaller<Object>
       if (stamp.length != length) {
         throw new IOException("the envelope ends inside its stamp");
       }
-      return new Envelope(stamp, contents.parse(stream));
+      return new Envelope(stamp, kind == STAMP_AHEAD ? null : contents.parse(stream));
     } catch (IOException e) {
       throw failure("could not read a stamped message", e);
     }
   }
 
-  private static RuntimeException failure(String what, IOException cause) {
+  static RuntimeException failure(String what, IOException cause) {
     return Status.INTERNAL
         .withDescription("cutwatch: " + what)
         .withCause(cause)
         .asRuntimeException();
-  }
-
-  private static final class SizedStream extends ByteArrayInputStream implements KnownLength {
-    SizedStream(byte[] bytes) {
-      super(bytes);
-    }
   }
 }

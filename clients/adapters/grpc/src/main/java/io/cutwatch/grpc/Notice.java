@@ -14,13 +14,17 @@ import java.nio.ByteBuffer;
  * that does not hold the call NOT_FOUND, and the right one echoes the notice.
  *
  * <pre>
- * kind (1 byte) | the id in the call's tag (8) | stamp
+ * kind (1 byte) | the id in the call's tag (8) | for MESSAGE only, its number (8) | stamp
  * </pre>
+ *
+ * @param message how many of the call's requests come before the one that this stamps
  */
-record Notice(Kind kind, long call, byte[] stamp) {
+record Notice(Kind kind, long call, long message, byte[] stamp) {
   /** What the client is about to do. */
   enum Kind {
     SEND_ENVELOPES('E'),
+    /** Send a message that has no room for an envelope. */
+    MESSAGE('M'),
     HALF_CLOSE('H'),
     CANCEL('C');
 
@@ -42,9 +46,12 @@ record Notice(Kind kind, long call, byte[] stamp) {
   private static final class Marshaller implements MethodDescriptor.Marshaller<Notice> {
     @Override
     public InputStream stream(Notice notice) {
-      ByteBuffer bytes = ByteBuffer.allocate(1 + Long.BYTES + notice.stamp.length);
-      return new ByteArrayInputStream(
-          bytes.put(notice.kind.code).putLong(notice.call).put(notice.stamp).array());
+      ByteBuffer bytes = ByteBuffer.allocate(1 + 2 * Long.BYTES + notice.stamp.length);
+      bytes.put(notice.kind.code).putLong(notice.call);
+      if (notice.kind == Kind.MESSAGE) {
+        bytes.putLong(notice.message);
+      }
+      return new ByteArrayInputStream(bytes.put(notice.stamp).array(), 0, bytes.position());
     }
 
     @Override
@@ -54,7 +61,9 @@ record Notice(Kind kind, long call, byte[] stamp) {
         byte code = fields.readByte();
         for (Kind kind : Kind.values()) {
           if (kind.code == code) {
-            return new Notice(kind, fields.readLong(), fields.readAllBytes());
+            long call = fields.readLong();
+            long message = kind == Kind.MESSAGE ? fields.readLong() : 0;
+            return new Notice(kind, call, message, fields.readAllBytes());
           }
         }
         throw new IOException("unknown kind " + code);

@@ -21,6 +21,7 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private static final int TRIES_WITHOUT_PAUSE = 32;
 
   private static final long PAUSE_STEP_MILLIS = 5;
+  private static final int MOST_BYTES = 4 << 20;
 
   private final Channel channel;
   private final MethodDescriptor<Notice, Notice> method;
@@ -33,15 +34,39 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private boolean echoed;
 
   /** The call's own options and headers take a notice through the same checks and routing. */
-  record Route(Channel channel, String service, CallOptions options, Metadata headers) {}
+  record Route(Channel channel, String service, CallOptions options, Metadata headers) {
+    /**
+     * Runs the task where gRPC would call the call's listener. A channel does not show its
+     * executor, but uses it to close a call whose context is cancelled, which sends nothing.
+     */
+    void onCallExecutor(Runnable task) {
+      Context.CancellableContext cancelled = Context.ROOT.withCancellation();
+      cancelled.cancel(null);
+      ClientCall.Listener<Notice> listener =
+          new ClientCall.Listener<>() {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              task.run();
+            }
+          };
+      cancelled.run(
+          () -> channel.newCall(Notice.methodOf(service), options).start(listener, new Metadata()));
+    }
+  }
 
   private NoticeSender(
       Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<Boolean> whenDone) {
     this.channel = route.channel();
     this.method = Notice.methodOf(route.service());
     // A blocking stub's executor runs only while the application waits, so use the channel's.
+    // The call's limits on size are for its own messages.
     this.options =
-        route.options().withExecutor(null).withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS);
+        route
+            .options()
+            .withExecutor(null)
+            .withMaxInboundMessageSize(MOST_BYTES)
+            .withMaxOutboundMessageSize(MOST_BYTES)
+            .withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS);
     this.headers = route.headers();
     this.notice = notice;
     this.callIsOpen = callIsOpen;
@@ -81,7 +106,9 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
       attempt();
     } else {
       long pauseMillis = PAUSE_STEP_MILLIS * (tries - TRIES_WITHOUT_PAUSE + 1);
-      CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS).execute(this::attempt);
+      // On the timer's own thread: the application's work may fill the common pool.
+      CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(this::attempt);
     }
   }
 }

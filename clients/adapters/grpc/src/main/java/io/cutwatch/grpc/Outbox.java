@@ -3,24 +3,28 @@ package io.cutwatch.grpc;
 import io.grpc.SynchronizationContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Runs the steps of a call one at a time and in order, and holds them back until it is released.
- * Thread-safe, and never blocks.
+ * Runs the steps of a call one at a time and in order, and holds them back while it has holds. It
+ * starts with one. Thread-safe, and never blocks.
  */
 final class Outbox {
   private final SynchronizationContext serially;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
-  private volatile boolean held = true;
-  private boolean abandoned;
+  private final AtomicInteger holds = new AtomicInteger(1);
+  private volatile boolean abandoned;
+
+  /** The holds as callers have asked for them, though another thread may not have run that yet. */
+  private final AtomicInteger holdsAskedFor = new AtomicInteger(1);
 
   Outbox(Consumer<Throwable> onFailure) {
     serially = new SynchronizationContext((thread, failure) -> onFailure.accept(failure));
   }
 
   boolean isHeld() {
-    return held;
+    return abandoned || holdsAskedFor.get() > 0;
   }
 
   void add(Runnable step) {
@@ -38,15 +42,21 @@ final class Outbox {
     serially.execute(step);
   }
 
-  /** Runs {@code first}, the waiting steps and {@code last}, unless the call has been abandoned. */
-  void release(Runnable first, Runnable last) {
+  /** No further step runs until a {@link #release}. A step may call this. */
+  void hold() {
+    holdsAskedFor.incrementAndGet();
+    holds.incrementAndGet();
+  }
+
+  /** Ends one hold, and runs a step ahead of those that wait, unless the call was abandoned. */
+  void release(Runnable first) {
+    holdsAskedFor.decrementAndGet();
     serially.execute(
         () -> {
           if (!abandoned) {
             first.run();
-            held = false;
+            holds.decrementAndGet();
             drain();
-            last.run();
           }
         });
   }
@@ -57,7 +67,6 @@ final class Outbox {
         () -> {
           if (!abandoned) {
             abandoned = true;
-            held = true;
             waiting.clear();
             last.run();
           }
@@ -65,7 +74,7 @@ final class Outbox {
   }
 
   private void drain() {
-    while (!held && !waiting.isEmpty()) {
+    while (holds.get() == 0 && !waiting.isEmpty()) {
       waiting.remove().run();
     }
   }

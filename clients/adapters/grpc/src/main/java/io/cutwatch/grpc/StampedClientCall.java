@@ -1,7 +1,6 @@
 package io.cutwatch.grpc;
 
-import io.cutwatch.grpc.BlockingStubs.ListenerMethod;
-import io.cutwatch.grpc.BlockingStubs.Stub;
+import io.cutwatch.grpc.Attempts.Attempt;
 import io.cutwatch.probe.Probe;
 import io.grpc.Attributes;
 import io.grpc.CallOptions;
@@ -16,8 +15,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +27,20 @@ import org.jspecify.annotations.Nullable;
  * The client's end of a call.
  *
  * <p>A call with one request stays here until its half-close, so that one stamp in the headers
- * covers all of it. A stream of requests waits for the server to agree to envelopes. Its
- * half-close, and any cancellation, follow a {@link Notice}.
+ * covers all of it. A stream of requests waits for the server of each attempt to agree to
+ * envelopes. Its half-close, and any cancellation, follow a {@link Notice}.
  *
  * <p>Notices would triple the cost of a short stream, so a stream too waits, but only for a moment.
  * If it is half-closed by then and all its stamps are equal, it leaves as one request does.
  */
 final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
+  /**
+   * The longest that the application waits to hear of its own cancellation. It is not told at once,
+   * since it may then shut the channel down, and the notice with it.
+   */
+  private static final Executor AFTER_A_CANCELLATION =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
   private final Probe probe;
   private final MethodDescriptor<Q, R> method;
   private final CallOptions options;
@@ -39,19 +48,27 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Executor afterAMoment;
   private final Context context = Context.current();
   private final Context.CancellationListener onContextCancelled = unused -> contextCancelled();
+  private final Attempts attempts = new Attempts(this::attemptBegan, this::attemptEnded);
   private final ClientCall<Object, Object> wire;
   private final Outbox outbox = new Outbox(this::stepFailed);
 
-  private volatile CallTag tag;
+  /** While this is set the outbox has one hold, which the question about envelopes will end. */
+  private final AtomicBoolean mustAsk = new AtomicBoolean(true);
+
+  /** The stamp in the headers does not cover the requests or the half-close. */
+  private volatile boolean streams;
+
   private volatile byte @Nullable [] streamStartStamp;
-  private volatile @Nullable Responses responses;
-  private volatile @Nullable Stub blocking;
+  private volatile byte @Nullable [] lastSentStamp;
+  private volatile @Nullable StampedResponses<R> responses;
+  private volatile @Nullable Runnable cancelAfterNotice;
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
+  private @Nullable Attempt agreed;
+  private long messagesSent;
   private volatile boolean started;
-  private boolean serverOpensEnvelopes;
+  private volatile boolean halfClosedOnWire;
   private volatile boolean cancelled;
-  private volatile boolean closed;
 
   StampedClientCall(
       Probe probe,
@@ -64,8 +81,12 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     this.options = options;
     this.channel = channel;
     this.afterAMoment = afterAMoment;
-    this.tag = CallTag.forNewCall(method.getType());
+    this.streams = !method.getType().clientSendsOneMessage();
     this.wire = newWireCall();
+  }
+
+  private boolean isUnary() {
+    return method.getType() == MethodDescriptor.MethodType.UNARY;
   }
 
   /** Keeps the context's values and deadline, but leaves its cancellation to this class. */
@@ -78,10 +99,8 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     Context previous = detached.attach();
     try {
       return channel.newCall(
-          tag.opensEnvelopes()
-              ? EnvelopeMarshaller.around(method)
-              : (MethodDescriptor<Object, Object>) method,
-          inherit ? options.withDeadline(inherited) : options);
+          isUnary() ? (MethodDescriptor<Object, Object>) method : EnvelopeMarshaller.around(method),
+          (inherit ? options.withDeadline(inherited) : options).withStreamTracerFactory(attempts));
     } finally {
       detached.detach(previous);
     }
@@ -90,27 +109,49 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public void start(Listener<R> listener, Metadata applicationHeaders) {
     headers = applicationHeaders;
-    if (tag.opensEnvelopes()) {
-      blocking = BlockingStubs.replaceQueue(listener);
-    }
-    responses = new Responses(listener);
-    context.addListener(onContextCancelled, Runnable::run);
-    if (tag.streams()) {
+    responses = new StampedResponses<>(probe, listener, context, isUnary());
+    if (streams) {
       streamStartStamp = probe.stamp();
       afterAMoment.execute(() -> outbox.now(this::startOnWire));
     }
+    context.addListener(onContextCancelled, Runnable::run);
+  }
+
+  private StampedResponses<R> responses() {
+    return Objects.requireNonNull(responses, "the call has not been started");
   }
 
   private void startOnWire() {
     if (started) {
       return;
     }
-    Metadata stamped =
-        Headers.stamped(headers, Objects.requireNonNullElseGet(streamStartStamp, probe::stamp));
-    tag.putIn(stamped, method);
     started = true;
-    wire.start(Objects.requireNonNull(responses, "the call has not been started"), stamped);
+    wire.start(
+        new WireListener(),
+        Headers.stamped(headers, Objects.requireNonNullElseGet(streamStartStamp, probe::stamp)));
     requestsBeforeStart.forEach(wire::request);
+  }
+
+  /** What gRPC replays has no envelopes, so a later attempt's headers cover it. */
+  private void attemptBegan(Attempt attempt, Metadata itsHeaders) {
+    if (streams && !halfClosedOnWire && attempt.isSole() && !mustAsk.get()) {
+      outbox.hold();
+      mustAsk.set(true);
+    }
+    new CallTag(attempt.id(), isUnary() ? CallTag.Opens.NOTHING : CallTag.Opens.ALL, streams)
+        .putIn(itsHeaders, method);
+    byte[] replayed = lastSentStamp;
+    if (replayed != null) {
+      Headers.putStamp(itsHeaders, replayed);
+    }
+  }
+
+  /** A call that has been cancelled must not be retried while its notice is out. */
+  private void attemptEnded() {
+    Runnable cancelOnWire = cancelAfterNotice;
+    if (cancelOnWire != null) {
+      afterAMoment.execute(() -> outbox.now(cancelOnWire));
+    }
   }
 
   @Override
@@ -132,22 +173,38 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public void sendMessage(Q message) {
-    Stub stub = blocking;
-    if (stub != null) {
-      stub.queue().writeSent();
-    }
-    if (tag.streams()) {
-      Envelope envelope = new Envelope(probe.stamp(), message);
-      startUnlessCovered(envelope.stamp());
-      outbox.add(() -> wire.sendMessage(serverOpensEnvelopes ? envelope : message));
+    responses().writeSent();
+    if (streams) {
+      byte[] stamp = probe.stamp();
+      startUnlessCovered(stamp);
+      outbox.add(() -> sendInTurn(message, stamp));
     } else {
       outbox.add(() -> wire.sendMessage(message));
     }
   }
 
+  private void sendInTurn(Q message, byte[] stamp) {
+    lastSentStamp = stamp;
+    long number = messagesSent++;
+    Attempt to = agreed;
+    if (to == null || !to.isSole()) {
+      wire.sendMessage(message);
+      return;
+    }
+    Outgoing.Contents contents = Outgoing.Contents.of(method.getRequestMarshaller(), message);
+    if (contents.mayNotFitWith(stamp)) {
+      announce(
+          to,
+          new Notice(Notice.Kind.MESSAGE, to.id(), number, stamp),
+          () -> wire.sendMessage(contents.bare()));
+    } else {
+      wire.sendMessage(contents.enclosed(stamp, to::isSole));
+    }
+  }
+
   @Override
   public void halfClose() {
-    if (!tag.streams()) {
+    if (!streams) {
       leaveWhole();
       return;
     }
@@ -156,16 +213,17 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     outbox.now(
         () -> {
           if (started) {
-            halfCloseInTurn(stamp);
+            outbox.add(() -> halfCloseInTurn(stamp));
           } else {
-            tag = tag.coveredByHeaders();
+            streams = false;
             leaveWhole();
           }
         });
   }
 
   private void leaveWhole() {
-    outbox.release(this::startOnWire, wire::halfClose);
+    outbox.add(wire::halfClose);
+    outbox.release(this::startOnWire);
   }
 
   private void startUnlessCovered(byte[] stamp) {
@@ -175,14 +233,63 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void halfCloseInTurn(byte[] stamp) {
-    outbox.add(
+    lastSentStamp = stamp;
+    Runnable halfClose =
         () -> {
-          if (serverOpensEnvelopes) {
-            sendNotice(Notice.Kind.HALF_CLOSE, stamp, unused -> outbox.add(wire::halfClose));
-          } else {
-            wire.halfClose();
-          }
-        });
+          halfClosedOnWire = true;
+          wire.halfClose();
+        };
+    Attempt to = agreed;
+    if (to != null && to.isOpen()) {
+      announce(to, new Notice(Notice.Kind.HALF_CLOSE, to.id(), 0, stamp), halfClose);
+    } else {
+      halfClose.run();
+    }
+  }
+
+  /** Holds the step, and those behind it, until the notice is done. */
+  private void announce(Attempt to, Notice notice, Runnable step) {
+    outbox.hold();
+    sendNotice(to, notice, unused -> resume(step));
+  }
+
+  private void askAboutEnvelopes() {
+    Attempt to = attempts.sole();
+    if (to == null) {
+      resume(() -> {});
+      return;
+    }
+    sendNotice(
+        to,
+        new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[0]),
+        delivered ->
+            resume(
+                () -> {
+                  if (delivered) {
+                    agreed = to;
+                  }
+                }));
+  }
+
+  /** Runs on the channel's executor, where gRPC calls a listener whose call has none of its own. */
+  private void resume(Runnable first) {
+    outbox.release(first);
+    Executor own = options.getExecutor();
+    if (own == null) {
+      signalReady();
+    } else {
+      own.execute(this::signalReady);
+    }
+  }
+
+  private void signalReady() {
+    try {
+      if (!halfClosedOnWire && !outbox.isHeld()) {
+        responses().ready();
+      }
+    } catch (RuntimeException e) {
+      cancel("Failed to call onReady.", e);
+    }
   }
 
   @Override
@@ -195,8 +302,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
           if (streamStartStamp != null) {
             startOnWire(); // The stamp in its headers is too old to cover the cancellation.
           }
-          if (started && !closed) {
-            sendNotice(Notice.Kind.CANCEL, stamp, unused -> outbox.now(cancelOnWire));
+          List<Attempt> reached = attempts.connected();
+          if (!reached.isEmpty()) {
+            announceCancellation(reached, stamp, cancelOnWire);
+            AFTER_A_CANCELLATION.execute(
+                () -> closeEarly(Status.CANCELLED.withDescription(message).withCause(cause)));
             return;
           }
           if (responses != null) {
@@ -205,6 +315,39 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
           }
           cancelOnWire.run();
         });
+  }
+
+  private void announceCancellation(List<Attempt> reached, byte[] stamp, Runnable cancelOnWire) {
+    cancelAfterNotice = cancelOnWire;
+    AtomicInteger out = new AtomicInteger(reached.size());
+    for (Attempt to : reached) {
+      sendNotice(
+          to,
+          new Notice(Notice.Kind.CANCEL, to.id(), 0, stamp),
+          unused -> {
+            if (out.decrementAndGet() == 0) {
+              cancelAfterNotice = null;
+              outbox.now(cancelOnWire);
+            }
+          });
+    }
+  }
+
+  private void closeEarly(Status status) {
+    if (cancelAfterNotice != null) {
+      route().onCallExecutor(() -> closed(status, new Metadata()));
+    }
+  }
+
+  private void closed(Status status, Metadata trailers) {
+    outbox.abandon(() -> {});
+    context.removeListener(onContextCancelled);
+    if (cancelled && status.getCode() != Status.Code.CANCELLED) {
+      // The server finished while the notice was out, but its last messages were dropped.
+      responses().close(Status.CANCELLED, new Metadata(), true);
+    } else {
+      responses().close(status, trailers, cancelled);
+    }
   }
 
   private void contextCancelled() {
@@ -218,22 +361,22 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     outbox.abandon(() -> wire.cancel("Failed to send", failure));
   }
 
-  private void sendNotice(Notice.Kind kind, byte[] stamp, Consumer<Boolean> whenDone) {
+  private NoticeSender.Route route() {
     String service = Objects.requireNonNullElse(method.getServiceName(), "");
-    NoticeSender.send(
-        new NoticeSender.Route(channel, service, options, headers),
-        new Notice(kind, tag.id(), stamp),
-        () -> !closed,
-        whenDone);
+    return new NoticeSender.Route(channel, service, options, headers);
+  }
+
+  private void sendNotice(Attempt to, Notice notice, Consumer<Boolean> whenDone) {
+    NoticeSender.send(route(), notice, to::isOpen, whenDone);
   }
 
   @Override
   public boolean isReady() {
-    Stub stub = blocking;
-    if (stub != null) {
-      stub.queue().writeBegan();
+    StampedResponses<R> listening = responses;
+    if (listening != null) {
+      listening.writeBegan();
     }
-    return tag.streams() ? !outbox.isHeld() && wire.isReady() : !started || wire.isReady();
+    return streams ? !outbox.isHeld() && wire.isReady() : !started || wire.isReady();
   }
 
   @Override
@@ -241,117 +384,32 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     return wire.getAttributes();
   }
 
-  /** Accepts each stamp just before the application is given what it came with. */
-  private final class Responses extends Listener<Object> {
-    private final Listener<R> application;
-    private boolean askedAboutEnvelopes;
-    private boolean headersCoverMessage;
-    private boolean countedUnstamped;
-
-    Responses(Listener<R> application) {
-      this.application = application;
-    }
-
+  private final class WireListener extends Listener<Object> {
     @Override
     public void onHeaders(Metadata received) {
-      byte[] stamp = Headers.takeStamp(received);
-      if (stamp != null) {
-        accept(ListenerMethod.HEADERS, stamp);
-        headersCoverMessage = !tag.opensEnvelopes();
-      }
-      deliver(() -> application.onHeaders(received));
+      responses().headers(received);
     }
 
     @Override
-    @SuppressWarnings("unchecked")
     public void onMessage(Object received) {
-      if (cancelled) {
-        return;
+      if (!cancelled && !responses().message(received)) {
+        request(1);
       }
-      if (received instanceof Envelope envelope) {
-        accept(ListenerMethod.MESSAGE, envelope.stamp());
-        deliver(() -> application.onMessage((R) envelope.message()));
-        return;
-      }
-      if (!headersCoverMessage) {
-        countedUnstamped = true;
-        accept(ListenerMethod.MESSAGE, null);
-      }
-      deliver(() -> application.onMessage((R) received));
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      closed = true;
-      outbox.abandon(() -> {});
-      context.removeListener(onContextCancelled);
-      byte[] stamp = Headers.takeStamp(trailers);
-      if (cancelled && status.getCode() != Status.Code.CANCELLED) {
-        // The server finished while the notice was out, but its last messages were dropped.
-        deliverClose(Status.CANCELLED, new Metadata());
-        return;
-      }
-      boolean endedHere = cancelled || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
-      if (stamp != null || !(endedHere || countedUnstamped)) {
-        accept(ListenerMethod.CLOSE, stamp);
-      }
-      deliverClose(status, trailers);
-    }
-
-    private void deliverClose(Status status, Metadata trailers) {
-      Stub stub = blocking;
-      if (stub != null && stub.intercepted().contains(ListenerMethod.CLOSE)) {
-        stub.queue().acceptAll(); // The stream may go on, if the interceptor retries.
-      } else if (stub != null) {
-        stub.queue().streamEnded(status.isOk());
-      }
-      deliver(() -> application.onClose(status, trailers));
+      closed(status, trailers);
     }
 
     @Override
     public void onReady() {
-      if (tag.streams() && !askedAboutEnvelopes) {
+      if (streams && mustAsk.getAndSet(false)) {
         // Asked only now, so that the time taken to connect does not count against the notice.
-        askedAboutEnvelopes = true;
-        sendNotice(Notice.Kind.SEND_ENVELOPES, new byte[0], this::answered);
+        askAboutEnvelopes();
       } else if (!outbox.isHeld()) {
-        deliver(application::onReady);
+        responses().ready();
       }
-    }
-
-    /** An interceptor is the application's code too, and hears a response as it arrives. */
-    private void accept(ListenerMethod callback, byte @Nullable [] stamp) {
-      Stub stub = blocking;
-      if (stub == null) {
-        probe.accept(stamp);
-        return;
-      }
-      stub.queue().defer(() -> probe.accept(stamp));
-      if (stub.intercepted().contains(callback)) {
-        stub.queue().acceptAll();
-      }
-    }
-
-    private void answered(boolean agreed) {
-      Executor executor =
-          Objects.requireNonNullElse(options.getExecutor(), ForkJoinPool.commonPool());
-      outbox.release(
-          () -> serverOpensEnvelopes = agreed, () -> executor.execute(this::readyAtLast));
-    }
-
-    private synchronized void readyAtLast() {
-      try {
-        if (!closed) {
-          deliver(application::onReady);
-        }
-      } catch (RuntimeException e) {
-        cancel("Failed to call onReady.", e);
-      }
-    }
-
-    /** A listener is called by one thread at a time, and {@link #readyAtLast} is a second one. */
-    private synchronized void deliver(Runnable callback) {
-      context.run(callback);
     }
   }
 }

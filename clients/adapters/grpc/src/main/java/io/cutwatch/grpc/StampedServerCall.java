@@ -10,6 +10,8 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
   private final ServerCall<Object, Object> wire;
   private final @Nullable CallTag tag;
   private final Map<Long, StampedServerCall<?, ?>> openCalls;
+  private final Map<Long, byte[]> stampsOfBareRequests = new ConcurrentHashMap<>();
 
   private @Nullable Metadata waitingHeaders;
   private volatile boolean closed;
@@ -63,6 +66,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     switch (notice.kind()) {
       case SEND_ENVELOPES -> {}
       // Kept for later: the application may still have messages to read first.
+      case MESSAGE -> stampsOfBareRequests.put(notice.message(), notice.stamp());
       case HALF_CLOSE -> halfCloseStamp = notice.stamp();
       // Accepted now: the application can see a cancellation in its context, with no callback.
       case CANCEL -> {
@@ -94,8 +98,32 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
   @Override
   public void sendMessage(R message) {
     sendWaitingHeaders();
-    boolean enclose = tag != null && tag.opensEnvelopes();
-    wire.sendMessage(enclose ? new Envelope(probe.stamp(), message) : message);
+    if (tag == null || !tag.opensEnvelopes()) {
+      wire.sendMessage(message);
+      return;
+    }
+    byte[] stamp = probe.stamp();
+    Outgoing.Contents contents;
+    try {
+      contents = Outgoing.Contents.of(method.getResponseMarshaller(), message);
+    } catch (RuntimeException e) {
+      // gRPC is to meet the failure itself, as it would without the adapter.
+      wire.sendMessage(
+          new Outgoing(
+              () -> {
+                throw e;
+              }));
+      return;
+    }
+    if (!contents.mayNotFitWith(stamp)) {
+      wire.sendMessage(contents.enclosed(stamp, () -> true));
+      return;
+    }
+    // gRPC allows a client's stream only one response, which the headers' stamp must then serve.
+    if (tag.opens() == CallTag.Opens.ALL && !method.getType().serverSendsOneMessage()) {
+      wire.sendMessage(Outgoing.stampAhead(stamp));
+    }
+    wire.sendMessage(contents.bare());
   }
 
   @Override
@@ -125,6 +153,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     private final Listener<Q> application;
     private final boolean coveredByHeaders =
         tag == null ? method.getType().clientSendsOneMessage() : !tag.streams();
+    private long messagesReceived;
 
     Requests(Listener<Q> application) {
       this.application = application;
@@ -133,13 +162,15 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     @Override
     @SuppressWarnings("unchecked")
     public void onMessage(Object received) {
+      byte[] announced = stampsOfBareRequests.remove(messagesReceived++);
       if (received instanceof Envelope envelope) {
         probe.accept(envelope.stamp());
-        deliver(() -> application.onMessage((Q) envelope.message()));
+        Q message = (Q) Objects.requireNonNull(envelope.message(), "an envelope with no request");
+        deliver(() -> application.onMessage(message));
         return;
       }
       if (!coveredByHeaders) {
-        Headers.countUnstamped(probe);
+        probe.accept(announced);
       }
       deliver(() -> application.onMessage((Q) received));
     }

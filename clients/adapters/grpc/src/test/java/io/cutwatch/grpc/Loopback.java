@@ -70,11 +70,7 @@ final class Loopback implements AutoCloseable {
       int serverCount,
       ServerInterceptor... outsideTheAdapter)
       throws IOException {
-    method =
-        MethodDescriptor.newBuilder(TEXT, TEXT)
-            .setType(type)
-            .setFullMethodName("test.Tokens/Talk")
-            .build();
+    method = method(type);
     ServerServiceDefinition service =
         ServerServiceDefinition.builder("test.Tokens").addMethod(method, handler).build();
     for (int i = 0; i < serverCount; i++) {
@@ -94,6 +90,13 @@ final class Loopback implements AutoCloseable {
             .defaultLoadBalancingPolicy("round_robin")
             .usePlaintext();
     channel = (client == null ? builder : builder.intercept(GrpcStamps.client(client))).build();
+  }
+
+  static MethodDescriptor<String, String> method(MethodType type) {
+    return MethodDescriptor.newBuilder(TEXT, TEXT)
+        .setType(type)
+        .setFullMethodName("test.Tokens/Talk")
+        .build();
   }
 
   ManagedChannel channel() {

@@ -1,0 +1,123 @@
+package io.cutwatch.grpc;
+
+import io.cutwatch.grpc.BlockingStubs.ListenerMethod;
+import io.cutwatch.grpc.BlockingStubs.Stub;
+import io.cutwatch.probe.Probe;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a client's listener its responses, and accepts each stamp just before the application is
+ * given what it came with. Thread-safe: the listener is called by one thread at a time, and never
+ * after its close.
+ */
+final class StampedResponses<R> {
+  private final Probe probe;
+  private final ClientCall.Listener<R> application;
+  private final Context context;
+  private final boolean unary;
+  private final @Nullable Stub blocking;
+  private byte @Nullable [] stampAhead;
+  private boolean headersCoverMessage;
+  private boolean countedUnstamped;
+  private boolean closed;
+
+  /** Call this as the call starts. */
+  StampedResponses(
+      Probe probe, ClientCall.Listener<R> application, Context context, boolean unary) {
+    this.probe = probe;
+    this.application = application;
+    this.context = context;
+    this.unary = unary;
+    this.blocking = unary ? null : BlockingStubs.replaceQueue(application);
+  }
+
+  void writeBegan() {
+    if (blocking != null) {
+      blocking.queue().writeBegan();
+    }
+  }
+
+  void writeSent() {
+    if (blocking != null) {
+      blocking.queue().writeSent();
+    }
+  }
+
+  synchronized void headers(Metadata received) {
+    byte[] stamp = Headers.takeStamp(received);
+    if (closed) {
+      return;
+    }
+    if (stamp != null) {
+      accept(ListenerMethod.HEADERS, stamp);
+      headersCoverMessage = unary;
+    }
+    context.run(() -> application.onHeaders(received));
+  }
+
+  /** Returns false if this was only a stamp, so that the application is still owed a message. */
+  @SuppressWarnings("unchecked")
+  synchronized boolean message(Object received) {
+    Object message = received;
+    byte[] stamp = stampAhead;
+    stampAhead = null;
+    if (received instanceof Envelope envelope) {
+      stamp = envelope.stamp();
+      message = envelope.message();
+      if (message == null) {
+        stampAhead = stamp;
+        return false;
+      }
+    }
+    if (stamp != null || !headersCoverMessage) {
+      countedUnstamped |= stamp == null;
+      accept(ListenerMethod.MESSAGE, stamp);
+    }
+    R response = (R) message;
+    context.run(() -> application.onMessage(response));
+    return true;
+  }
+
+  synchronized void ready() {
+    if (!closed) {
+      context.run(application::onReady);
+    }
+  }
+
+  /**
+   * @param cancelled the application ended the call, so a missing stamp is not counted
+   */
+  synchronized void close(Status status, Metadata trailers, boolean cancelled) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    byte[] stamp = Headers.takeStamp(trailers);
+    boolean endedHere = cancelled || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+    if (stamp != null || !(endedHere || countedUnstamped)) {
+      accept(ListenerMethod.CLOSE, stamp);
+    }
+    if (blocking != null && blocking.intercepted().contains(ListenerMethod.CLOSE)) {
+      blocking.queue().acceptAll(); // The stream may go on, if the interceptor retries.
+    } else if (blocking != null) {
+      blocking.queue().streamEnded(status.isOk());
+    }
+    context.run(() -> application.onClose(status, trailers));
+  }
+
+  /** An interceptor is the application's code too, and hears a response as it arrives. */
+  private void accept(ListenerMethod callback, byte @Nullable [] stamp) {
+    if (blocking == null) {
+      probe.accept(stamp);
+      return;
+    }
+    blocking.queue().defer(() -> probe.accept(stamp));
+    if (blocking.intercepted().contains(callback)) {
+      blocking.queue().acceptAll();
+    }
+  }
+}

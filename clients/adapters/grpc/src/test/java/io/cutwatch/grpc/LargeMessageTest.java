@@ -1,0 +1,96 @@
+package io.cutwatch.grpc;
+
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Verdict;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerCallHandler;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Messages as large as gRPC allows by default have no room for an envelope, yet are stamped. */
+@Timeout(60)
+class LargeMessageTest {
+  private static final List<String> MESSAGES =
+      List.of("a", "b".repeat(4 << 20), "c".repeat((4 << 20) - 1), "d");
+
+  @ParameterizedTest
+  @CsvSource({"b, b, NEVER_HELD", "c, c, NEVER_HELD", "c, b, DETECTED", "d, c, DETECTED"})
+  void aRequest(String releasedBefore, String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(
+        handover -> {
+          ServerCallHandler<String, String> server =
+              Script.server(
+                  (event, call) -> {
+                    if (event.equals("half-close")) {
+                      call.close(Status.OK, new Metadata());
+                    } else if (MESSAGES.contains(event)) {
+                      at(takenAt, handover::take).accept(event);
+                    }
+                  });
+          try (Loopback link =
+              new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
+            BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+            ClientCall<String, String> call = Script.start(link.newCall(), heard::add);
+            MESSAGES.forEach(at(releasedBefore, handover::release).andThen(call::sendMessage));
+            call.halfClose();
+            assertThat(heard.take()).isEqualTo("OK");
+          }
+        },
+        verdict,
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, b, NEVER_HELD", "c, c, NEVER_HELD", "c, b, DETECTED", "d, c, DETECTED"})
+  void aResponse(String releasedBefore, String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(
+        handover -> {
+          ServerCallHandler<String, String> server =
+              Script.server(
+                  (event, call) -> {
+                    if (event.equals("half-close")) {
+                      call.sendHeaders(new Metadata());
+                      MESSAGES.forEach(
+                          at(releasedBefore, handover::release).andThen(call::sendMessage));
+                      call.close(Status.OK, new Metadata());
+                    }
+                  });
+          try (Loopback link =
+              new Loopback(
+                  handover.taker(), handover.giver(), MethodType.SERVER_STREAMING, server)) {
+            Iterator<String> stream =
+                ClientCalls.blockingServerStreamingCall(
+                    link.channel(), link.method(), CallOptions.DEFAULT, "request");
+            List<Integer> lengths = new ArrayList<>();
+            stream.forEachRemaining(
+                at(takenAt, handover::take).andThen(message -> lengths.add(message.length())));
+            assertThat(lengths).isEqualTo(MESSAGES.stream().map(String::length).toList());
+          }
+        },
+        verdict,
+        0);
+  }
+
+  private static Consumer<String> at(String prefix, Runnable action) {
+    return message -> {
+      if (message.startsWith(prefix)) {
+        action.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,146 @@
+package io.cutwatch.grpc;
+
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static io.grpc.MethodDescriptor.MethodType.CLIENT_STREAMING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Verdict;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.Probe;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.util.MutableHandlerRegistry;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An upload fails after its first message, and gRPC replays it to another server. */
+@Timeout(60)
+class RetryTest {
+  private static final MethodDescriptor<String, String> METHOD = Loopback.method(CLIENT_STREAMING);
+
+  private static final Map<String, ?> RETRIES =
+      Map.of(
+          "methodConfig",
+          List.of(
+              Map.of(
+                  "name",
+                  List.of(Map.of("service", "test.Tokens")),
+                  "retryPolicy",
+                  Map.of(
+                      "maxAttempts",
+                      2.0,
+                      "initialBackoff",
+                      "0.01s",
+                      "maxBackoff",
+                      "0.01s",
+                      "backoffMultiplier",
+                      1.0,
+                      "retryableStatusCodes",
+                      List.of("UNAVAILABLE")))));
+
+  @Test
+  void aServerWithoutTheAdapterGetsNoEnvelope() throws Exception {
+    try (TestRun run = TestRun.start(List.of())) {
+      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {});
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "one, one, NEVER_HELD",
+    "two, two, NEVER_HELD",
+    "half-close, half-close, NEVER_HELD",
+    "two, one, DETECTED"
+  })
+  void aServerWithTheAdapterGetsEveryStamp(String releasedBefore, String takenAt, Verdict verdict)
+      throws Exception {
+    assertOutcome(
+        handover ->
+            upload(
+                handover.giver(),
+                handover.giver(),
+                handover.taker(),
+                Script.on(releasedBefore, handover::release),
+                Script.on(takenAt, handover::take)),
+        verdict,
+        List.of("the replayed message, which the headers cover").size());
+  }
+
+  private static void upload(
+      Probe client,
+      Probe firstServer,
+      @Nullable Probe secondServer,
+      Consumer<String> beforeStep,
+      Consumer<String> atSecond)
+      throws Exception {
+    BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+    ServerServiceDefinition second =
+        ServerServiceDefinition.builder("test.Tokens")
+            .addMethod(
+                METHOD, Script.server((event, call) -> atSecond.andThen(heard::add).accept(event)))
+            .build();
+    MutableHandlerRegistry services = new MutableHandlerRegistry();
+    ServerServiceDefinition first =
+        ServerServiceDefinition.builder("test.Tokens")
+            .addMethod(
+                METHOD,
+                Script.server(
+                    (event, call) -> {
+                      if (event.equals("one")) {
+                        services.addService(
+                            secondServer == null
+                                ? second
+                                : GrpcStamps.service(secondServer, second));
+                        call.close(Status.UNAVAILABLE, new Metadata());
+                      }
+                    }))
+            .build();
+    services.addService(GrpcStamps.service(firstServer, first));
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .fallbackHandlerRegistry(services)
+            .build()
+            .start();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
+            .usePlaintext()
+            .defaultServiceConfig(RETRIES)
+            .enableRetry()
+            .intercept(GrpcStamps.client(client))
+            .build();
+    try {
+      ClientCall<String, String> call =
+          Script.start(channel.newCall(METHOD, CallOptions.DEFAULT), event -> {});
+      beforeStep.accept("one");
+      call.sendMessage("one");
+      assertThat(List.of(heard.take(), heard.take())).containsExactly("headers", "one");
+      beforeStep.accept("two");
+      call.sendMessage("two");
+      beforeStep.accept("half-close");
+      call.halfClose();
+      assertThat(List.of(heard.take(), heard.take())).containsExactly("two", "half-close");
+      call.cancel("done", null);
+      assertThat(heard.take()).isEqualTo("cancel");
+    } finally {
+      channel.shutdownNow();
+      server.shutdownNow();
+    }
+  }
+}
