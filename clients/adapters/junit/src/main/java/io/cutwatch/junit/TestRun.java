@@ -22,17 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run on a node inside this JVM. {@link Watch} makes one for each test; any other framework can
  * call {@link #start}, {@link #finish} and {@link #close} itself. Thread-safe.
  *
- * <p>The roster is every process named to {@link #probe} or {@link #environment}.
+ * <p>The roster is every process named to {@link #probe} or {@link #environment}. A run with none
+ * has checked nothing, so its watches are incomplete. A thread's interrupt is kept for it.
  */
 public final class TestRun implements AutoCloseable {
   private static final Duration VERDICT_PATIENCE = Duration.ofMinutes(1);
   private static final int DETECTIONS_SHOWN = 10;
+  private static final String NOBODY_JOINED =
+      "\nNo probe joined this run, so nothing was checked. Probe.open does not join it: take probes"
+          + " from @ProbeFor or TestRun.probe, and give a child process TestRun.environment.\n";
 
   // Stamps are keyed by the run's name, so one left over from another test cannot pass for ours.
   private final String name = "test-" + UUID.randomUUID();
@@ -57,6 +62,10 @@ public final class TestRun implements AutoCloseable {
    * @param stamps null for the probe's default
    */
   public static TestRun start(List<WatchSpec> watches, @Nullable StampKind stamps) {
+    return keepingInterrupt(() -> create(watches, stamps));
+  }
+
+  private static TestRun create(List<WatchSpec> watches, @Nullable StampKind stamps) {
     TestRun run;
     try {
       run = new TestRun(Files.createTempDirectory("cutwatch-test-"), stamps);
@@ -87,7 +96,7 @@ public final class TestRun implements AutoCloseable {
   private Probe open(String process) {
     requireUnfinished();
     ProbeBuilder builder = Probe.builder(process).run(name).spool(directory.resolve("spool"));
-    Probe probe = (stamps == null ? builder : builder.stamps(stamps)).open();
+    Probe probe = keepingInterrupt((stamps == null ? builder : builder.stamps(stamps))::open);
     roster.add(process);
     return probe;
   }
@@ -113,22 +122,32 @@ public final class TestRun implements AutoCloseable {
   /** Closes the probes and waits for the verdicts. A later call returns the same report. */
   public synchronized Report finish() {
     if (report == null) {
-      probes.values().forEach(Probe::close);
-      node.finishRun(name, RunFinish.of(List.copyOf(roster)));
-      // If time runs out, the report says incomplete and names what it still waits for.
-      node.awaitVerdicts(name, VERDICT_PATIENCE);
-      report = node.report(name, DETECTIONS_SHOWN);
+      report = keepingInterrupt(this::awaitReport);
     }
     return report;
+  }
+
+  private Report awaitReport() {
+    probes.values().forEach(Probe::close);
+    node.finishRun(name, RunFinish.of(roster.isEmpty() ? null : List.copyOf(roster)));
+    // If time runs out, the report says incomplete and names what it still waits for.
+    node.awaitVerdicts(name, VERDICT_PATIENCE);
+    return node.report(name, DETECTIONS_SHOWN);
   }
 
   /** Finishes the run, and gives its report and each watch's first detection in plain words. */
   public synchronized String explain() {
     StringBuilder text = new StringBuilder(TextReport.of(finish()));
+    if (roster.isEmpty()) {
+      text.append(NOBODY_JOINED);
+    }
     for (WatchReport watch : finish().watches()) {
       if (!watch.detections().isEmpty()) {
         long first = watch.detections().get(0).sequence();
-        text.append('\n').append(TextReport.of(node.explainDetection(name, first, List.of())));
+        text.append('\n')
+            .append(
+                TextReport.of(
+                    keepingInterrupt(() -> node.explainDetection(name, first, List.of()))));
       }
     }
     return text.toString();
@@ -143,12 +162,31 @@ public final class TestRun implements AutoCloseable {
   /** Stops the node and deletes the run's files. */
   @Override
   public synchronized void close() {
-    probes.values().forEach(Probe::close);
-    node.close();
+    boolean interrupted = Thread.interrupted();
     try {
+      probes.values().forEach(Probe::close);
+      node.close();
       Directories.deleteTree(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      restore(interrupted);
+    }
+  }
+
+  /** A test may leave its thread interrupted, which would end any wait and close any file. */
+  private static <T> T keepingInterrupt(Supplier<T> work) {
+    boolean interrupted = Thread.interrupted();
+    try {
+      return work.get();
+    } finally {
+      restore(interrupted);
+    }
+  }
+
+  private static void restore(boolean interrupted) {
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -49,6 +49,23 @@ class CutwatchExtensionTest {
         .allMatch(found -> Boolean.TRUE.equals(found.detection().overlappedOnWallClock()));
   }
 
+  @Test
+  @Watch(name = "split-brain", condition = SPLIT_BRAIN)
+  void aTestMayLeaveItsThreadInterrupted(TestRun run) {
+    Thread.currentThread().interrupt();
+    run.probe("a");
+    handOver(run.restart("a"), run.probe("b"));
+    assertThat(Thread.currentThread().isInterrupted()).isTrue();
+  }
+
+  @Test
+  void aRunThatNoProbeJoinedIsIncompleteAndSaysWhy() {
+    try (TestRun run = TestRun.start(List.of(new WatchSpec("two", "up@$a AND up@$b", null)))) {
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.INCOMPLETE);
+      assertThat(run.explain()).contains("No probe joined this run");
+    }
+  }
+
   @Nested
   @Watch(name = "split-brain", condition = SPLIT_BRAIN)
   class OnAClass {
