@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class CuratorOwnership {
+  /** A flag belongs to its probe, and a process may hold one path through several clients. */
+  private static final HoldCounts COUNTS = new HoldCounts();
+
   private final Probe probe;
   private final CuratorFramework client;
   private final ReleaseStamps stamps;
-  private final HoldCounts counts = new HoldCounts();
 
   /** Keeps the stamps under {@code /cutwatch}, in the client's namespace. */
   public CuratorOwnership(Probe probe, CuratorFramework client) {
@@ -106,6 +108,6 @@ public final class CuratorOwnership {
   private Resource resource(String flag, String path) {
     String namespace = client.getNamespace();
     String key = (namespace.isEmpty() ? "" : "/" + namespace) + PathUtils.validatePath(path);
-    return new Resource(path, stamps, new HoldCounts.Key(probe.keyedFlag(flag), key), counts);
+    return new Resource(path, stamps, new HoldCounts.Key(probe.keyedFlag(flag), key), COUNTS);
   }
 }

@@ -202,6 +202,17 @@ class CuratorOwnershipTest {
   }
 
   @Test
+  void aProcessHoldsAPathWhileAnyOfItsClientsDoes() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lease")))) {
+      Lease one = lease(run, "a");
+      lease(run, "a");
+      one.close();
+      lease(run, "b");
+      assertThat(Overlaps.found(run, "lease")).containsExactly("/app/locks/one a+b");
+    }
+  }
+
+  @Test
   void aSemaphoreThatTimesOutGivesNoLease() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lease")))) {
       lease(run, "a");
