@@ -14,6 +14,7 @@
     <servlet.version>6.1.0</servlet.version>
     <!-- Its jar holds Servlet 5.0, the first in the package jakarta. -->
     <tomcat.oldest>10.0.27</tomcat.oldest>
+    <jetty.oldest>11.0.26</jetty.oldest>
   </properties>
 
   <dependencies>
@@ -82,6 +83,38 @@
                   <groupId>org.apache.tomcat.embed</groupId>
                   <artifactId>tomcat-embed-core</artifactId>
                   <version>${tomcat.oldest}</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+          <execution>
+            <id>oldest-jetty</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>oldest</reportNameSuffix>
+              <includes>
+                <include>JettyTest</include>
+              </includes>
+              <excludedGroups>servlet-6.1</excludedGroups>
+              <classpathDependencyExcludes>
+                <exclude>jakarta.servlet:*</exclude>
+                <exclude>org.apache.tomcat.embed:*</exclude>
+                <exclude>org.eclipse.jetty:*</exclude>
+                <exclude>org.eclipse.jetty.ee11:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.eclipse.jetty</groupId>
+                  <artifactId>jetty-servlet</artifactId>
+                  <version>${jetty.oldest}</version>
+                  <exclusions>
+                    <exclusion>
+                      <groupId>org.slf4j</groupId>
+                      <artifactId>*</artifactId>
+                    </exclusion>
+                  </exclusions>
                 </dependency>
               </additionalClasspathDependencies>
             </configuration>

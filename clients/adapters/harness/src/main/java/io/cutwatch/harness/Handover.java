@@ -65,6 +65,15 @@ public final class Handover {
     }
   }
 
+  /** The verdict with the adapter, which must be the same for each kind of stamp. */
+  public static Verdict verdictOf(Program program) throws Exception {
+    Verdict direct = play(program, StampKind.DIRECT, true).verdict();
+    if (play(program, StampKind.VECTOR, true).verdict() != direct) {
+      throw new IllegalStateException("only direct stamps give " + direct);
+    }
+    return direct;
+  }
+
   private static Outcome play(Program program, StampKind kind, boolean stamped) throws Exception {
     try (TestRun run = TestRun.start(WATCHES, kind)) {
       Handover handover = new Handover(run.probe("giver"), run.probe("taker"), stamped);

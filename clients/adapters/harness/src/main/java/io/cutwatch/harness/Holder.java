@@ -51,16 +51,16 @@ public final class Holder implements AutoCloseable {
   }
 
   public void kill() throws IOException, InterruptedException {
-    signal("KILL");
+    signal(process, "KILL");
     process.waitFor();
   }
 
   public void pause() throws IOException, InterruptedException {
-    signal("STOP");
+    signal(process, "STOP");
   }
 
   public void resume() throws IOException, InterruptedException {
-    signal("CONT");
+    signal(process, "CONT");
   }
 
   /** Lets the program end by itself. */
@@ -69,7 +69,7 @@ public final class Holder implements AutoCloseable {
     assertThat(process.waitFor()).as("the holder's exit status").isZero();
   }
 
-  private void signal(String name) throws IOException, InterruptedException {
+  public static void signal(Process process, String name) throws IOException, InterruptedException {
     Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start();
     assertThat(kill.waitFor()).as("the status of kill").isZero();
   }

@@ -3,6 +3,7 @@ package io.cutwatch.http;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
 import io.cutwatch.probe.Probe;
+import java.io.IOException;
 import java.net.http.HttpClient;
 
 /**
@@ -14,13 +15,12 @@ import java.net.http.HttpClient;
  * server.createContext("/", HttpStamps.handler(probe, handler));
  * }</pre>
  *
- * <p>The stamp is a header, so it covers what the sender did until the headers left. It does not
- * cover what the sender does while a body is still being written.
+ * <p>Stamps are headers, so they cover what the sender did until its body began to leave, and not
+ * what it does between one piece of the body and the next.
  */
 public final class HttpStamps {
   private HttpStamps() {}
 
-  /** The result only forwards to the given client. To shut down, close that one. */
   public static HttpClient client(Probe probe, HttpClient client) {
     return probe.isEnabled() ? new StampedClient(probe, client) : client;
   }
@@ -33,10 +33,15 @@ public final class HttpStamps {
     return exchange -> {
       probe.acceptText(exchange.getRequestHeaders().getFirst(Probe.STAMP_HEADER));
       StampedExchange stamped = new StampedExchange(probe, exchange);
-      handler.handle(
-          exchange instanceof HttpsExchange secure
-              ? new StampedSecureExchange(stamped, secure.getSSLSession())
-              : stamped);
+      try {
+        handler.handle(
+            exchange instanceof HttpsExchange secure
+                ? new StampedSecureExchange(stamped, secure.getSSLSession())
+                : stamped);
+      } catch (IOException | RuntimeException | Error e) {
+        stamped.handlerFailed();
+        throw e;
+      }
     };
   }
 }

@@ -10,6 +10,7 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.PushPromiseHandler;
 import java.net.http.WebSocket;
 import java.time.Duration;
@@ -21,13 +22,16 @@ import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Stamps each request as it is sent, and accepts a response's stamp before its body handler. */
+@SuppressWarnings({"MissingOverride", "EffectivelyPrivate"})
 final class StampedClient extends HttpClient {
   private final Probe probe;
   private final HttpClient client;
+  private final Shutdown shutdown;
 
   StampedClient(Probe probe, HttpClient client) {
     this.probe = probe;
     this.client = client;
+    this.shutdown = new Shutdown(client);
   }
 
   @Override
@@ -60,7 +64,12 @@ final class StampedClient extends HttpClient {
   private <T> BodyHandler<T> accepting(BodyHandler<T> handler) {
     return response -> {
       accept(response.headers());
-      return handler.apply(response);
+      BodySubscriber<T> body = handler.apply(response);
+      return response
+          .headers()
+          .firstValue(BodyStamp.HEADER)
+          .map(header -> BodyStamp.acceptingBefore(body, probe, header))
+          .orElse(body);
     };
   }
 
@@ -127,5 +136,27 @@ final class StampedClient extends HttpClient {
   @Override
   public WebSocket.Builder newWebSocketBuilder() {
     return client.newWebSocketBuilder();
+  }
+
+  // Since JDK 21 these five override methods that would otherwise do nothing.
+
+  public void close() {
+    shutdown.run("close");
+  }
+
+  public void shutdown() {
+    shutdown.run("shutdown");
+  }
+
+  public void shutdownNow() {
+    shutdown.run("shutdownNow");
+  }
+
+  public boolean awaitTermination(Duration limit) throws InterruptedException {
+    return shutdown.awaitTermination(limit);
+  }
+
+  public boolean isTerminated() {
+    return shutdown.isTerminated();
   }
 }

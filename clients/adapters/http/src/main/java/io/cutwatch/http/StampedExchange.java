@@ -10,21 +10,28 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 
-/** Stamps the response at the moment that its headers are sent. */
+/** Stamps the response as its headers are sent, and again as its body begins to leave. */
 final class StampedExchange extends HttpExchange {
-  private final Probe probe;
   private final HttpExchange exchange;
+  private final HeldHeaders headers;
+  private volatile OutputStream body;
 
   StampedExchange(Probe probe, HttpExchange exchange) {
-    this.probe = probe;
     this.exchange = exchange;
+    this.headers = new HeldHeaders(probe, exchange);
+    this.body = headers.responseBody();
+  }
+
+  /** The server is about to close the connection. */
+  void handlerFailed() {
+    headers.releaseQuietly(true);
   }
 
   @Override
   public void sendResponseHeaders(int status, long length) throws IOException {
-    exchange.getResponseHeaders().set(Probe.STAMP_HEADER, probe.stampText());
-    exchange.sendResponseHeaders(status, length);
+    headers.send(status, length);
   }
 
   @Override
@@ -54,6 +61,7 @@ final class StampedExchange extends HttpExchange {
 
   @Override
   public void close() {
+    headers.releaseQuietly(true);
     exchange.close();
   }
 
@@ -64,7 +72,7 @@ final class StampedExchange extends HttpExchange {
 
   @Override
   public OutputStream getResponseBody() {
-    return exchange.getResponseBody();
+    return body;
   }
 
   @Override
@@ -74,7 +82,7 @@ final class StampedExchange extends HttpExchange {
 
   @Override
   public int getResponseCode() {
-    return exchange.getResponseCode();
+    return headers.status();
   }
 
   @Override
@@ -98,8 +106,11 @@ final class StampedExchange extends HttpExchange {
   }
 
   @Override
-  public void setStreams(InputStream request, OutputStream response) {
+  public void setStreams(InputStream request, @Nullable OutputStream response) {
     exchange.setStreams(request, response);
+    if (response != null) {
+      body = response; // It must wrap the stream that it replaces.
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.cutwatch.http.servlet.StampFilter;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ServletContainerInitializer;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServlet;
@@ -18,7 +19,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.catalina.core.StandardContext;
 import org.apache.catalina.startup.Tomcat;
-import org.eclipse.jetty.ee11.servlet.ServletContextHandler;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Server;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,14 @@ enum Container {
   JETTY {
     @Override
     Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
-      ServletContextHandler context = new ServletContextHandler();
-      context.addServletContainerInitializer((types, at) -> register(at, probe, servlet));
+      // By name, since each version of Jetty has its own package.
+      String servlets =
+          Server.getVersion().startsWith("11.") ? "jetty.servlet" : "jetty.ee11.servlet";
+      Class<?> type = Class.forName("org.eclipse." + servlets + ".ServletContextHandler");
+      Handler context = (Handler) type.getConstructor().newInstance();
+      ServletContainerInitializer initializer = (types, at) -> register(at, probe, servlet);
+      type.getMethod("addServletContainerInitializer", ServletContainerInitializer.class)
+          .invoke(context, initializer);
       Server server = new Server(Site.ANY_PORT);
       server.setHandler(context);
       server.start();

@@ -1,9 +1,7 @@
 package io.cutwatch.http;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-@Tag("servlet-6.1")
 class JettyTest extends ServletVerdicts {
   JettyTest() {
     super(Container.JETTY);
@@ -18,6 +16,17 @@ class JettyTest extends ServletVerdicts {
           request.startAsync();
           release.run();
           throw new IllegalStateException("a failure that the test planted");
+        });
+  }
+
+  @Test
+  void anErrorThatIsNeverCompletedIsStamped() throws Exception {
+    assertOrdered(
+        409,
+        (request, response, release) -> {
+          request.startAsync().setTimeout(1000);
+          response.sendError(409);
+          release.run();
         });
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -17,13 +19,18 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What holds in every container. The token is released just before the headers leave. */
 @Timeout(60)
@@ -139,6 +146,8 @@ abstract class ServletVerdicts {
     "complete later, 200",
     "complete and go on, 200",
     "send an error and complete, 409",
+    "send an error and dispatch, 409",
+    "answer through the context, 200",
     "dispatch, 200",
     "complete when read, 200",
     "complete when writable, 200"
@@ -158,6 +167,15 @@ abstract class ServletVerdicts {
             case "send an error and complete" -> {
               response.sendError(409);
               inTurn(release, later::complete);
+            }
+            case "send an error and dispatch" -> {
+              response.sendError(409);
+              inTurn(release, later::dispatch);
+            }
+            case "answer through the context" -> {
+              release.run();
+              later.getResponse().flushBuffer();
+              later.complete();
             }
             case "dispatch" -> later.dispatch();
             case "complete when read" ->
@@ -196,6 +214,47 @@ abstract class ServletVerdicts {
   @Test
   void aResponseThatLeftBeforeTheReleaseShowsTheOverlap() throws Exception {
     assertLeavesAtOnce((request, response) -> response.flushBuffer());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/front", "/worker", "/front?given", "/worker?given"})
+  void aServletSeesWhatItWouldWithoutTheFilter(String path) throws Exception {
+    try (TestRun run = TestRun.start(List.of())) {
+      assertThat(whatAServletSees(run.probe("site"), path))
+          .startsWith("resumed")
+          .isEqualTo(whatAServletSees(null, path));
+    }
+  }
+
+  private String whatAServletSees(@Nullable Probe probe, String path) throws Exception {
+    Container.Servlet servlet =
+        (request, response) -> {
+          if (request.getDispatcherType() == DispatcherType.ASYNC) {
+            response.setLocale(Locale.GERMANY);
+            response.getWriter().printf("resumed at %s %.1f ", request.getRequestURI(), 0.5);
+            response.getWriter().print(response.getWriter().equals(response.getWriter()));
+            response.getWriter().print(request.getAttribute("seen"));
+          } else if (request.getRequestURI().equals("/front")) {
+            request.getRequestDispatcher("/worker").forward(request, response);
+          } else {
+            AsyncContext later =
+                request.getQueryString() == null
+                    ? request.startAsync()
+                    : request.startAsync(request, response);
+            request.setAttribute(
+                "seen",
+                List.of(
+                    later.hasOriginalRequestAndResponse(),
+                    later.getRequest().equals(request),
+                    later.getResponse().equals(response),
+                    later.equals(request.getAsyncContext())));
+            later.dispatch();
+          }
+        };
+    try (Site site = container.start(probe, servlet)) {
+      HttpRequest request = HttpRequest.newBuilder(site.uri().resolve(path)).build();
+      return Site.client(null).send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
   }
 
   /** The servlet keeps the token until the client, having had the headers, has taken it. */

@@ -15,7 +15,10 @@ final class Completion implements AsyncListener {
     SYNCHRONOUS,
     /** Any thread may be using the response, so no other may touch its headers. */
     ASYNCHRONOUS,
-    /** Completed, timed out or failed: the headers leave when the container's call returns. */
+    /**
+     * Completed, dispatched, timed out or failed: the headers leave when the container's call
+     * returns.
+     */
     ENDING,
     /** The container may be using the response for another request. */
     ENDED
@@ -30,6 +33,13 @@ final class Completion implements AsyncListener {
 
   synchronized void wentAsynchronous() {
     state = State.ASYNCHRONOUS;
+  }
+
+  /** Jetty sends an error when its call returns, even if the request is never completed. */
+  synchronized void errorSent() {
+    if (state == State.ASYNCHRONOUS) {
+      state = State.ENDING;
+    }
   }
 
   synchronized void ending() {

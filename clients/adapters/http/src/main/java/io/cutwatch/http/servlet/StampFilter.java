@@ -36,13 +36,26 @@ public final class StampFilter implements Filter {
     if (request.getDispatcherType() == DispatcherType.REQUEST) {
       probe.acceptText(httpRequest.getHeader(Probe.STAMP_HEADER));
     }
+    StampedResponse outer = StampedResponse.within(response);
+    if (outer != null && isNested(request.getDispatcherType())) {
+      try {
+        chain.doFilter(request, response);
+      } finally {
+        outer.completion().returningToContainer();
+      }
+      return;
+    }
     StampHeader header = new StampHeader(probe, httpResponse);
     Completion completion = new Completion(header);
     StampedResponse stamped = new StampedResponse(httpResponse, header, completion);
     try {
-      chain.doFilter(new StampedRequest(httpRequest, stamped, completion), stamped);
+      chain.doFilter(new StampedRequest(httpRequest, stamped), stamped);
     } finally {
       completion.returningToContainer();
     }
+  }
+
+  private static boolean isNested(DispatcherType type) {
+    return type == DispatcherType.FORWARD || type == DispatcherType.INCLUDE;
   }
 }

@@ -5,7 +5,9 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The stamp in a response's headers. Containers call a response committed well before its headers
@@ -33,6 +35,33 @@ final class StampHeader {
         }
       };
 
+  /**
+   * Jetty's responses for Servlet 5 ignore headers after {@code sendError} and in an include. Their
+   * fields take them until they leave.
+   */
+  private static final Set<String> JETTY_RESPONSES =
+      Set.of("org.eclipse.jetty.server.Response", "org.eclipse.jetty.ee9.nested.Response");
+
+  private record JettyFields(Method get, Method put) {}
+
+  private static final ClassValue<Optional<JettyFields>> JETTY_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<JettyFields> computeValue(Class<?> type) {
+          if (!JETTY_RESPONSES.contains(type.getName())) {
+            return Optional.empty();
+          }
+          try {
+            Method get = type.getMethod("getHttpFields");
+            return Optional.of(
+                new JettyFields(
+                    get, get.getReturnType().getMethod("put", String.class, String.class)));
+          } catch (NoSuchMethodException e) {
+            throw new IllegalStateException("cutwatch: this Jetty is not supported", e);
+          }
+        }
+      };
+
   private final Probe probe;
   private final HttpServletResponse unwrapped;
 
@@ -48,15 +77,24 @@ final class StampHeader {
 
   /** For a call that may send the headers. It costs little once they have left. */
   void renewUnlessCommitted() {
-    HttpServletResponse target = target();
-    if (!target.isCommitted()) {
-      target.setHeader(Probe.STAMP_HEADER, probe.stampText());
+    if (!target().isCommitted()) {
+      renew();
     }
   }
 
-  /** For when the container takes over. Jetty still takes a header after {@code sendError}. */
+  /** For when the container takes over. */
   void renew() {
-    target().setHeader(Probe.STAMP_HEADER, probe.stampText());
+    Optional<JettyFields> jetty = JETTY_FIELDS.get(unwrapped.getClass());
+    if (jetty.isEmpty()) {
+      target().setHeader(Probe.STAMP_HEADER, probe.stampText());
+      return;
+    }
+    try {
+      Object fields = jetty.get().get().invoke(unwrapped);
+      jetty.get().put().invoke(fields, Probe.STAMP_HEADER, probe.stampText());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cutwatch: this Jetty is not supported", e);
+    }
   }
 
   /** Not kept, because Tomcat gives the response behind a facade to a later request. */

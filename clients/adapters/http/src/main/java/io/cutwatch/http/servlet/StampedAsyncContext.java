@@ -9,33 +9,42 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import java.io.IOException;
 
-/** Tells a {@link Completion} of each {@code complete}, and of each return from a listener. */
-record StampedAsyncContext(AsyncContext context, Completion completion) implements AsyncContext {
+/**
+ * Tells a {@link Completion} of each {@code complete} and {@code dispatch}, and of each return from
+ * a listener. It wraps the request and response that the container's own context gives out.
+ */
+record StampedAsyncContext(
+    AsyncContext context, StampedRequest stampedRequest, StampedResponse stampedResponse)
+    implements AsyncContext {
+  private void ending() {
+    stampedResponse.completion().ending();
+  }
+
   @Override
   public void complete() {
-    completion.ending();
+    ending();
     context.complete();
   }
 
   @Override
   public void addListener(AsyncListener listener) {
-    context.addListener(new Listener(listener, completion));
+    context.addListener(new Listener(listener, this));
   }
 
   @Override
   public void addListener(
       AsyncListener listener, ServletRequest request, ServletResponse response) {
-    context.addListener(new Listener(listener, completion), request, response);
+    context.addListener(new Listener(listener, this), request, response);
   }
 
   @Override
   public ServletRequest getRequest() {
-    return context.getRequest();
+    return stampedRequest.stamped(context.getRequest());
   }
 
   @Override
   public ServletResponse getResponse() {
-    return context.getResponse();
+    return stampedResponse.stamped(context.getResponse());
   }
 
   @Override
@@ -45,16 +54,19 @@ record StampedAsyncContext(AsyncContext context, Completion completion) implemen
 
   @Override
   public void dispatch() {
+    ending();
     context.dispatch();
   }
 
   @Override
   public void dispatch(String path) {
+    ending();
     context.dispatch(path);
   }
 
   @Override
   public void dispatch(ServletContext servletContext, String path) {
+    ending();
     context.dispatch(servletContext, path);
   }
 
@@ -78,14 +90,14 @@ record StampedAsyncContext(AsyncContext context, Completion completion) implemen
     return context.getTimeout();
   }
 
-  private record Listener(AsyncListener application, Completion completion)
+  private record Listener(AsyncListener application, StampedAsyncContext owner)
       implements AsyncListener {
     @Override
     public void onTimeout(AsyncEvent event) throws IOException {
       try {
         application.onTimeout(stamped(event));
       } finally {
-        completion.ending();
+        owner.ending();
       }
     }
 
@@ -94,7 +106,7 @@ record StampedAsyncContext(AsyncContext context, Completion completion) implemen
       try {
         application.onError(stamped(event));
       } finally {
-        completion.ending();
+        owner.ending();
       }
     }
 
@@ -110,10 +122,12 @@ record StampedAsyncContext(AsyncContext context, Completion completion) implemen
 
     /** The container's event holds the container's own context. */
     private AsyncEvent stamped(AsyncEvent event) {
+      ServletRequest request = event.getSuppliedRequest();
+      ServletResponse response = event.getSuppliedResponse();
       return new AsyncEvent(
-          new StampedAsyncContext(event.getAsyncContext(), completion),
-          event.getSuppliedRequest(),
-          event.getSuppliedResponse(),
+          owner.stampedRequest.stamped(event.getAsyncContext()),
+          request == null ? null : owner.stampedRequest.stamped(request),
+          response == null ? null : owner.stampedResponse.stamped(response),
           event.getThrowable());
     }
   }

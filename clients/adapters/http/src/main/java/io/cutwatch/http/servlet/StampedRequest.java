@@ -4,45 +4,82 @@ import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ReadListener;
 import jakarta.servlet.ServletInputStream;
 import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletRequestWrapper;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Sees to it that a response which is finished asynchronously is stamped too. */
 final class StampedRequest extends HttpServletRequestWrapper {
   private final StampedResponse response;
   private final Completion completion;
+  private @Nullable StampedAsyncContext asyncContext;
+  private volatile @Nullable Input input;
 
-  StampedRequest(HttpServletRequest request, StampedResponse response, Completion completion) {
+  StampedRequest(HttpServletRequest request, StampedResponse response) {
     super(request);
     this.response = response;
-    this.completion = completion;
+    this.completion = response.completion();
   }
 
-  /** The container's own would give the servlet the unwrapped response. */
   @Override
   public AsyncContext startAsync() {
-    return startAsync(this, response);
+    return started(super.startAsync());
   }
 
+  /** The container gets what it would without the filter, since it tells wrappers apart. */
   @Override
   public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
-    AsyncContext context = super.startAsync(asyncRequest, asyncResponse);
+    return started(
+        super.startAsync(
+            equals(asyncRequest) ? getRequest() : asyncRequest,
+            response.equals(asyncResponse) ? response.getResponse() : asyncResponse));
+  }
+
+  private AsyncContext started(AsyncContext context) {
     completion.wentAsynchronous();
     context.addListener(completion);
-    return new StampedAsyncContext(context, completion);
+    return stamped(context);
   }
 
   @Override
   public AsyncContext getAsyncContext() {
-    return new StampedAsyncContext(super.getAsyncContext(), completion);
+    return stamped(super.getAsyncContext());
+  }
+
+  /** Gives the same wrapper for the same context. */
+  synchronized AsyncContext stamped(AsyncContext context) {
+    StampedAsyncContext known = asyncContext;
+    if (known == null || !known.context().equals(context)) {
+      known = new StampedAsyncContext(context, this, response);
+      asyncContext = known;
+    }
+    return known;
+  }
+
+  /** What the application is to have in place of a request that the container gives it. */
+  ServletRequest stamped(ServletRequest given) {
+    if (!(given instanceof HttpServletRequest http)
+        || given instanceof StampedRequest
+        || (given instanceof ServletRequestWrapper wrapper
+            && wrapper.isWrapperFor(StampedRequest.class))) {
+      return given;
+    }
+    return given.equals(getRequest()) ? this : new StampedRequest(http, response);
   }
 
   @Override
   public ServletInputStream getInputStream() throws IOException {
-    return new Input(super.getInputStream(), completion);
+    ServletInputStream stream = super.getInputStream();
+    Input known = input;
+    if (known == null || !known.stream.equals(stream)) {
+      known = new Input(stream, completion);
+      input = known;
+    }
+    return known;
   }
 
   private static final class Input extends ServletInputStream {

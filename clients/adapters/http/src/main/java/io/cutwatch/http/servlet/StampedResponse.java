@@ -1,12 +1,17 @@
 package io.cutwatch.http.servlet;
 
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews the stamp before every call that may commit the response. The servlet API has no hook for
@@ -15,11 +20,37 @@ import java.io.PrintWriter;
 final class StampedResponse extends HttpServletResponseWrapper {
   private final StampHeader header;
   private final Completion completion;
+  private volatile @Nullable RestampingStream output;
+  private volatile @Nullable RestampingPrinter printer;
 
   StampedResponse(HttpServletResponse response, StampHeader header, Completion completion) {
     super(response);
     this.header = header;
     this.completion = completion;
+  }
+
+  /** The filter's wrapper, if the response is one or wraps one. */
+  static @Nullable StampedResponse within(ServletResponse response) {
+    ServletResponse inner = response;
+    while (inner instanceof ServletResponseWrapper wrapper) {
+      if (wrapper instanceof StampedResponse stamped) {
+        return stamped;
+      }
+      inner = wrapper.getResponse();
+    }
+    return null;
+  }
+
+  /** What the application is to have in place of a response that the container gives it. */
+  ServletResponse stamped(ServletResponse given) {
+    if (!(given instanceof HttpServletResponse http) || within(given) != null) {
+      return given;
+    }
+    return given.equals(getResponse()) ? this : new StampedResponse(http, header, completion);
+  }
+
+  Completion completion() {
+    return completion;
   }
 
   private void restamp() {
@@ -67,12 +98,14 @@ final class StampedResponse extends HttpServletResponseWrapper {
   public void sendError(int status) throws IOException {
     restamp();
     super.sendError(status);
+    completion.errorSent();
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
     restamp();
     super.sendError(status, message);
+    completion.errorSent();
   }
 
   @Override
@@ -113,19 +146,24 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
   @Override
   public ServletOutputStream getOutputStream() throws IOException {
-    return new RestampingStream(super.getOutputStream());
+    ServletOutputStream stream = super.getOutputStream();
+    RestampingStream known = output;
+    if (known == null || !known.stream.equals(stream)) {
+      known = new RestampingStream(stream);
+      output = known;
+    }
+    return known;
   }
 
   @Override
   public PrintWriter getWriter() throws IOException {
     PrintWriter writer = super.getWriter();
-    return new PrintWriter(new RestampingWriter(writer)) {
-      @Override
-      public boolean checkError() {
-        restamp();
-        return writer.checkError();
-      }
-    };
+    RestampingPrinter known = printer;
+    if (known == null || !known.writer.equals(writer)) {
+      known = new RestampingPrinter(writer);
+      printer = known;
+    }
+    return known;
   }
 
   private final class RestampingStream extends ServletOutputStream {
@@ -158,6 +196,12 @@ final class StampedResponse extends HttpServletResponseWrapper {
     }
 
     @Override
+    public void write(ByteBuffer bytes) throws IOException {
+      restamp();
+      stream.write(bytes);
+    }
+
+    @Override
     public void print(String text) throws IOException {
       restamp();
       stream.print(text);
@@ -173,6 +217,44 @@ final class StampedResponse extends HttpServletResponseWrapper {
     public void close() throws IOException {
       restamp();
       stream.close();
+    }
+  }
+
+  /** Keeps no state of its own: a container may open its writer again, or give it a locale. */
+  private final class RestampingPrinter extends PrintWriter {
+    private final PrintWriter writer;
+
+    RestampingPrinter(PrintWriter writer) {
+      super(new RestampingWriter(writer));
+      this.writer = writer;
+    }
+
+    @Override
+    public boolean checkError() {
+      restamp();
+      return writer.checkError();
+    }
+
+    @Override
+    @SuppressWarnings("AnnotateFormatMethod")
+    public PrintWriter format(String format, Object... arguments) {
+      restamp();
+      writer.format(format, arguments);
+      return this;
+    }
+
+    @Override
+    @SuppressWarnings("AnnotateFormatMethod")
+    public PrintWriter format(Locale locale, String format, Object... arguments) {
+      restamp();
+      writer.format(locale, format, arguments);
+      return this;
+    }
+
+    @Override
+    public void close() {
+      restamp();
+      writer.close();
     }
   }
 
@@ -203,12 +285,6 @@ final class StampedResponse extends HttpServletResponseWrapper {
     public void flush() throws IOException {
       restamp();
       out.flush();
-    }
-
-    @Override
-    public void close() throws IOException {
-      restamp();
-      out.close();
     }
   }
 }
