@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with every change of these facts
  * @param roster null until it is given
  * @param unconfirmedHosts hosts of the run that have not listed their histories since the finish
- * @param listed the histories that hosts have listed since the finish
+ * @param listed the histories that hosts have listed: all at the finish, and before it some that
+ *     have ended
  * @param losses what will never arrive
  */
 public record RunFacts(
@@ -34,8 +35,9 @@ public record RunFacts(
   }
 
   /**
-   * A history as its host listed it. If the byte at {@code length} closes or seals it, it is final.
-   * Otherwise it is unfinished, and the host lists it again once it ends.
+   * A history as its host listed it. If the byte at {@code length} closes or seals it, it has
+   * ended, though a restart can continue it until the host has confirmed the finish. Otherwise it
+   * is unfinished, and the host lists it again once it ends.
    */
   public record Listed(long history, String process, long length, long aliveMicros) {}
 

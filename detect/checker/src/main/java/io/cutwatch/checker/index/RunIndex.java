@@ -64,6 +64,7 @@ public final class RunIndex {
 
   private RunFacts facts = RunFacts.NONE;
   private @Nullable Set<String> roster;
+  private boolean lostAHost;
   private StoredLengths stored = StoredLengths.NO_MORE;
   private int endedCount;
   private long reviewedVersion = -1;
@@ -275,6 +276,9 @@ public final class RunIndex {
 
   public void setFacts(RunFacts newFacts) {
     facts = newFacts;
+    lostAHost =
+        facts.losses().stream()
+            .anyMatch(loss -> loss.history() == null && loss.process().equals(Gap.WHOLE_RUN));
     List<String> names = facts.roster();
     roster = names == null ? null : new HashSet<>(names);
     for (RunFacts.Listed listed : facts.listed()) {
@@ -308,9 +312,25 @@ public final class RunIndex {
         || timelines.stream().anyMatch(each -> each.lossCause() != null && each.isAwaited());
   }
 
+  /** Whether the run has finished, and each host has listed its histories or was given up. */
+  public boolean hasEveryList() {
+    return facts.finished() && facts.unconfirmedHosts().isEmpty();
+  }
+
+  boolean hasLostAHost() {
+    return lostAHost;
+  }
+
+  /** Whether some history is missing that no host has said to be lost. */
+  boolean mayLackRestarts() {
+    return lostAHost
+        || frontier.behind().stream()
+            .anyMatch(number -> numbered(number).readProgress().lossCause() == null);
+  }
+
   /** Once every host has spoken, a history that none has listed went with a loss that has no id. */
   @Nullable String lossOfUnlisted(Timeline timeline) {
-    if (!facts.finished() || !facts.unconfirmedHosts().isEmpty()) {
+    if (!hasEveryList()) {
       return null;
     }
     for (RunFacts.Loss loss : facts.losses()) {

@@ -191,9 +191,22 @@ public final class Timeline extends IndexedRecords {
     return ended;
   }
 
-  /** The history has ended for good, so its open intervals have no ending event. */
+  /** The history has ended, and is whole as its host last listed it. */
   public boolean isFinal() {
-    return ended && readProgress().isReadToListedEnd() && !run.frontier().isBehind(number);
+    return hasEndedAsListed() && !run.frontier().isBehind(number);
+  }
+
+  /**
+   * Its open intervals have no ending event. A host that left or was lost may have restarted it
+   * since it was listed, and told others by way of history that is missing too.
+   */
+  public boolean hasEndedForGood() {
+    return isFinal() && (scripted || !run.mayLackRestarts());
+  }
+
+  /** Hosts list ended histories during a run too, and a restart can still continue those. */
+  private boolean hasEndedAsListed() {
+    return ended && readProgress().isReadToListedEnd() && run.hasEveryList();
   }
 
   /** All that has been read of it is its base's prelude. */
@@ -205,7 +218,7 @@ public final class Timeline extends IndexedRecords {
   public boolean isSpent() {
     return lossCause() != null
         ? readProgress().unreadBytes() == 0 && !isAwaited()
-        : ended && readProgress().isReadToListedEnd();
+        : hasEndedAsListed() && (!run.frontier().isBehind(number) || run.hasLostAHost());
   }
 
   /** The cluster has more of it than has come here: its host says so or, if it is lost, a store. */

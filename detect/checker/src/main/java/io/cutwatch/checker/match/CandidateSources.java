@@ -8,7 +8,6 @@ import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.Gap;
-import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -141,9 +140,7 @@ final class CandidateSources {
 
   /** Whether the run has finished, and all that its hosts have is in the index. */
   boolean isAllRead() {
-    RunFacts facts = watch.run().facts();
-    return facts.finished()
-        && facts.unconfirmedHosts().isEmpty()
+    return watch.run().hasEveryList()
         && watch.run().all().stream()
             .noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0)
         && all().allMatch(source -> source.through == source.process.known());

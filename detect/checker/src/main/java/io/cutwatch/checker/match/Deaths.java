@@ -36,6 +36,9 @@ final class Deaths {
     }
   }
 
+  /** A process, seen alive at a wall time. */
+  record Sighting(Timeline process, long wallMicros) {}
+
   /** A head, or the rest of its process's life, and the wall time until which that must last. */
   private record Stretch(
       Timeline process, long end, long aliveMicros, @Nullable Death death, long neededMicros) {
@@ -135,6 +138,18 @@ final class Deaths {
         && parts.stream()
             .mapToLong(part -> run.base().cutoff(part.timeline().history()).wall())
             .anyMatch(wall -> wall >= stretch.neededMicros);
+  }
+
+  /**
+   * For a head that has not {@link #lasted}: the sighting that would show it, if that can still
+   * come.
+   */
+  @Nullable Sighting awaited(Intervals head, long startWall) {
+    Timeline process = head.timeline();
+    long needed = stretchOf(head, startWall).neededMicros;
+    return process.hasEnded() || needed <= process.lastAliveWall()
+        ? null
+        : new Sighting(process, needed);
   }
 
   /** Whether an open head can give neither a match nor a new gap, as its history stands. */

@@ -43,7 +43,7 @@ final class Decider implements Decisions {
     this.indexedThrough = indexedThrough;
     effort = watch.shard().effort();
     pendingInstances = new PendingInstances(watch.shard(), pattern);
-    retries = new RetryQueues(watch.shard().scratch());
+    retries = new RetryQueues(watch.shard());
     elimination = new Elimination(watch);
   }
 
@@ -187,6 +187,7 @@ final class Decider implements Decisions {
       retries.hang(pendingInstance, part.blockingTrack());
     } else {
       retries.park(pendingInstance);
+      retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? elimination.unseen() : null);
     }
   }
 

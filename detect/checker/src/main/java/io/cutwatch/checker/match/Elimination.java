@@ -57,6 +57,7 @@ final class Elimination {
   private @Nullable Intervals starved;
   private @Nullable Timeline awaited;
   private @Nullable Doubt doubt;
+  private Deaths.@Nullable Sighting unseen;
 
   Elimination(WatchContext watch) {
     this.watch = watch;
@@ -169,6 +170,11 @@ final class Elimination {
     return awaited;
   }
 
+  /** After UNDECIDED, or a doubt: a sighting that the heads need. */
+  Deaths.@Nullable Sighting unseen() {
+    return unseen;
+  }
+
   /** Also makes the head's start one of the {@link #starts}. */
   boolean findHead(Intervals part) {
     boolean found = seekHead(part);
@@ -258,6 +264,7 @@ final class Elimination {
    * Whether nothing unknown could undo the match. Drops a head of which that can never be shown.
    */
   private boolean prove(List<? extends Intervals> parts) {
+    unseen = null;
     if (watch.endedBefore(parts)) {
       return false;
     }
@@ -271,6 +278,7 @@ final class Elimination {
       }
       if (lasted == Answer.NO || lasted == Answer.LATE || (part.isOpen() && isInPrelude(part))) {
         awaited = part.timeline();
+        unseen = unseen == null ? watch.deaths().awaited(part, latestStartWall) : unseen;
         boolean dead = lasted == Answer.NO && isOver(part) && !isInPrelude(part);
         doubt(part, dead ? null : awaited, false);
         proved = false;
@@ -391,6 +399,6 @@ final class Elimination {
   }
 
   private static boolean mayEnd(Intervals part) {
-    return !(part.isOpen() && part.isSearchedWhole() && part.timeline().isFinal());
+    return !(part.isOpen() && part.isSearchedWhole() && part.timeline().hasEndedForGood());
   }
 }

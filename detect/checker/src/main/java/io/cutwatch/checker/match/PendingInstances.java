@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * The instances that were proposed but could not be decided at once, in scratch.
  *
  * <pre>
- * entry:  low half of the id, is pending, four words for {@link RetryQueues}, parts, high half, size,
+ * entry:  low half of the id, is pending, five words for {@link RetryQueues}, parts, high half, size,
  *         each part's place, then its {@link StoredBindings binding}
  * </pre>
  *
@@ -25,10 +25,10 @@ import java.util.stream.IntStream;
 final class PendingInstances {
   private static final int PENDING = 1;
   static final int RETRY_WORDS = 2;
-  private static final int PART_COUNT = 6;
-  private static final int ID_HIGH = 7;
-  private static final int SIZE = 8;
-  private static final int PLACES = 9;
+  private static final int PART_COUNT = 7;
+  private static final int ID_HIGH = 8;
+  private static final int SIZE = 9;
+  private static final int PLACES = 10;
 
   private final StoredBindings bindings;
   private final Scratch scratch;

@@ -52,7 +52,7 @@ final class QuotaDecider implements Decisions {
     pattern = context.pattern();
     effort = watch.shard().effort();
     pendingInstances = new PendingInstances(watch.shard(), pattern);
-    retries = new RetryQueues(watch.shard().scratch());
+    retries = new RetryQueues(watch.shard());
     demands = new Demands(watch.run());
     tools = new LastStartSearch.Tools(context);
     counts =
@@ -152,6 +152,7 @@ final class QuotaDecider implements Decisions {
       suspend(pendingInstance, rest, own.awaitsOthers());
       retries.park(pendingInstance);
       Timeline awaited = own.awaited();
+      retries.wakeAt(pendingInstance, awaited == null ? null : tools.elimination.unseen());
       waitingFor =
           own.awaitsOthers()
               ? "every process to get past a match, in case one has an earlier match"

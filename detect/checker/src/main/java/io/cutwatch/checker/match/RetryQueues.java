@@ -9,6 +9,7 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.checker.scratch.Stacks;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each pending instance gets its next try. All the queues are in scratch.
@@ -16,7 +17,8 @@ import java.util.stream.IntStream;
  * <p>An instance that waits for a flag to fall is linked to that flag's track. An instance that
  * waits for history is tried again whenever there is more: at once for its first few tries, since
  * history is mostly late by a moment, and after that in slow rounds, so that a host that stays away
- * costs little.
+ * costs little. One that waits to see a process alive also has an alarm, since a slow round can
+ * take seconds.
  */
 final class RetryQueues {
   private static final int QUICK_TRIES = 12;
@@ -29,6 +31,8 @@ final class RetryQueues {
   private static final int TRIES = PendingInstances.RETRY_WORDS + 2;
   private static final int HANGS_ON = PendingInstances.RETRY_WORDS + 3;
 
+  private static final int ALARM_WALL = PendingInstances.RETRY_WORDS + 4;
+
   private static final int READY = 0;
   private static final int QUICK = 1;
   private static final int SLOW = 2;
@@ -39,14 +43,16 @@ final class RetryQueues {
   private static final int SPARE = 5;
 
   private final Scratch scratch;
+  private final Alarms alarms;
   private long queues;
   private Stacks stacks;
   private final long[] roundVersions = {0, -1, -1};
   private int slowFailuresLeft;
   private boolean lastWasSlow;
 
-  RetryQueues(Scratch scratch) {
-    this.scratch = scratch;
+  RetryQueues(Shard shard) {
+    scratch = shard.scratch();
+    alarms = new Alarms(shard);
     queues = scratch.allocate(Arena.INDEX, SPARE + 1);
     stacks = new Stacks(scratch, queues + SPARE);
   }
@@ -71,6 +77,21 @@ final class RetryQueues {
       scratch.set(pendingInstance + PARKED_IN, parkedIn | queue);
       stacks.push(queues + queue, pendingInstance);
     }
+  }
+
+  /** Call after {@link #park}, with the sighting that it waits for, if any. */
+  void wakeAt(long pendingInstance, Deaths.@Nullable Sighting awaited) {
+    if (awaited != null
+        && scratch.get(pendingInstance + TRIES) > QUICK_TRIES
+        && scratch.get(pendingInstance + ALARM_WALL) != awaited.wallMicros()) {
+      scratch.set(pendingInstance + ALARM_WALL, awaited.wallMicros());
+      alarms.set(pendingInstance, awaited.process(), awaited.wallMicros());
+    }
+  }
+
+  private void wake(long pendingInstance) {
+    scratch.set(pendingInstance + ALARM_WALL, 0);
+    makeReady(pendingInstance);
   }
 
   /** The pending instance has something new to decide, so it starts with quick tries again. */
@@ -98,6 +119,7 @@ final class RetryQueues {
 
   /** Starts a round of each queue that has finished its last, if there has been news since. */
   void startRounds(long version, boolean hurry) {
+    alarms.ring(this::wake);
     slowFailuresLeft = hurry ? Integer.MAX_VALUE : SLOW_FAILURES_PER_STEP;
     for (int queue = QUICK; queue <= SLOW; queue++) {
       if (stacks.isEmpty(queues + queue + ROUND) && roundVersions[queue] != version) {
@@ -148,11 +170,12 @@ final class RetryQueues {
   }
 
   void save(Saver out) {
-    out.put(queues);
+    alarms.save(out.put(queues));
   }
 
   void load(Loader in) {
     queues = in.nextLong();
+    alarms.load(in);
     stacks = new Stacks(scratch, queues + SPARE);
   }
 }
