@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -28,9 +29,15 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
 
+  private boolean waitsForCommits;
+
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
+    waitsForCommits =
+        String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
+            .trim()
+            .equals("read_committed");
   }
 
   @Override
@@ -80,6 +87,10 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
         accepted[index] = true;
         Header stamp = record.headers().lastHeader(Probe.STAMP_HEADER);
         probe.accept(stamp == null ? null : stamp.value());
+        if (waitsForCommits
+            && record.headers().lastHeader(StampingInterceptor.IN_TRANSACTION) != null) {
+          probe.acceptText(null); // The commit, which let this record through, had no stamp.
+        }
       }
       return record;
     }

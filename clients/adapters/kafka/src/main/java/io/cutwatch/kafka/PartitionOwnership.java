@@ -1,17 +1,23 @@
 package io.cutwatch.kafka;
 
+import io.cutwatch.kafka.ReleaseStamps.Release;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.WakeupException;
 
 /**
  * Keeps a flag true for each partition that this process is assigned, and passes a stamp from each
@@ -34,16 +40,26 @@ public final class PartitionOwnership {
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
       };
 
+  private static final long MOST_PATIENCE_MS = 10_000;
+
+  /**
+   * One consumer's partitions, with the stamps that it accepted for each.
+   *
+   * @param unfinished those whose last callback was cut short, so that Kafka may still count them
+   */
+  private record Member(
+      ReleaseStamps stamps,
+      Map<TopicPartition, List<String>> owned,
+      Map<TopicPartition, List<String>> unfinished) {}
+
   private final Probe probe;
   private final KeyedFlag flag;
   private final String group;
-  private final ReleaseStamps stamps;
+  private final Map<String, Object> settings;
+  private final Map<Consumer<?, ?>, Member> members = new WeakHashMap<>();
 
-  /**
-   * The consumers that own each partition, with the stamps that each accepted for it. There are two
-   * when one has been expelled and does not know it yet.
-   */
-  private final Map<TopicPartition, Map<Consumer<?, ?>, List<String>>> owners = new HashMap<>();
+  /** A partition has two owners when one has been expelled and does not know it yet. */
+  private final Map<TopicPartition, Integer> ownerCounts = new HashMap<>();
 
   /**
    * @param settings the consumers' settings, as a map or as properties
@@ -57,7 +73,7 @@ public final class PartitionOwnership {
     this.probe = probe;
     this.flag = probe.keyedFlag(flag);
     this.group = id.trim();
-    this.stamps = new ReleaseStamps(probe, group, copy);
+    this.settings = copy;
   }
 
   /** The listener for a consumer that has none of its own. */
@@ -71,58 +87,107 @@ public final class PartitionOwnership {
     if (!probe.isEnabled()) {
       return application;
     }
+    Member member = memberFor(consumer);
     return new ConsumerRebalanceListener() {
       @Override
       public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        raise(consumer, stamps.accept(partitions));
+        raise(member, member.stamps().accept(partitions));
         application.onPartitionsAssigned(partitions);
       }
 
       @Override
       public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        try {
-          application.onPartitionsRevoked(partitions);
-        } finally {
-          stamps.leave(lower(consumer, partitions, "revoked"));
-        }
+        release(
+            member, partitions, Release.REVOKED, () -> application.onPartitionsRevoked(partitions));
       }
 
       /** Leaves a stamp too, because a healthy member that closes in a rebalance is told this. */
       @Override
       public void onPartitionsLost(Collection<TopicPartition> partitions) {
-        try {
-          application.onPartitionsLost(partitions);
-        } finally {
-          stamps.leave(lower(consumer, partitions, "lost"));
-        }
+        release(member, partitions, Release.LOST, () -> application.onPartitionsLost(partitions));
       }
     };
   }
 
-  private synchronized void raise(
-      Consumer<?, ?> consumer, Map<TopicPartition, List<String>> accepted) {
+  private synchronized Member memberFor(Consumer<?, ?> consumer) {
+    return members.computeIfAbsent(
+        consumer,
+        unused ->
+            new Member(
+                new ReleaseStamps(probe, new StampGroup(group, settings), assignmentPatience()),
+                new HashMap<>(),
+                new HashMap<>()));
+  }
+
+  /** Within the consumer's own limits, and well short of getting it expelled. */
+  private Duration assignmentPatience() {
+    long limitMs =
+        Math.min(
+            millis(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG),
+            millis(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG) / 2);
+    return Duration.ofMillis(Math.min(limitMs, MOST_PATIENCE_MS));
+  }
+
+  private int millis(String setting) {
+    return ConfigDef.parseType(setting, settings.get(setting), ConfigDef.Type.INT)
+            instanceof Integer given
+        ? given
+        : Integer.MAX_VALUE;
+  }
+
+  /**
+   * After a wakeup or an interrupt Kafka keeps the partitions and calls again, unless it was
+   * already closing. So each such call releases them, and the next takes them back first.
+   */
+  private void release(
+      Member member, Collection<TopicPartition> given, Release how, Runnable callback) {
+    List<TopicPartition> partitions = List.copyOf(given);
+    takeBack(member, partitions);
+    boolean cutShort = false;
+    try {
+      callback.run();
+    } catch (WakeupException | InterruptException e) {
+      cutShort = true;
+      throw e;
+    } finally {
+      Map<TopicPartition, List<String>> released = lower(member, partitions, how, cutShort);
+      member.stamps().leave(released, cutShort && how != Release.LOST ? Release.UNFINISHED : how);
+    }
+  }
+
+  private synchronized void takeBack(Member member, List<TopicPartition> partitions) {
+    Map<TopicPartition, List<String>> unfinished = new HashMap<>(member.unfinished());
+    unfinished.keySet().retainAll(new HashSet<>(partitions));
+    raise(member, unfinished);
+  }
+
+  private synchronized void raise(Member member, Map<TopicPartition, List<String>> accepted) {
     accepted.forEach(
         (partition, itsStamps) -> {
-          owners
-              .computeIfAbsent(partition, unused -> new IdentityHashMap<>())
-              .put(consumer, itsStamps);
+          member.unfinished().remove(partition);
+          if (member.owned().put(partition, itsStamps) == null) {
+            ownerCounts.merge(partition, 1, Integer::sum);
+          }
           flag.set(key(partition), true, "assigned");
         });
   }
 
   /** Returns those of the partitions that the consumer owned, with the stamps that it accepted. */
   private synchronized Map<TopicPartition, List<String>> lower(
-      Consumer<?, ?> consumer, Collection<TopicPartition> partitions, String note) {
+      Member member, List<TopicPartition> partitions, Release how, boolean cutShort) {
     Map<TopicPartition, List<String>> released = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      Map<Consumer<?, ?>, List<String>> itsOwners = owners.get(partition);
-      if (itsOwners != null && itsOwners.containsKey(consumer)) {
-        released.put(partition, itsOwners.remove(consumer));
-        if (itsOwners.isEmpty()) {
-          owners.remove(partition);
-          flag.set(key(partition), false, note);
+      List<String> itsStamps = member.owned().remove(partition);
+      if (itsStamps != null) {
+        released.put(partition, itsStamps);
+        if (ownerCounts.merge(partition, -1, Integer::sum) == 0) {
+          ownerCounts.remove(partition);
+          flag.set(key(partition), false, how == Release.LOST ? "lost" : "revoked");
         }
       }
+    }
+    if (cutShort) {
+      member.unfinished().putAll(released);
     }
     return released;
   }

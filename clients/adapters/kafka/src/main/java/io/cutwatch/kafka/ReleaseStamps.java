@@ -5,135 +5,189 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 
 /**
- * The stamps that a group's members leave as they give up partitions. They are kept, separated by
- * spaces, in the offset metadata of a second group that has no members, so the application's own
- * offsets stay untouched. A failure is logged and never thrown. Thread-safe.
+ * The stamps that one consumer reads as it gets partitions, and leaves as it gives them up. A
+ * failure is logged and never thrown.
  *
- * <p>Each call opens a client of its own: rebalances are rare, and the last one comes inside the
- * consumer's {@code close}, so no earlier moment is safe for closing a shared client.
+ * <p>A listener is not told how long a {@code close} or a {@code poll} may take, so a release waits
+ * only briefly, and its stamp may arrive after the partition has moved. An owner therefore leaves a
+ * mark, which its stamp replaces. A successor that finds a mark waits a little for that stamp.
  */
 final class ReleaseStamps {
   private static final System.Logger LOG = System.getLogger("io.cutwatch.kafka");
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration RELEASE_PATIENCE = Duration.ofMillis(500);
+  private static final Duration LATE_STAMP_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration BETWEEN_READS = Duration.ofMillis(100);
+
+  private static final String MARK = "held:";
+
+  /** In front of the stamp of a member that may have been expelled, for which nobody waits. */
+  private static final String AFTER_LOSS = "lost:";
+
+  /** No stamp is one byte long, so the probe records a gap for this. */
+  private static final String UNREADABLE = "AA";
+
+  /** How a consumer came to give up partitions. */
+  enum Release {
+    REVOKED,
+    LOST,
+    /** The callback was cut short, and Kafka may make it again. */
+    UNFINISHED
+  }
 
   private final Probe probe;
-  private final String stampGroup;
-  private final Map<String, Object> settings;
+  private final StampGroup group;
+  private final Duration assignmentPatience;
+  private final Errands errands = new Errands();
+  private final String mark = MARK + UUID.randomUUID();
 
-  ReleaseStamps(Probe probe, String group, Map<String, Object> consumerSettings) {
+  /**
+   * Only errands use this. While it has any partitions the connection stays, for a quick release.
+   */
+  private final Set<TopicPartition> held = new HashSet<>();
+
+  ReleaseStamps(Probe probe, StampGroup group, Duration assignmentPatience) {
     this.probe = probe;
-    // A suffix, so that an ACL on the group's prefix covers it.
-    this.stampGroup = group + ".cutwatch";
-    this.settings = new HashMap<>(consumerSettings);
-    // The admin client then numbers itself, and cannot clash with another in JMX.
-    settings.remove(AdminClientConfig.CLIENT_ID_CONFIG);
+    this.group = group;
+    this.assignmentPatience = assignmentPatience;
   }
 
   /** Accepts what earlier owners left, and returns it for each of the partitions. */
-  Map<TopicPartition, List<String>> accept(Collection<TopicPartition> partitions) {
-    if (partitions.isEmpty()) {
+  Map<TopicPartition, List<String>> accept(Collection<TopicPartition> assigned) {
+    if (assigned.isEmpty()) {
       return Map.of();
     }
-    Map<TopicPartition, OffsetAndMetadata> stored = new HashMap<>();
-    if (!attempt("read", (admin, deadlineNs) -> stored.putAll(read(admin, deadlineNs)))) {
-      probe.acceptText(null);
+    List<TopicPartition> partitions = List.copyOf(assigned);
+    AtomicReference<Map<TopicPartition, List<String>>> found = new AtomicReference<>();
+    errands.run(() -> attempt(() -> takeOver(partitions, found)), assignmentPatience);
+    Map<TopicPartition, List<String>> read = found.get();
+    if (read == null) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "cutwatch: could not read the stamps in group {0}, which leaves a gap",
+          group.name());
+      probe.acceptText(UNREADABLE);
     }
     Map<TopicPartition, List<String>> accepted = new HashMap<>();
-    partitions.forEach(partition -> accepted.put(partition, stampsIn(stored.get(partition))));
-    accepted.values().stream().flatMap(List::stream).distinct().forEach(probe::acceptText);
+    for (TopicPartition partition : partitions) {
+      accepted.put(partition, read == null ? List.of() : read.getOrDefault(partition, List.of()));
+    }
+    accepted.values().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .forEach(word -> probe.acceptText(word.replace(AFTER_LOSS, "")));
     return accepted;
+  }
+
+  private void takeOver(
+      List<TopicPartition> partitions, AtomicReference<Map<TopicPartition, List<String>>> found)
+      throws ExecutionException, InterruptedException {
+    held.addAll(partitions);
+    Map<TopicPartition, List<String>> first = group.read(partitions);
+    Map<TopicPartition, List<String>> latest = first;
+    found.set(toAccept(first, latest));
+    long deadlineNs = System.nanoTime() + LATE_STAMP_PATIENCE.toNanos();
+    while (hasAnothersMark(latest) && deadlineNs - System.nanoTime() > 0) {
+      Thread.sleep(BETWEEN_READS.toMillis());
+      latest = group.read(partitions);
+      found.set(toAccept(first, latest));
+    }
+    Map<TopicPartition, List<String>> marked = new HashMap<>();
+    latest.forEach(
+        (partition, words) ->
+            marked.put(partition, Stream.concat(stampsIn(words), Stream.of(mark)).toList()));
+    group.write(marked);
+  }
+
+  private boolean hasAnothersMark(Map<TopicPartition, List<String>> stored) {
+    return stored.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(word -> word.startsWith(MARK) && !word.equals(mark));
+  }
+
+  /** An expelled member that wakes during the wait is not ordered by it: that overlap must show. */
+  private static Map<TopicPartition, List<String>> toAccept(
+      Map<TopicPartition, List<String>> first, Map<TopicPartition, List<String>> latest) {
+    Map<TopicPartition, List<String>> stamps = new HashMap<>();
+    first.forEach(
+        (partition, words) -> {
+          Stream<String> late =
+              stampsIn(latest.getOrDefault(partition, List.of()))
+                  .filter(word -> !word.startsWith(AFTER_LOSS));
+          stamps.put(partition, Stream.concat(stampsIn(words), late).distinct().toList());
+        });
+    return stamps;
+  }
+
+  private static Stream<String> stampsIn(List<String> words) {
+    return words.stream().filter(word -> !word.startsWith(MARK));
   }
 
   /**
    * Leaves a stamp in place of those that were accepted, which it covers. Any others stay: an
    * expelled member that wakes must not erase the stamp of the one that replaced it.
    */
-  void leave(Map<TopicPartition, List<String>> accepted) {
-    if (accepted.isEmpty()) {
-      return;
+  void leave(Map<TopicPartition, List<String>> accepted, Release how) {
+    if (!accepted.isEmpty()) {
+      String stamp = (how == Release.LOST ? AFTER_LOSS : "") + probe.stampText();
+      errands.run(() -> attempt(() -> handOver(accepted, stamp, how)), RELEASE_PATIENCE);
     }
-    String stamp = probe.stampText();
-    attempt(
-        "write",
-        (admin, deadlineNs) -> {
-          Map<TopicPartition, OffsetAndMetadata> stored = read(admin, deadlineNs);
-          Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
-          accepted.forEach(
-              (partition, covered) -> {
-                List<String> stamps = new ArrayList<>(stampsIn(stored.get(partition)));
-                stamps.removeAll(covered);
-                stamps.add(stamp);
-                next.put(partition, new OffsetAndMetadata(0, String.join(" ", stamps)));
-              });
-          await(admin.alterConsumerGroupOffsets(stampGroup, next).all(), deadlineNs);
-        });
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> read(Admin admin, long deadlineNs)
-      throws ExecutionException, TimeoutException {
-    return await(
-        admin.listConsumerGroupOffsets(stampGroup).partitionsToOffsetAndMetadata(), deadlineNs);
-  }
-
-  private static List<String> stampsIn(@Nullable OffsetAndMetadata offset) {
-    return offset == null || offset.metadata().isEmpty()
-        ? List.of()
-        : List.of(offset.metadata().split(" "));
+  private void handOver(Map<TopicPartition, List<String>> accepted, String stamp, Release how)
+      throws ExecutionException, InterruptedException {
+    held.removeAll(accepted.keySet());
+    Map<TopicPartition, List<String>> next = new HashMap<>();
+    group
+        .read(accepted.keySet())
+        .forEach(
+            (partition, stored) -> {
+              List<String> words = new ArrayList<>(stored);
+              words.removeAll(accepted.getOrDefault(partition, List.of()));
+              if (how != Release.UNFINISHED) {
+                words.remove(mark);
+              }
+              words.add(stamp);
+              next.put(partition, words);
+            });
+    try {
+      group.write(next);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof OffsetMetadataTooLarge) {
+        next.replaceAll((partition, words) -> List.of(UNREADABLE));
+        group.write(next);
+      }
+      throw e;
+    }
   }
 
   private interface Exchange {
-    void run(Admin admin, long deadlineNs) throws ExecutionException, TimeoutException;
+    void run() throws ExecutionException, InterruptedException;
   }
 
-  private boolean attempt(String verb, Exchange exchange) {
-    Admin admin = null;
+  private void attempt(Exchange exchange) {
     try {
-      admin = Admin.create(settings);
-      exchange.run(admin, System.nanoTime() + PATIENCE.toNanos());
-      return true;
-    } catch (ExecutionException | TimeoutException | KafkaException e) {
+      exchange.run();
+    } catch (ExecutionException | InterruptedException | KafkaException e) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "cutwatch: could not %s the stamps in group %s, so this handover may look like an overlap"
-              .formatted(verb, stampGroup),
+          "cutwatch: could not use the stamps in group " + group.name(),
           e);
-      return false;
     } finally {
-      if (admin != null) {
-        admin.close(Duration.ZERO);
-      }
-    }
-  }
-
-  /** Keeps an interrupt for later: a consumer that is stopped by one still hands over. */
-  private static <T> T await(Future<T> result, long deadlineNs)
-      throws ExecutionException, TimeoutException {
-    boolean interrupted = false;
-    try {
-      while (true) {
-        try {
-          return result.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException e) {
-          interrupted = true;
-        }
-      }
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
+      if (held.isEmpty()) {
+        group.disconnect();
       }
     }
   }

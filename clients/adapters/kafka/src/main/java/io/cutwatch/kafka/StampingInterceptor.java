@@ -2,18 +2,25 @@ package io.cutwatch.kafka;
 
 import io.cutwatch.probe.Probe;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 
 /** Stamps each record inside {@code send}. Public only for Kafka: use {@link KafkaStamps}. */
 public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V> {
+  /** On a record of a transaction, whose commit no interceptor sees or can stamp. */
+  static final String IN_TRANSACTION = "cutwatch-transaction";
+
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
+
+  private boolean transactional;
 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
+    transactional = settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null;
   }
 
   @Override
@@ -28,6 +35,10 @@ public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V
             record.value(),
             record.headers());
     stamped.headers().remove(Probe.STAMP_HEADER).add(Probe.STAMP_HEADER, probe.stamp());
+    stamped.headers().remove(IN_TRANSACTION);
+    if (transactional) {
+      stamped.headers().add(IN_TRANSACTION, new byte[0]);
+    }
     return stamped;
   }
 

@@ -2,6 +2,7 @@ package io.cutwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.harness.Holder;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
@@ -70,6 +71,12 @@ final class Broker implements AutoCloseable {
 
   String address() {
     return address;
+  }
+
+  /** Stops the broker's process until the result is closed. */
+  AutoCloseable pause() throws Exception {
+    Holder.signal(server, "STOP");
+    return () -> Holder.signal(server, "CONT");
   }
 
   Admin admin() {

@@ -38,6 +38,9 @@ final class BrokerProcess {
                 "offsets.topic.replication.factor", "1",
                 "offsets.topic.num.partitions", "1",
                 "log.cleaner.enable", "false"));
+    settings.put("transaction.state.log.replication.factor", "1");
+    settings.put("transaction.state.log.min.isr", "1");
+    settings.put("transaction.state.log.num.partitions", "1");
     settings.put("group.initial.rebalance.delay.ms", "0");
     settings.put("group.min.session.timeout.ms", "1000");
     settings.put("group.consumer.min.session.timeout.ms", "1000");

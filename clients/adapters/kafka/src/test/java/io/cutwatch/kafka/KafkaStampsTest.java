@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 @ExtendWith(Broker.Shared.class)
@@ -107,6 +108,33 @@ class KafkaStampsTest {
                 .containsExactly(2);
           }
         });
+  }
+
+  @Test
+  void aCommitThatAConsumerWaitedForIsCounted() throws Exception {
+    assertOutcome(this::releaseBeforeCommit, Verdict.DETECTED, 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no interceptor sees a commit", withExceptions = AssertionError.class)
+  void aCommitIsStamped() throws Exception {
+    assertThat(Handover.verdictOf(this::releaseBeforeCommit)).isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  private void releaseBeforeCommit(Handover handover) throws Exception {
+    TopicPartition partition = broker.newPartition();
+    try (var producer =
+        broker.producer(handover.giver(), Map.of("transactional.id", partition.topic()))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(partition.topic(), "grant"));
+      handover.release();
+      producer.commitTransaction();
+    }
+    try (var consumer =
+        broker.consumer(handover.taker(), partition, Map.of("isolation.level", "read_committed"))) {
+      takeAt(0, consumer, handover);
+    }
   }
 
   /** The manual's recipe for a partition that moves between consumers. */

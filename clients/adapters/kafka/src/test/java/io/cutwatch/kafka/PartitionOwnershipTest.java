@@ -4,12 +4,17 @@ import static io.cutwatch.kafka.Member.settle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.harness.Holder;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.Member.Protocol;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -27,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebalances among healthy members, and callbacks in the orders that only faults bring about. */
 @Timeout(120)
@@ -136,7 +143,7 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  void stampsThatCannotBeReadAreCountedAndTheRebalanceGoesOn() {
+  void stampsThatCannotBeReadLeaveAGapAndTheRebalanceGoesOn() {
     try (TestRun run = start()) {
       ConsumerRebalanceListener a = listener(run.probe("a"));
       a.onPartitionsAssigned(first);
@@ -144,9 +151,144 @@ class PartitionOwnershipTest {
       new PartitionOwnership(run.probe("b"), "owns", Map.of("group.id", topic))
           .listener(idleConsumer())
           .onPartitionsAssigned(first);
-      assertThat(run.finish().watches().get(0).detections().get(0).detection().cut())
-          .extracting(entry -> entry.process() + " " + entry.unstamped())
-          .containsExactlyInAnyOrder("a 0", "b 1");
+      assertGapAt("b", run);
+    }
+  }
+
+  private static void assertGapAt(String process, TestRun run) {
+    WatchReport report = run.finish().watches().get(0);
+    assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
+    assertThat(report.gaps()).extracting(gap -> gap.process()).containsOnly(process);
+  }
+
+  @Test
+  void aStampThatTheBrokerHasNoRoomForLeavesAGap() throws Exception {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = listener(run.probe("a"));
+      a.onPartitionsAssigned(first);
+      OffsetAndMetadata nearlyFull = new OffsetAndMetadata(0, "held:" + "x".repeat(4080));
+      broker
+          .admin()
+          .alterConsumerGroupOffsets(topic + ".cutwatch", Map.of(first.get(0), nearlyFull))
+          .all()
+          .get();
+      a.onPartitionsRevoked(first);
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertGapAt("b", run);
+    }
+  }
+
+  @Test
+  void aShortApiTimeoutKeepsTheStamps() {
+    handOverWith(Map.of("default.api.timeout.ms", 15_000), "a", "b");
+  }
+
+  @Test
+  void aSilentBootstrapAddressKeepsTheStamps() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      String addresses = broker.address() + ",127.0.0.1:" + silent.getLocalPort();
+      handOverWith(Map.of("bootstrap.servers", addresses), "a", "b", "c", "d");
+    }
+  }
+
+  private void handOverWith(Map<String, Object> extra, String... owners) {
+    Map<String, Object> settings = settings(Protocol.EAGER);
+    settings.putAll(extra);
+    try (TestRun run = start()) {
+      for (String owner : owners) {
+        ConsumerRebalanceListener listener =
+            new PartitionOwnership(run.probe(owner), "owns", settings).listener(idleConsumer());
+        listener.onPartitionsAssigned(first);
+        listener.onPartitionsRevoked(first);
+      }
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  @Test
+  void aReleaseWhileTheBrokerIsAwayReturnsAndItsStampStillArrives() throws Exception {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = listener(run.probe("a"));
+      a.onPartitionsAssigned(first);
+      AutoCloseable pause = broker.pause();
+      try (pause) {
+        a.onPartitionsRevoked(first);
+      }
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a successor cannot tell a stamp that never arrived from an owner that was expelled",
+      withExceptions = AssertionError.class)
+  void anOwnerThatExitsWhileTheBrokerIsAwayHandsOverCleanly() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.whileAlive("owns")));
+        Holder holder = new Holder(run, Leaver.class, broker.address(), topic)) {
+      holder.await("owns");
+      AutoCloseable pause = broker.pause();
+      try (pause) {
+        holder.stop();
+      }
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(run.finish().verdict()).isNotEqualTo(Verdict.DETECTED);
+    }
+  }
+
+  /** Gives up the topic's first partition when its input ends, and exits. */
+  static final class Leaver {
+    private Leaver() {}
+
+    public static void main(String[] arguments) throws Exception {
+      List<TopicPartition> first = List.of(new TopicPartition(arguments[1], 0));
+      Map<String, Object> settings =
+          Member.settings(arguments[0], arguments[1], Protocol.EAGER, 45_000);
+      try (Probe probe = Probe.open(Holder.NAME);
+          var consumer =
+              new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+        ConsumerRebalanceListener listener =
+            new PartitionOwnership(probe, "owns", settings).listener(consumer);
+        listener.onPartitionsAssigned(first);
+        System.out.println("owns");
+        System.in.readAllBytes();
+        listener.onPartitionsRevoked(first);
+      }
+    }
+  }
+
+  @Test
+  void aRevocationThatAWakeupCutShortIsStampedAgainWhenItIsRepeated() {
+    WatchSpec unowned = new WatchSpec("unowned", "again[$key]@a AND NOT owns[$key]@a", null);
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("works"), unowned))) {
+      Probe probe = run.probe("a");
+      ConsumerRebalanceListener application =
+          new ConsumerRebalanceListener() {
+            @Override
+            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+              probe.keyedFlag("works").set(0, true);
+            }
+
+            @Override
+            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+              throw new WakeupException();
+            }
+
+            @Override
+            public void onPartitionsLost(Collection<TopicPartition> partitions) {
+              probe.keyedFlag("again").set(key(), true);
+              probe.keyedFlag("again").set(key(), false);
+              probe.keyedFlag("works").set(0, false);
+            }
+          };
+      ConsumerRebalanceListener a = ownership(probe).listener(idleConsumer(), application);
+      a.onPartitionsAssigned(first);
+      assertThatThrownBy(() -> a.onPartitionsRevoked(first)).isInstanceOf(WakeupException.class);
+      a.onPartitionsLost(first);
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      run.probe("b").keyedFlag("works").set(0, true);
+      assertThat(Overlaps.found(run, "works")).isEmpty();
+      assertThat(Overlaps.found(run, "unowned")).isEmpty();
     }
   }
 
