@@ -25,62 +25,61 @@ class Link:
 class DirectClock:
     """A message carries its sender's history id and Lamport time."""
 
-    def __init__(self, run: str, history: int, writer: Writer) -> None:
+    def __init__(self, run: str, history: int) -> None:
         self._keys = stamps.RunKeys(run)
         self._id = history
-        self._writer = writer
-        self._numbers: dict[int, int] = {}
-        self._latest: dict[int, int] = {}
+        self._peers: dict[int, tuple[int, int]] = {}
+        """Each one's number, and the latest time recorded of it."""
 
-    def stamp(self, link: Link | None) -> bytes:
-        state = self._writer.state
+    def stamp(self, writer: Writer, link: Link | None) -> bytes:
+        state = writer.state
         return stamps.direct(self._keys.direct, self._id, 2 * state.time + state.tainted)
 
-    def accept(self, stamp: bytes, link: Link | None) -> None:
+    def accept(self, writer: Writer, stamp: bytes, link: Link | None) -> None:
         if len(stamp) != stamps.DIRECT_BYTES:
             self._keys.refuse(stamp)
         sent_at, tainted = divmod(stamps.direct_clock(self._keys.direct, stamp), 2)
         sender = int.from_bytes(stamp[:6], "little")
-        state = self._writer.state
-        if sender == self._id and sent_at > state.time:
+        if sender == self._id and sent_at > writer.state.time:
             raise ValueError("impossible time")
-        if tainted and not state.tainted:
-            self._writer.taint()
+        if tainted and not writer.state.tainted:
+            writer.taint()
         if sender == self._id:
             return
-        if sender not in self._numbers:
-            self._meet(sender)
-        if sent_at > self._latest.get(sender, 0):
-            if self._writer.heard(self._numbers.get(sender), sent_at, tick=1):
-                self._latest[sender] = sent_at
+        number, latest = self._peers.get(sender) or (self._meet(writer, sender), 0)
+        if sent_at > latest and writer.heard(number, sent_at, tick=1):
+            writer.later(self._peers.update, {sender: (number, sent_at)})
 
-    def before_event(self) -> None:
+    def before_event(self, writer: Writer) -> None:
         """Nothing waits: a receive is recorded at once."""
 
-    def after_event(self) -> None:
+    def after_event(self, writer: Writer) -> None:
         """The writer's time is the whole clock."""
 
-    def _meet(self, sender: int) -> None:
-        if len(self._numbers) == MAX_ENTRIES:
-            self._numbers.clear()
-            self._latest.clear()
-        if (number := self._writer.peer(sender)) is not None:
-            self._numbers[sender] = number
+    def _meet(self, writer: Writer, sender: int) -> int | None:
+        if len(self._peers) == MAX_ENTRIES:
+            writer.later(self._peers.clear)
+        if (number := writer.peer(sender)) is not None:
+            writer.later(self._peers.update, {sender: (number, 0)})
+        return number
 
 
 class VectorClock:
-    """A message carries the latest event time of every history heard of, or what changed of that."""
+    """A message carries the latest event time of every history heard of, or what changed of that.
 
-    def __init__(self, run: str, history: int, writer: Writer, saved: dict[int, int]) -> None:
+    A draft does not see its own changes of the clock. So it has one accept, or else at most one
+    before_event and one after_event.
+    """
+
+    def __init__(self, run: str, history: int, saved: dict[int, int]) -> None:
         self._keys = stamps.RunKeys(run)
         self._id = history
-        self._writer = writer
         self._times = dict(saved)
         self._indexes = {entry: index for index, entry in enumerate(saved)}
         self._numbers: dict[int, int] = {}
         self._unrecorded = dict.fromkeys(entry for entry in saved if entry != history)
 
-    def stamp(self, link: Link | None) -> bytes:
+    def stamp(self, writer: Writer, link: Link | None) -> bytes:
         latest = max(self._times.values(), default=0)
         if link is None:
             entries = b"".join(
@@ -90,16 +89,15 @@ class VectorClock:
         else:
             entries = self._difference(link, latest)
         key = self._keys.vector
-        form = (DIFFERENCE if link else WHOLE) + (TAINTED if self._writer.state.tainted else 0)
+        form = (DIFFERENCE if link else WHOLE) + (TAINTED if writer.state.tainted else 0)
         body = bytes([form]) if link and link.sent_hash else bytes([form + SHOWS_KEY]) + key.to_bytes(8, "little")
         body += encoding.varint(latest) + entries if entries else b""
         hashed = encoding.hash64(key ^ (link.sent_hash if link else 0), body)
         if link:
-            link.sent_hash = hashed
-            link.sent_times = list(self._times.values())
+            writer.later(vars(link).update, {"sent_hash": hashed, "sent_times": list(self._times.values())})
         return body + encoding.check(hashed)
 
-    def accept(self, stamp: bytes, link: Link | None) -> None:
+    def accept(self, writer: Writer, stamp: bytes, link: Link | None) -> None:
         form = stamp[0] & ~(TAINTED | SHOWS_KEY)
         chain = link if form == DIFFERENCE else None
         if stamp[0] & SHOWS_KEY:
@@ -111,24 +109,29 @@ class VectorClock:
             self._keys.refuse(stamp)
         if key != self._keys.vector:
             if chain:
-                chain.accepted_hash, chain.accepted_key = hashed, key
+                writer.later(vars(chain).update, {"accepted_hash": hashed, "accepted_key": key})
             raise OtherRun
-        if stamp[0] & TAINTED and not self._writer.state.tainted:
-            self._writer.taint()
-        self._merge_entries(encoding.Reader(stamp[entries_at:-4]), chain)
+        if stamp[0] & TAINTED and not writer.state.tainted:
+            writer.taint()
+        ids = list(chain.accepted_ids) if chain else None
+        risen = self._risen(encoding.Reader(stamp[entries_at:-4]), ids)
+        if risen:
+            self._raise(writer, risen)
+            writer.later(self._unrecorded.update, dict.fromkeys(risen))
         if chain:
-            chain.accepted_hash = hashed
+            writer.later(vars(chain).update, {"accepted_hash": hashed, "accepted_ids": ids})
 
-    def before_event(self) -> None:
+    def before_event(self, writer: Writer) -> None:
         """Records the entries that rose. Those that a gap swallows wait for the next time."""
         for entry in reversed(list(self._unrecorded)):
-            if entry not in self._numbers and (number := self._writer.peer(entry)) is not None:
-                self._numbers[entry] = number
-            if self._writer.heard(self._numbers.get(entry), self._times[entry], tick=0):
-                del self._unrecorded[entry]
+            number = self._numbers.get(entry)
+            if number is None and (number := writer.peer(entry)) is not None:
+                writer.later(self._numbers.update, {entry: number})
+            if writer.heard(number, self._times[entry], tick=0):
+                writer.later(self._unrecorded.pop, entry)
 
-    def after_event(self) -> None:
-        self._raise(self._id, self._writer.state.time)
+    def after_event(self, writer: Writer) -> None:
+        self._raise(writer, {self._id: writer.state.time})
 
     def _difference(self, link: Link, latest: int) -> bytes:
         out = bytearray()
@@ -142,33 +145,37 @@ class VectorClock:
                 following = index + 1
         return bytes(out)
 
-    def _merge_entries(self, reader: encoding.Reader, chain: Link | None) -> None:
+    def _risen(self, reader: encoding.Reader, ids: list[int] | None) -> dict[int, int]:
+        """The stamp's entries that are news. A difference adds to its channel's ids."""
+        risen: dict[int, int] = {}
         latest = reader.varint() if reader.has_more() else 0
         index = -1
         while reader.has_more():
-            if chain is None:
+            if ids is None:
                 entry = reader.number(encoding.ID_BYTES)
             else:
                 index += 1 + reader.varint()
-                if index > len(chain.accepted_ids) or index >= MAX_ENTRIES:
+                if index > len(ids) or index >= MAX_ENTRIES:
                     raise ValueError("unknown index")
-                if index == len(chain.accepted_ids):
-                    chain.accepted_ids.append(reader.number(encoding.ID_BYTES))
-                entry = chain.accepted_ids[index]
-            self._merge(entry, latest - reader.varint())
-
-    def _merge(self, entry: int, time: int) -> None:
-        if not 0 < time < _TIME_LIMIT:
-            raise ValueError("impossible time")
-        if time <= self._times.get(entry, 0):
-            return
-        others = len(self._times) - (self._id in self._times)
-        if entry == self._id or (entry not in self._times and others == MAX_ENTRIES - 1):
+                if index == len(ids):
+                    ids.append(reader.number(encoding.ID_BYTES))
+                entry = ids[index]
+            time = latest - reader.varint()
+            if not 0 < time < _TIME_LIMIT:
+                raise ValueError("impossible time")
+            if time > risen.get(entry, self._times.get(entry, 0)):
+                risen[entry] = time
+        others = len(self._times) - (self._id in self._times) + sum(entry not in self._times for entry in risen)
+        if self._id in risen or others >= MAX_ENTRIES:
             raise ValueError("an entry that this clock cannot take")
-        self._raise(entry, time)
-        self._unrecorded[entry] = None
+        return risen
 
-    def _raise(self, entry: int, time: int) -> None:
-        index = self._indexes.setdefault(entry, len(self._indexes))
-        self._times[entry] = time
-        self._writer.sink.save_entry(index, entry, time)
+    def _raise(self, writer: Writer, risen: dict[int, int]) -> None:
+        added: dict[int, int] = {}
+        for entry, time in risen.items():
+            index = self._indexes.get(entry)
+            if index is None:
+                index = added[entry] = len(self._indexes) + len(added)
+            writer.steps += writer.sink.saving_entry(index, entry, time)
+        writer.later(self._indexes.update, added)
+        writer.later(self._times.update, risen)

@@ -44,7 +44,7 @@ def storable(value: str) -> str:
     normal = unicodedata.normalize("NFC", value)
     utf8 = normal.encode(errors="replace")
     if len(utf8) <= MAX_TEXT_BYTES and utf8.decode() == normal:
-        return normal
+        return utf8.decode()  # Never a subclass of str, whose hash could run Python code.
     digest = 0
     for (unit,) in struct.iter_unpack("<H", normal.encode("utf-16-le", "surrogatepass")):
         digest = _mix(digest + 1 + unit & _MASK)

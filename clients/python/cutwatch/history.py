@@ -1,15 +1,19 @@
-"""Writes a history's records."""
+"""Drafts a history's records."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Protocol
+from functools import partial
+from typing import NamedTuple, Protocol
 
 from . import encoding
+from .atomic import Step
 
 VERSION = 1
 MARK_CLOSED = 1
 MARK_SEALED = 2
+OPEN_FORKED = 4
+GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
 
 
 class Record(IntEnum):
@@ -34,9 +38,19 @@ class Record(IntEnum):
         return encoding.varint(argument * 32 + self * 2 + 1)
 
 
+class Identity(NamedTuple):
+    """What a history's OPEN says."""
+
+    direct: bool
+    history: int
+    process: str
+    host: str
+    forked: bool = False
+
+
 @dataclass
 class State:
-    """What the next writer of a history must know to go on."""
+    """What the next writer of a history must know to go on, and then what only this one needs."""
 
     time: int = 0
     position: int = 0
@@ -46,106 +60,128 @@ class State:
     dropping: bool = False
     tainted: bool = False
     ended: bool = False
+    spilled: int = 0
+
+    unwritten_unstamped: int = 0
+    unraised: tuple[tuple[str, str | None], ...] | None = None
+    """From a SKIP until its RESUME: the true flags that are still to be raised again."""
+    allowance: int = 0
+    """The bytes that raised them, which do not count toward the spool's limit."""
+    knows_all_true: bool = True
+    closed: bool = False
+    unborn: bool = False
+    """A forked child's history has its OPEN, and not yet the RESUME from which it has flags."""
 
 
 class Sink(Protocol):
     """Where a history's bytes go."""
 
-    overdrawing: bool
-    """While set, only a full disk refuses a record."""
+    def is_empty(self) -> bool: ...
 
-    def has_room(self, size: int) -> bool:
-        """Whether this many bytes fit and still leave room for a GAP."""
+    def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
+        """Whether this many more bytes fit and still leave room for a GAP. It may raise state.spilled."""
 
-    def has_recovered(self) -> bool:
-        """Whether there is room enough to end a gap."""
+    def has_recovered(self, state: State) -> bool:
+        """Whether there is room enough to end a gap. It may raise state.spilled."""
 
-    def commit(self, record: bytes, state: State) -> None:
-        """Publishes a record and the state after it, as one step."""
+    def publishing(self, records: bytes, state: State) -> list[Step]:
+        """The steps that publish records and the state after them."""
 
-    def roll_back(self) -> State:
-        """Forgets what has not been committed, and returns the state that has."""
+    def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
+        """The steps that keep an entry of the vector clock for a successor."""
 
-    def save_entry(self, index: int, history: int, time: int) -> None:
-        """Keeps an entry of the vector clock for a successor."""
-
-    def report_lost_child(self) -> bool:
-        """For a forked child, on its parent's sink. Returns whether whoever ends the history will see it."""
+    def report_unrecorded(self) -> bool:
+        """Marks that a change is missing, for a gap at the history's end. Returns whether it is sure to be seen."""
 
     def begin_ending(self) -> bool:
-        """Returns whether a forked child went unrecorded."""
+        """Returns whether there is such a mark."""
+
+    def clearing_unrecorded(self) -> Step: ...
+
+    def was_stamp_lost(self) -> bool:
+        """Whether a process of this spool has had to send a message without its stamp."""
 
     def close(self) -> None: ...
 
 
 class Writer:
-    """Keeps the numbers that a reader will derive. With no room it writes a GAP, then only counts."""
+    """One draft of a call, with the numbers that a reader will derive. With no room it has a GAP, then only counts."""
 
     def __init__(self, sink: Sink, state: State, wall_micros: Callable[[], int]) -> None:
         self.sink = sink
-        self.state = state
+        self.state = State(**vars(state))
+        self.records = b""
+        self.steps: list[Step] = []
+        self.overdrawing = False
+        """While set, only a full disk refuses a record."""
+        self._before = state
         self._wall_micros = wall_micros
-        self._unstamped = 0
 
-    def open(self, direct: bool, history: int, process: str, host: str) -> None:
+    def later(self, builtin: Callable[..., object], *arguments: object) -> None:
+        """Adds a step, which the draft itself does not see."""
+        self.steps.append(partial(builtin, *arguments))
+
+    def finish(self) -> tuple[State, list[Step]]:
+        if self._before.closed:  # The spool may be a successor's.
+            return self.state, self.steps
+        changed = self.records or self.state != self._before
+        return self.state, self.sink.publishing(self.records, self.state) + self.steps if changed else self.steps
+
+    def open(self, identity: Identity) -> None:
         self.state.wall = self._wall_micros()
-        record = Record.OPEN.head(direct) + encoding.varint(VERSION) + encoding.history_id(history)
-        record += encoding.text(process) + encoding.text(host) + encoding.signed(self.state.wall)
-        self.sink.commit(record, self.state)
+        self.state.unborn = identity.forked
+        self.records += Record.OPEN.head(identity.direct + OPEN_FORKED * identity.forked) + encoding.varint(VERSION)
+        self.records += encoding.history_id(identity.history) + encoding.text(identity.process)
+        self.records += encoding.text(identity.host) + encoding.signed(self.state.wall)
 
     def peer(self, history: int) -> int | None:
         """Returns the peer's number, or None in a gap."""
-        record = self._admitted(Record.PEER.head() + encoding.history_id(history))
-        self.state.peers += bool(record)
-        self.sink.commit(record, self.state)
-        return self.state.peers - 1 if record else None
+        if not self._append(Record.PEER.head() + encoding.history_id(history)):
+            return None
+        self.state.peers += 1
+        return self.state.peers - 1
 
     def flag(self, name: str) -> int | None:
         """Returns the flag's number, or None in a gap."""
-        record = self._admitted(Record.FLAG.head() + encoding.text(name))
-        self.state.flags += bool(record)
-        self.sink.commit(record, self.state)
-        return self.state.flags - 1 if record else None
+        if not self._append(Record.FLAG.head() + encoding.text(name)):
+            return None
+        self.state.flags += 1
+        return self.state.flags - 1
 
     def heard(self, peer: int | None, sent_at: int, tick: int) -> bool:
         """Returns whether the record was written. The peer lacks a number only in a gap."""
-        ahead = encoding.signed(sent_at - self.state.time)
-        record = self._admitted(encoding.varint(2 * (peer or 0)) + ahead)
+        written = self._append(encoding.varint(2 * (peer or 0)) + encoding.signed(sent_at - self.state.time))
         self.state.time = max(self.state.time, sent_at) + tick
-        self.sink.commit(record, self.state)
-        return bool(record)
+        return written
 
     def event(self, kind: Record, argument: int = 0, key: bytes = b"", note: str | None = None) -> None:
         before = b"" if note is None else Record.NOTE.head() + encoding.text(note)
-        record = self._timed(before + kind.head(argument), key)
+        self._append_timed(before + kind.head(argument), key)
         self.state.tainted |= kind == Record.DAMAGE
-        self.state.ended = False
-        self._tick(record)
+        self._tick()
 
     def taint(self) -> None:
-        record = self._admitted(Record.TAINT.head())
+        self._append(Record.TAINT.head())
         self.state.tainted = True
-        self.sink.commit(record, self.state)
 
     def unstamped(self, count: int) -> None:
-        self._unstamped += count
-        if record := self._admitted(Record.UNSTAMPED.head(self._unstamped)):
-            self._unstamped = 0
-            self.sink.commit(record, self.state)
+        self.state.unwritten_unstamped += count
+        if self._append(Record.UNSTAMPED.head(self.state.unwritten_unstamped)):
+            self.state.unwritten_unstamped = 0
 
     def mark_ended(self, dead_by: int | None) -> None:
         """Closes the history or, given when its process was found dead, seals it."""
         now = self.state.wall + self._elapsed()
         argument = MARK_CLOSED if dead_by is None else MARK_SEALED + 4 * max(0, dead_by - now)
-        if record := self._timed(Record.MARK.head(argument)):
-            self.state.ended = True
-            self.sink.commit(record, self.state)
+        self.state.ended = self._append_timed(Record.MARK.head(argument))
 
-    def gap(self) -> None:
+    def gap(self, cause: int) -> None:
         elapsed = self._elapsed()
+        self.records += Record.GAP.head(cause) + encoding.varint(elapsed)
         self.state.wall += elapsed
         self.state.dropping = True
-        self._tick(Record.GAP.head() + encoding.varint(elapsed))
+        self.state.unraised = None
+        self._tick()
 
     def skip(self) -> None:
         """Stops dropping records, if there is room."""
@@ -153,29 +189,34 @@ class Writer:
         record = Record.SKIP.head() + encoding.varint(state.time) + encoding.varint(state.position)
         if state.tainted:
             record += Record.TAINT.head()
-        if self.sink.has_room(len(record)):
+        if self.has_room(len(record)):
             state.dropping = False
-            self.sink.commit(record, state)
-            if self._unstamped:
+            self.records += record
+            if state.unwritten_unstamped:
                 self.unstamped(0)
 
-    def _tick(self, record: bytes) -> None:
+    def has_room(self, size: int) -> bool:
+        return self.sink.has_room(len(self.records) + size, self.state, self.overdrawing)
+
+    def _tick(self) -> None:
+        self.state.ended = False
         self.state.time += 1
         self.state.position += 1
-        self.sink.commit(record, self.state)
 
-    def _timed(self, before: bytes, after: bytes = b"") -> bytes:
+    def _append_timed(self, before: bytes, after: bytes = b"") -> bool:
         elapsed = self._elapsed()
-        record = self._admitted(before + encoding.varint(elapsed) + after)
-        if record:
+        written = self._append(before + encoding.varint(elapsed) + after)
+        if written:
             self.state.wall += elapsed
-        return record
+        return written
 
     def _elapsed(self) -> int:
         return max(0, self._wall_micros() - self.state.wall)
 
-    def _admitted(self, record: bytes) -> bytes:
-        """Returns the record if it may be written, and no bytes if it falls in a gap."""
-        if not self.state.dropping and not self.sink.has_room(len(record)):
-            self.gap()
-        return b"" if self.state.dropping else record
+    def _append(self, record: bytes) -> bool:
+        """Returns False if the record falls in a gap."""
+        if not self.state.dropping and not self.has_room(len(record)):
+            self.gap(GAP_NO_SPACE)
+        if not self.state.dropping:
+            self.records += record
+        return not self.state.dropping

@@ -5,7 +5,7 @@ import re
 import struct
 from pathlib import Path
 
-from .spool_file import archived
+from .spool_layout import archived
 
 _ROW = struct.Struct("<QQ")
 _MAIN_FILE = re.compile(r"([0-9a-f]{16})-([0-9a-f]{12})\.spool")

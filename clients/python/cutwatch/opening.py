@@ -1,6 +1,5 @@
 """Opens a probe: on its dead predecessor's history if there is one, and else on a new one."""
 
-import functools
 import logging
 import os
 import pwd
@@ -8,14 +7,20 @@ import re
 import secrets
 import time
 import unicodedata
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 
-from . import encoding, spool_file
-from .clocks import DirectClock, VectorClock
-from .history import Writer
+from . import boot, encoding, spool_layout
+from .history import Identity
 from .name_index import NameIndex
+from .ownership import Owner
 from .probe import Probe
 from .recorder import Recorder
+from .spool_file import SpoolFile
+from .spool_layout import Predecessor
+from .stamps import UNREADABLE
 from .writer_lock import WriterLock
 
 DEFAULT_STAMPS = "direct"
@@ -50,92 +55,146 @@ def open_probe(
     if limit < _LEAST_LIMIT:
         raise ValueError(f"the spool limit must be at least {_LEAST_LIMIT} bytes, not {limit}")
     root = Path(spool or os.environ.get("CUTWATCH_SPOOL") or _home() / ".cutwatch" / "spool")
-    open_recorder = functools.partial(_open_recorder, _run_directory(root, run), run, process, kind == "direct", limit)
-    # A forked child is no restart: continuing a dead sibling's history would order the two.
-    return Probe(open_recorder(inherit=True), open_in_child=lambda: open_recorder(inherit=False))
+    opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
+    return Probe(opener.open(), open_in_child=opener.open_child)
 
 
 def _home() -> Path:
     return Path(os.environ.get("HOME") or pwd.getpwuid(os.getuid()).pw_dir)
 
 
-def _open_recorder(directory: Path, run: str, process: str, direct: bool, limit: int, inherit: bool) -> Recorder | None:
-    if _has_finished(directory, run):
-        return None
-    index = NameIndex(directory)
-    namesakes = index.namesakes(_hash(process)) if inherit else []
-    _seal_dead(namesakes, run, process, direct, limit)
-    path, history, lock = _claim_history(index, namesakes, process, direct)
-    try:
-        spool_file.restore(path, direct)
-        if not path.exists():
-            spool_file.create(path, history, process, direct)
-        # The shipper marks the finish before it looks, so it sees this probe or is seen by it.
-        if _has_finished(directory, run):
-            lock.close()
+class _Finished(Exception):
+    """The run has finished, so nothing is recorded."""
+
+
+@dataclass(frozen=True)
+class _Opener:
+    directory: Path
+    run: str
+    process: str
+    direct: bool
+    limit: int
+
+    def open(self) -> Recorder | None:
+        try:
+            self._check_unfinished()
+            index = NameIndex(self.directory)
+            namesakes = index.namesakes(_hash(self.process))
+            found = (spool_layout.continuable(path, self.process, self.direct) for path in namesakes)
+            return self._succeed(sorted(filter(None, found), reverse=True), index)
+        except _Finished:
             return None
-        file = spool_file.SpoolFile(path, lock, limit)
-        file.mark_opened()
-        writer = Writer(file, file.roll_back(), _wall_micros)
-        recorder = _recorder(run, history, direct, file, writer)
-        if file.length == 0:
-            writer.open(direct, history, process, encoding.storable(os.uname().nodename))
+
+    def open_child(self) -> Recorder | None:
+        """A forked child is no restart: continuing a dead sibling's history would order the two."""
+        try:
+            self._check_unfinished()
+            return self._create(NameIndex(self.directory), forked=True)
+        except _Finished:
+            return None
+
+    def _succeed(self, earlier: list[Predecessor], index: NameIndex) -> Recorder:
+        """The histories come newest first."""
+        heard: list[bytes] = []
+        for predecessor in (each for each in earlier if not each.forked):
+            recorder = self._continue(predecessor)
+            if isinstance(recorder, Recorder):
+                heard += self._end_orphans(earlier, predecessor)
+                break
+            if recorder is Owner.UNKNOWN and not self._was_seen_since(predecessor):
+                heard.append(UNREADABLE)  # If it has died, this process follows all that it had heard.
         else:
-            recorder.restart()
-            file.sync_header()
+            recorder = self._create(index, forked=False)
+            recorder.open()
+        for stamp in heard:
+            recorder.accept(stamp, None)
         return recorder
-    except OSError:
+
+    def _end_orphans(self, earlier: list[Predecessor], parent: Predecessor) -> list[bytes]:
+        """A child that outlived its parent, as a daemon does, was the process too. Returns their last stamps."""
+        stamps = []
+        for orphan in (each for each in earlier if each.forked and each.last_alive_micros > parent.last_alive_micros):
+            with suppress(_Finished):
+                recorder = self._continue(orphan)
+                if isinstance(recorder, Recorder):
+                    stamps.append(recorder.stamp(None))
+                    recorder.close()
+        return stamps
+
+    def _was_seen_since(self, predecessor: Predecessor) -> bool:
+        now = spool_layout.continuable(predecessor.path, self.process, self.direct)
+        return now is not None and now.last_alive_micros > predecessor.last_alive_micros
+
+    def _continue(self, predecessor: Predecessor) -> Recorder | Owner:
+        """Returns the owner if the history cannot be had."""
+        lock = WriterLock.acquire(predecessor.path, show_alive=False)
+        if isinstance(lock, WriterLock):
+            self._seal(predecessor, lock)
+            lock = WriterLock.acquire(predecessor.path)
+        if isinstance(lock, Owner):
+            return lock
+        with _closed_on_failure(lock):
+            self._check_unfinished()
+            spool_layout.restore(predecessor.path, self.direct)
+            file = self._take(predecessor.path, lock)
+            recorder = self._recorder(predecessor.history, file, _wall_micros, predecessor.forked)
+            if file.is_empty():
+                recorder.open()
+            else:
+                recorder.restart()
+                file.sync()  # Or a power loss could bring back a header that says "ended".
+            return recorder
+
+    def _seal(self, dead: Predecessor, lock: WriterLock) -> None:
+        """Until the seal, a shipper would take a successor's lock for a sign that the dead one lives."""
+        with closing(lock), suppress(FileNotFoundError):  # One that is archived has ended.
+            file = SpoolFile(dead.path, lock, self.limit)
+            if not file.is_empty() and not file.state().ended:
+                self._recorder(dead.history, file, file.last_seen, dead.forked).close(dead_by=_wall_micros())
+
+    def _create(self, index: NameIndex, forked: bool) -> Recorder:
+        history = _new_id(index)
+        index.add(_hash(self.process), history)
+        path = index.main_file(_hash(self.process), history)
+        lock = WriterLock.acquire(path)
+        if isinstance(lock, Owner):
+            raise OSError(f"cannot lock a new history in {index.directory}")
+        with _closed_on_failure(lock):
+            spool_layout.create(path, history, self.process, self.direct, forked)
+            return self._recorder(history, self._take(path, lock), _wall_micros, forked)
+
+    def _take(self, path: Path, lock: WriterLock) -> SpoolFile:
+        # The shipper marks the finish before it looks, so it sees this probe or is seen by it.
+        self._check_unfinished()
+        file = SpoolFile(path, lock, self.limit)
+        file.mark_opened()
+        return file
+
+    def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], forked: bool) -> Recorder:
+        identity = Identity(self.direct, history, self.process, encoding.storable(os.uname().nodename), forked)
+        return Recorder(self.run, identity, file, file.state(), file.entries(), wall_micros)
+
+    def _check_unfinished(self) -> None:
+        if _has_finished(self.directory, self.run):
+            raise _Finished
+
+
+@contextmanager
+def _closed_on_failure(lock: WriterLock) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
         lock.close()
         raise
-
-
-def _recorder(run: str, history: int, direct: bool, file: spool_file.SpoolFile, writer: Writer) -> Recorder:
-    if direct:
-        return Recorder(writer, DirectClock(run, history, writer))
-    return Recorder(writer, VectorClock(run, history, writer, file.entries()))
 
 
 def _wall_micros() -> int:
     return time.time_ns() // 1000
 
 
-def _seal_dead(namesakes: list[Path], run: str, process: str, direct: bool, limit: int) -> None:
-    """Until the seal, a shipper would take a successor's lock for a sign that the dead one lives."""
-    for path in namesakes:
-        earlier = spool_file.continuable(path, process, direct)
-        if earlier and (lock := WriterLock.acquire(path, show_alive=False)):
-            try:
-                file = spool_file.SpoolFile(path, lock, limit)
-            except FileNotFoundError:  # It is archived, so it has ended.
-                lock.close()
-                continue
-            except OSError:
-                lock.close()
-                raise
-            writer = Writer(file, file.roll_back(), file.last_seen)
-            if file.length == 0 or writer.state.ended:
-                file.close()
-            else:
-                _recorder(run, earlier[1], direct, file, writer).close(dead_by=_wall_micros())
-
-
-def _claim_history(index: NameIndex, namesakes: list[Path], process: str, direct: bool) -> tuple[Path, int, WriterLock]:
-    earlier = (spool_file.continuable(path, process, direct) for path in namesakes)
-    for _, history in sorted(filter(None, earlier), reverse=True):
-        path = index.main_file(_hash(process), history)
-        if lock := WriterLock.acquire(path):
-            return path, history, lock
-    history = _new_id(index)
-    index.add(_hash(process), history)
-    path = index.main_file(_hash(process), history)
-    if lock := WriterLock.acquire(path):
-        return path, history, lock
-    raise OSError(f"cannot lock a new history in {index.directory}")
-
-
 def _new_id(index: NameIndex) -> int:
     """Stores keep together the histories whose ids differ only in the random bits."""
-    group = _hash(f"{spool_file.boot()}{ascii(index.directory)}") + index.count() // _GROUP_HISTORIES
+    group = _hash(f"{boot.boot_id()}{ascii(index.directory)}") + index.count() // _GROUP_HISTORIES
     return (group << _RANDOM_ID_BITS | secrets.randbits(_RANDOM_ID_BITS)) % (1 << 8 * encoding.ID_BYTES)
 
 
@@ -145,8 +204,8 @@ def _run_directory(root: Path, run: str) -> Path:
     if not name.exists():
         for missing in [*reversed(directory.parents), directory]:
             missing.mkdir(0o700, exist_ok=True)
-        spool_file.sync_directory(directory.parent)
-        spool_file.write_durably(name, run.encode())
+        spool_layout.sync_directory(directory.parent)
+        spool_layout.write_durably(name, run.encode())
     elif name.read_bytes() != run.encode():
         raise OSError(f"{directory} belongs to another run")
     return directory
@@ -161,7 +220,7 @@ def _has_finished(directory: Path, run: str) -> bool:
     try:
         if not trace.exists():
             trace.touch(0o600)
-            spool_file.sync_directory(directory)
+            spool_layout.sync_directory(directory)
     except OSError as error:
         logging.getLogger("cutwatch").warning("cannot note that a probe came too late: %s", error)
     # A shipper removes the mark before it looks for the trace, so one sees what the other did.

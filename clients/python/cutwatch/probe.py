@@ -1,26 +1,27 @@
 """The application's view: a probe, its flags and its channels."""
 
 import base64
-import logging
-import weakref
 from collections.abc import Callable
+from typing import TypeVar
 
-from . import writer_lock
-from .calls import CALLS
+from .atomic import Forked, this_process
 from .clocks import Link
 from .encoding import storable
+from .lives import Child, Life, Unrecorded, bequest_of
 from .recorder import Recorder
+from .stamps import UNREADABLE
 
 STAMP_HEADER = "cutwatch-stamp"
 
-_UNREADABLE = b"\xff"
+T = TypeVar("T")
 
 
 class Probe:
     """One process's connection to Cutwatch, from open_probe.
 
-    Every method is thread-safe, may be called from a finalizer or a signal handler, and never waits
-    for the debugger. In a forked child the probe records a history of its own, under the same name.
+    Every method is thread-safe, may be called from a finalizer or a signal handler, and waits neither
+    for the debugger nor for another call. In a forked child the probe records a history of its own,
+    under the same name.
     """
 
     def __init__(
@@ -31,16 +32,10 @@ class Probe:
     ) -> None:
         self.enabled = enabled
         """Whether a run is configured. If not, stamps are empty."""
-        self._recorder = recorder
-        self._stamper = recorder
         self._open_in_child = open_in_child
         self._names: dict[str, None] = {}
-        self._forks = 0
-        # In a forked child that has recorded nothing yet: its parent's stamp at the fork.
-        self._fork_stamp: bytes | None = None
-        self._parent: Recorder | None = None
-        self._parents_flags: set[tuple[str, str | None]] = set()
-        _PROBES.add(self)
+        # By process, from the one that opened the probe down to its latest descendant that has used it.
+        self._lives: dict[object, Life] = {this_process(): recorder or Unrecorded(UNREADABLE if enabled else b"")}
 
     def flag(self, name: str) -> "Flag":
         """Declares a flag, false until set."""
@@ -52,7 +47,7 @@ class Probe:
 
     def stamp(self) -> bytes:
         """The stamp for an outgoing message, or to store beside a value."""
-        return self._stamp(None, self._forks)
+        return self._call(lambda life: life.stamp(None))
 
     def stamp_text(self) -> str:
         """The stamp as URL-safe text."""
@@ -68,7 +63,7 @@ class Probe:
         try:
             decoded = base64.b64decode(text + "=" * (-len(text) % 4), b"-_", validate=True)
         except ValueError:
-            decoded = _UNREADABLE
+            decoded = UNREADABLE
         self.accept(decoded)
 
     def channel(self) -> "Channel":
@@ -76,8 +71,8 @@ class Probe:
         return Channel(self)
 
     def close(self) -> None:
-        """Ends the history. Call it after the last receive."""
-        CALLS.run(self._close)
+        """Ends the history. Call it after the last change and the last receive, since later ones are gaps."""
+        self._call(lambda life: life.close())
 
     def __enter__(self) -> "Probe":
         return self
@@ -85,99 +80,39 @@ class Probe:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _close(self) -> None:
-        # Let go first: after a KeyboardInterrupt in here, any further record would be corrupt.
-        recorder, self._recorder = self._recorder, None
-        self._open_in_child = lambda: None
-        if recorder:
-            recorder.close()
-
     def _declare(self, name: str) -> str:
         normal = storable(name)
-
-        def declare() -> None:
-            if normal not in self._names:
-                self._names[normal] = None
-                self._record(lambda recorder: recorder.declare(normal))
-
-        CALLS.run(declare)
+        if normal not in self._names:
+            self._call(lambda life: life.declare(normal))
+            self._names[normal] = None
         return normal
 
     def _set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
         text = None if note is None else storable(note)
-
-        def change(recorder: Recorder) -> None:
-            if (name, key) in self._parents_flags:
-                self._parents_flags.remove((name, key))
-                if not value:  # The child has acted as this flag's holder, which its history does not show.
-                    recorder.note_gap()
-            recorder.set(name, key, value, text)
-
-        CALLS.run(lambda: self._record(change))
-
-    def _stamp(self, link: Link | None, link_forks: int) -> bytes:
-        stamp = _UNREADABLE if self.enabled else b""  # It stays so inside another call.
-        wanted = True
-
-        def make() -> None:
-            nonlocal stamp
-            if wanted and self._stamper:
-                # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
-                stamp = self._stamper.stamp(link if link_forks == self._forks else None)
-            elif wanted and self._fork_stamp:
-                stamp = self._fork_stamp
-
-        CALLS.run(make)
-        wanted = False
-        return stamp
+        raised = bool(value)
+        try:
+            self._call(lambda life: life.set(name, key, raised, text))
+        except BaseException:  # As from a signal handler. The state has ended all the same.
+            if not raised:
+                self._call(lambda life: life.set(name, key, False, text))
+            raise
 
     def _accept(self, stamp: bytes | None, link: Link | None) -> None:
         copy = bytes(stamp or b"")
+        self._call(lambda life: life.accept(copy, link))
 
-        def hear() -> None:
-            if not self._record(lambda recorder: recorder.accept(copy, link)) and copy:
-                self._stamper = self._fork_stamp = None  # No stamp can tell what this process has heard.
+    def _call(self, call: Callable[[Life], T]) -> T:
+        while True:
+            try:
+                return call(self._lives.get(this_process()) or self._leave_parent())
+            except Forked:
+                pass  # A signal handler forked inside the call, which the child now makes for itself.
 
-        CALLS.run(hear)
-
-    def _record(self, action: Callable[[Recorder], None]) -> bool:
-        """Returns whether there is a history to record in."""
-        try:
-            if self._fork_stamp:
-                self._start_childs_history(self._fork_stamp)
-            if self._recorder:
-                action(self._recorder)
-            return self._recorder is not None
-        except BaseException:  # A KeyboardInterrupt, which can leave a record half made.
-            recorder, self._recorder, self._stamper = self._recorder, None, None
-            if recorder:
-                recorder.give_up()
-            raise
-
-    def _start_childs_history(self, parents_stamp: bytes) -> None:
-        self._fork_stamp = None
-        try:
-            self._recorder = self._stamper = self._open_in_child()
-        except OSError as error:
-            if not (self._parent and self._parent.report_lost_child()):
-                # No history can show the loss, so fail as open_probe does. The next call tries again.
-                self._fork_stamp = _UNREADABLE
-                raise
-            logging.getLogger("cutwatch").error("a forked child is not recorded, which is a gap: %s", error)
-        if self._recorder:
-            self._parent = None
-            for name in self._names:
-                self._recorder.declare(name)
-            self._recorder.accept(parents_stamp, None)
-
-    def _leave_parent(self, between_calls: bool) -> None:
-        """A history has one writer, and that is the parent."""
-        self._forks += 1
-        if self._stamper:
-            self._fork_stamp = self._stamper.stamp(None) if between_calls else _UNREADABLE
-            self._parents_flags.update(self._stamper.true_flags())
-            self._parent = self._stamper
-        self._recorder = self._stamper = None
+    def _leave_parent(self) -> Life:
+        process = this_process()
+        parent = [life for owner, life in self._lives.copy().items() if owner is not process][-1]
+        child = Child(bequest_of(parent), self._names, self._open_in_child) if self.enabled else parent
+        return self._lives.setdefault(process, child)
 
 
 class Flag:
@@ -208,22 +143,11 @@ class Channel:
     def __init__(self, probe: Probe) -> None:
         self._probe = probe
         self._link = Link()
-        self._forks = probe._forks
+        self._process = this_process()
 
     def stamp(self) -> bytes:
-        return self._probe._stamp(self._link, self._forks)
+        # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
+        return self._probe._call(lambda life: life.stamp(self._link if self._process is this_process() else None))
 
     def accept(self, stamp: bytes | None) -> None:
         self._probe._accept(stamp, self._link)
-
-
-_PROBES: "weakref.WeakSet[Probe]" = weakref.WeakSet()
-
-
-def _leave_parent(between_calls: bool) -> None:
-    writer_lock.forget_after_fork()
-    for probe in list(_PROBES):
-        probe._leave_parent(between_calls)
-
-
-CALLS.on_fork(_leave_parent)

@@ -1,128 +1,247 @@
 """A process's flags and the life cycle of its history."""
 
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+
 from . import encoding
+from .atomic import Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
-from .history import Record, Writer
-from .stamps import OtherRun
+from .history import GAP_UNRECORDED, Identity, Record, Sink, State, Writer
+from .stamps import UNREADABLE, OtherRun
+
+FlagId = tuple[str, str | None]
+"""A name and a key."""
 
 _RESTART_BYTES = 40
 _MAX_TRUE_FLAGS = 1 << 14
+_RAISES_IN_A_DRAFT = 64
 
 
 class Recorder:
-    """Turns calls into records. Not thread-safe."""
+    """Turns calls into records. Each call takes effect in one step or not at all, and none waits for another.
 
-    def __init__(self, writer: Writer, clock: DirectClock | VectorClock) -> None:
-        self._writer = writer
-        self._clock = clock
+    In a forked child, a method that would write raises Forked.
+    """
+
+    def __init__(
+        self,
+        run: str,
+        identity: Identity,
+        sink: Sink,
+        state: State,
+        saved: dict[int, int],
+        wall_micros: Callable[[], int],
+    ) -> None:
+        self._identity = identity
+        self._sink = sink
+        self._state = Versioned(state)
+        self._clock: DirectClock | VectorClock = (
+            DirectClock(run, identity.history) if identity.direct else VectorClock(run, identity.history, saved)
+        )
+        self._wall_micros = wall_micros
         self._numbers: dict[str, int | None] = {}
-        self._true: dict[tuple[str, str | None], None] = {}
-        self._knows_all_true = True
+        self._true: dict[FlagId, None] = {}
+        self._clock_lost = False
+        self._changed_after_close = False
+
+    def open(self) -> None:
+        """Starts the history, unless another call has."""
+        self._draft(lambda writer: writer.open(self._identity) if self._sink.is_empty() else None)
+
+    def discard(self) -> None:
+        """Lets go of a history that is still empty, which shippers skip."""
+        self._sink.close()
+
+    def note_birth(self) -> None:
+        """A forked child's flags are false from here on, after all that its parent had heard."""
+
+        def draft(writer: Writer) -> None:
+            if writer.state.unborn:
+                writer.state.unborn = False
+                with self._events(writer):
+                    writer.event(Record.RESUME)
+
+        self._draft(draft)
 
     def restart(self) -> None:
         """Goes on from a predecessor's state."""
-        writer = self._writer
-        writer.sink.overdrawing = True
-        if not writer.sink.has_room(_RESTART_BYTES):
-            raise OSError("the disk has no room to continue the history")
-        if writer.state.dropping:
-            writer.skip()
-        if not writer.state.ended:
-            self._clock.before_event()
-        writer.event(Record.RESTART)
-        self._clock.after_event()
-        writer.sink.overdrawing = False
 
-    def true_flags(self) -> frozenset[tuple[str, str | None]]:
-        return frozenset(self._true)
+        def draft(writer: Writer) -> None:
+            writer.overdrawing = True
+            if not writer.has_room(_RESTART_BYTES):
+                raise OSError("the disk has no room to continue the history")
+            if writer.state.dropping:
+                writer.skip()
+            if not writer.state.ended:
+                self._clock.before_event(writer)
+            writer.event(Record.RESTART)
+            self._clock.after_event(writer)
 
-    def note_gap(self) -> None:
-        """Records that something is missing here. The next call goes on from it."""
-        if not self._writer.state.dropping:
-            self._clock.before_event()
-            self._writer.gap()
-            self._clock.after_event()
-
-    def report_lost_child(self) -> bool:
-        """For a forked child that has no spool. Returns whether this, its parent's history, will end with a gap."""
-        return self._writer.sink.report_lost_child()
+        self._draft(draft)
 
     def declare(self, name: str) -> None:
-        if self._numbers.get(name) is None:
-            self._numbers[name] = self._writer.flag(name)
+        self._draft(lambda writer: writer.state.closed or self._number(writer, name))
 
     def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
-        self.resume_if_possible()
-        flag = (name, key)
-        if flag in self._true:
-            if value:
+        flag = name, key
+
+        def is_change(state: State) -> bool:
+            return not value if flag in self._true else value or not state.knows_all_true
+
+        def draft(writer: Writer) -> None:
+            if not is_change(writer.state):
                 return
-            del self._true[flag]
-        elif not value:
-            if self._knows_all_true:
-                return
-        elif len(self._true) < _MAX_TRUE_FLAGS:
-            self._true[flag] = None
-        else:
-            self._knows_all_true = False
-        self._change(name, key, value, note)
+            if not value:
+                writer.later(self._true.pop, flag, None)
+            elif len(self._true) < _MAX_TRUE_FLAGS:
+                writer.later(self._true.setdefault, flag)
+            else:
+                writer.state.knows_all_true = False
+            number = self._number(writer, name)
+            with self._events(writer):
+                _change(writer, number, key, value, note)
+
+        if not self._record(draft) and is_change(self._state.peek()) and not self._changed_after_close:
+            self._clock_lost = True
+            self._sink.report_unrecorded()
+            self._changed_after_close = True
 
     def stamp(self, link: Link | None) -> bytes:
-        return self._clock.stamp(link)
+        made: list[bytes] = []
+        self._draft(lambda writer: made.append(self._clock.stamp(writer, link)))
+        return UNREADABLE if self._clock_lost else made[-1]
 
     def accept(self, stamp: bytes, link: Link | None) -> None:
-        self.resume_if_possible()
-        if not stamp:
-            self._writer.unstamped(1)
-            return
-        try:
-            self._clock.accept(stamp, link)
-        except OtherRun:
-            self._writer.unstamped(1)
-        except ValueError:
-            self._event(Record.DAMAGE)
+        if not stamp and self._sink.was_stamp_lost():
+            stamp = UNREADABLE
+
+        def draft(writer: Writer) -> None:
+            try:
+                if stamp:
+                    self._clock.accept(writer, stamp, link)
+                else:
+                    writer.unstamped(1)
+            except OtherRun:
+                writer.unstamped(1)
+            except ValueError:
+                with self._events(writer):
+                    writer.event(Record.DAMAGE)
+
+        if not self._record(draft) and stamp:
+            self._clock_lost = True  # No stamp can tell what this process has heard.
+
+    def note_gap(self, cause: int = GAP_UNRECORDED) -> None:
+        """Records that something is missing here. The next call goes on from it."""
+        self._draft(lambda writer: self._gap(writer, cause))
 
     def resume_if_possible(self) -> None:
-        if self._writer.state.dropping and self._writer.sink.has_recovered():
-            self._leave_gap()
-            if not self._writer.state.dropping:
-                for name, key in self._true:
-                    self._change(name, key, True, None)
-                if self._knows_all_true:
-                    self._event(Record.RESUME)
+        self._record(lambda writer: None)
 
     def close(self, dead_by: int | None = None) -> None:
         """Seals the history instead, if told when its process was found dead."""
-        self._writer.sink.overdrawing = True
-        if self._writer.sink.begin_ending():
-            self.note_gap()
-        if self._writer.state.dropping:
-            self._leave_gap()
-        self._clock.before_event()  # A successor's RESTART is an event, and must come first.
-        self._writer.mark_ended(dead_by)
-        self._writer.sink.close()
 
-    def give_up(self) -> None:
-        """Goes back to the last commit, and makes the rest of this process's life a gap."""
-        writer = self._writer
-        writer.state = writer.sink.roll_back()
-        if not writer.state.dropping:
-            writer.gap()
+        def own_up(writer: Writer) -> None:
+            if not writer.state.closed and self._sink.begin_ending():
+                writer.overdrawing = True
+                self._gap(writer, GAP_UNRECORDED)
+                writer.steps.append(self._sink.clearing_unrecorded())
 
-    def _leave_gap(self) -> None:
-        self._writer.skip()
+        def end(writer: Writer) -> None:
+            if not writer.state.closed:
+                writer.overdrawing = True
+                if writer.state.dropping:
+                    self._leave_gap(writer)
+                self._clock.before_event(writer)  # A successor's RESTART is an event, and must come first.
+                writer.mark_ended(dead_by)
+                writer.state.closed = True
+
+        self._draft(own_up)
+        self._draft(end)
+        self._sink.close()
+
+    def stamp_at_fork(self) -> bytes:
+        writer = Writer(self._sink, self._state.peek(), self._wall_micros)
+        return UNREADABLE if self._clock_lost else self._clock.stamp(writer, None)
+
+    def true_flags(self) -> Iterable[FlagId]:
+        return self._true.keys()
+
+    def report_unrecorded(self) -> bool:
+        """For a forked child that has no spool. Returns whether this, its parent's history, is sure to get a gap."""
+        return self._sink.report_unrecorded()
+
+    def _draft(self, action: Callable[[Writer], object]) -> None:
+        def draft(state: State) -> tuple[State, list[Step]]:
+            writer = Writer(self._sink, state, self._wall_micros)
+            action(writer)
+            return writer.finish()
+
+        self._state.update(draft)
+
+    def _record(self, action: Callable[[Writer], None]) -> bool:
+        """First ends any gap that can be ended. Returns False, having done nothing, after the close."""
+        closed, resuming = False, True
+
+        def draft(writer: Writer) -> None:
+            nonlocal closed, resuming
+            closed = writer.state.closed
+            resuming = not closed and self._resume_some(writer)
+            if not closed and not resuming:
+                action(writer)
+
+        while resuming:
+            self._draft(draft)
+        return not closed
+
+    def _resume_some(self, writer: Writer) -> bool:
+        """Drafts a part of a gap's end, since all of it may not fit in the slots. Returns whether it has."""
+        state = writer.state
+        if state.dropping and self._sink.has_recovered(state):
+            self._leave_gap(writer)
+            state.unraised, state.allowance = None if state.dropping else tuple(reversed(self._true)), 0
+            return bool(writer.records)
+        if state.unraised is None:
+            return False
+        batch, rest = state.unraised[-_RAISES_IN_A_DRAFT:], state.unraised[:-_RAISES_IN_A_DRAFT]
+        state.unraised = rest or None
+        writer.overdrawing = True
+        if batch or state.knows_all_true:
+            with self._events(writer):
+                for name, key in reversed(batch):
+                    _change(writer, self._numbers[name], key, True, None)
+                if not rest and state.knows_all_true:
+                    writer.event(Record.RESUME)
+        state.allowance += len(writer.records)
+        return True
+
+    def _gap(self, writer: Writer, cause: int) -> None:
+        if not writer.state.dropping and not writer.state.closed:
+            with self._events(writer):
+                if not writer.state.dropping:
+                    writer.gap(cause)
+
+    def _leave_gap(self, writer: Writer) -> None:
+        writer.skip()
         for name in self._numbers:
-            self.declare(name)
+            self._number(writer, name)
 
-    def _change(self, name: str, key: str | None, value: bool, note: str | None) -> None:
-        number = self._numbers[name] or 0  # It is None only in a gap.
-        if key is None:
-            self._event(Record.RAISE if value else Record.LOWER, number, b"", note)
-        else:
-            kind = Record.RAISE_KEY if value else Record.LOWER_KEY
-            self._event(kind, number, encoding.key(key), note)
+    def _number(self, writer: Writer, name: str) -> int | None:
+        """Declares the flag if need be. It has no number only in a gap."""
+        number = self._numbers.get(name)
+        if number is None:
+            number = writer.flag(name)
+            writer.later(self._numbers.update, {name: number})
+        return number
 
-    def _event(self, kind: Record, argument: int = 0, key: bytes = b"", note: str | None = None) -> None:
-        self._clock.before_event()
-        self._writer.event(kind, argument, key, note)
-        self._clock.after_event()
+    @contextmanager
+    def _events(self, writer: Writer) -> Iterator[None]:
+        self._clock.before_event(writer)
+        yield
+        self._clock.after_event(writer)
+
+
+def _change(writer: Writer, number: int | None, key: str | None, value: bool, note: str | None) -> None:
+    if key is None:
+        writer.event(Record.RAISE if value else Record.LOWER, number or 0, b"", note)
+    else:
+        writer.event(Record.RAISE_KEY if value else Record.LOWER_KEY, number or 0, encoding.key(key), note)

@@ -4,6 +4,9 @@ from typing import NoReturn
 
 from . import encoding
 
+UNREADABLE = b"\xff"
+"""Sent when the true stamp cannot be."""
+
 DIRECT_BYTES = 16
 WHOLE, DIFFERENCE, SHOWS_KEY, TAINTED = 1, 2, 4, 0x80
 

@@ -4,72 +4,99 @@ import fcntl
 import os
 import struct
 import time
+from contextlib import suppress
 from pathlib import Path
 
+from . import mapping
 from .ownership import Owner, Ownership
 
 _TURN, _ALIVE = 0, 1
 _PATIENCE_SECONDS = 5
 _FLOCK = struct.Struct("hhqqi4x")
 
-_open_locks: set["WriterLock"] = set()
+# The locks that this process has open, each with its pin if it has one.
+_open_locks: dict["WriterLock", int] = {}
 
 
 def forget_after_fork() -> None:
     """A child's copy of a descriptor would keep the locks past its parent's death."""
-    while _open_locks:
-        os.close(_open_locks.pop()._descriptor)
+    for lock in list(_open_locks):
+        if lock._pid != os.getpid() and _open_locks.pop(lock, None) is not None and lock._has_descriptor():
+            os.close(lock._descriptor)
+
+
+os.register_at_fork(after_in_child=forget_after_fork)
 
 
 class WriterLock:
     """A living probe's hold on its history's lock file.
 
     The locks belong to the open file, not to the process, so the application cannot drop them by
-    reading its own spool.
+    reading its own spool. A mapping keeps that file open if the application closes the descriptor.
+    On an overlay file system it does not, and the claim is what shows that the process lives.
     """
 
     def __init__(self, spool_file: Path) -> None:
+        self._ownership = Ownership(spool_file)
+        self._pid = os.getpid()
         self._descriptor = os.open(f"{spool_file}.lock", os.O_RDWR | os.O_CREAT, 0o600)
-        _open_locks.add(self)
+        self._file = os.fstat(self._descriptor)
+        _open_locks[self] = 0
 
     @staticmethod
-    def acquire(spool_file: Path, *, show_alive: bool = True) -> "WriterLock | None":
-        """Waits for a sealer, but returns None if another probe has the history."""
+    def acquire(spool_file: Path, *, show_alive: bool = True) -> "WriterLock | Owner":
+        """Waits for a sealer. If it gets no lock, it returns what is known of the history's owner."""
         while True:
-            lock, taken, linked = WriterLock(spool_file), False, False
+            lock, owner, linked = WriterLock(spool_file), Owner.UNKNOWN, False
             try:
-                taken = lock._take(Ownership(spool_file), show_alive)
+                owner = lock._take(show_alive)
                 # A shipper that archives the spool removes this file, whose locks then stop nobody.
                 linked = os.fstat(lock._descriptor).st_nlink > 0
+                if owner is Owner.NONE and linked and show_alive:
+                    _open_locks[lock] = mapping.pin(lock._descriptor)
+                    lock._ownership.claim()
             finally:
-                if not (taken and linked):
+                if not (owner is Owner.NONE and linked):
                     lock.close()
             if linked:
-                return lock if taken else None
+                return lock if owner is Owner.NONE else owner
 
     def close(self) -> None:
-        self._try(_ALIVE, fcntl.F_UNLCK)  # A child that is just being forked shares the open file.
-        self._try(_TURN, fcntl.F_UNLCK)
-        _open_locks.remove(self)
-        os.close(self._descriptor)
+        pin = _open_locks.pop(self, None)
+        if pin is None:
+            return
+        if pin:
+            with suppress(OSError):  # The claim then lapses when this process ends.
+                self._ownership.erase()
+            mapping.unpin(pin)
+        if self._has_descriptor():
+            self._try(_ALIVE, fcntl.F_UNLCK)  # A child that is just being forked shares the open file.
+            self._try(_TURN, fcntl.F_UNLCK)
+            os.close(self._descriptor)
 
-    def _take(self, ownership: Ownership, show_alive: bool) -> bool:
+    def _has_descriptor(self) -> bool:
+        try:
+            return os.path.samestat(os.fstat(self._descriptor), self._file)
+        except OSError:
+            return False
+
+    def _take(self, show_alive: bool) -> Owner:
         deadline = time.monotonic() + _PATIENCE_SECONDS
         while time.monotonic() < deadline:
             if self._try(_TURN, fcntl.F_WRLCK):
-                owner = ownership.owner()
-                if owner is Owner.ALIVE:
-                    return False
+                owner = self._ownership.owner()
+                if owner in (Owner.ALIVE, Owner.UNKNOWN):
+                    return owner
                 if owner is Owner.NONE and (not show_alive or self._try(_ALIVE, fcntl.F_WRLCK)):
-                    ownership.erase()
-                    return True
+                    self._ownership.erase()
+                    return owner
                 self._try(_TURN, fcntl.F_UNLCK)
             elif self._try(_ALIVE, fcntl.F_RDLCK):
                 self._try(_ALIVE, fcntl.F_UNLCK)
             else:
-                return False
+                return Owner.ALIVE
             time.sleep(0.001)
-        return False
+        return Owner.UNKNOWN
 
     def _try(self, byte: int, kind: int) -> bool:
         try:

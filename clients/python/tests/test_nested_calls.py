@@ -1,36 +1,71 @@
 """Calls that Python starts while another is under way: from finalizers and signal handlers."""
 
 import gc
+import itertools
+import os
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import unittest
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from types import FrameType
 from typing import Any
 from unittest import mock
 
 from cutwatch import open_probe
-from cutwatch.recorder import Recorder
 
 UNREADABLE = b"\xff"
 
 FROZEN_DAEMON = """
 import cutwatch, sys, threading
-from cutwatch.calls import CALLS
 flag = cutwatch.open_probe("b", run="r", spool=sys.argv[1]).flag("x")
 class Holder:
     def __del__(self, set=flag.set):
         set(True)
-sys.holder = Holder()
+sys.modules["holder"] = Holder()
 inside = threading.Event()
-threading.Thread(target=CALLS.run, args=(lambda: inside.set() or threading.Event().wait(),), daemon=True).start()
+def freeze(frame, event, _):
+    if frame.f_code.co_name == "publishing":
+        inside.set()
+        threading.Event().wait()
+threading.Thread(target=lambda: sys.settrace(freeze) or flag.set(True), daemon=True).start()
 inside.wait()
 """
 
 
 def direct_time(stamp: bytes) -> int:
     return int.from_bytes(stamp[6:8], "little") % (1 << 13) // 2
+
+
+def interrupt(call: Callable[[], object], handler: Callable[[], object], line: int) -> bool:
+    """Runs the handler, as Python would a signal's, before that line of the call. False if it has fewer."""
+    lines = itertools.count()
+
+    def trace(_frame: FrameType, event: str, _argument: object) -> Any:
+        if event == "line" and next(lines) == line:
+            handler()
+        return trace
+
+    sys.settrace(trace)
+    try:
+        call()
+    finally:
+        sys.settrace(None)
+    return next(lines) > line
+
+
+def at_each_line(call: Callable[[], object], handler: Callable[[], object]) -> Iterator[int]:
+    """Makes the call again and again, and yields after each how often the handler has run."""
+    for line in itertools.count():
+        with suppress(KeyboardInterrupt):
+            if not interrupt(call, handler, line):
+                assert line > 0
+                return
+        yield line + 1
 
 
 class NestedCallsTest(unittest.TestCase):
@@ -76,26 +111,97 @@ class NestedCallsTest(unittest.TestCase):
         self.probe.stamp()
         self.assertFalse(gc.isenabled())
 
-    def test_a_signal_handlers_change_follows_the_call_that_it_interrupted(self) -> None:
+    def committed(self, process: str = "a") -> tuple[int, bool]:
+        """The position that a sealer would find, and whether it is in a gap."""
+        spools = (path.read_bytes() for path in Path(self.root).glob("*.run/*.spool"))
+        (header,) = (each for each in spools if each[1028:1029] == process.encode() and not each[56])
+        state = 128 + 32 * (header[64] & 1)
+        return int.from_bytes(header[state + 8 : state + 16], "little"), bool(header[state + 24] & 1)
+
+    def test_a_handlers_change_is_in_the_spool_and_in_its_stamp_before_it_returns(self) -> None:
+        lock, keys = self.probe.keyed_flag("lock"), itertools.count()
+
+        def change_and_tell() -> None:
+            before, _ = self.committed()
+            lock.set(next(keys), True)
+            self.assertEqual(self.committed(), (before + 1, False))
+            self.assertEqual(direct_time(self.probe.stamp()), before + 1)
+
+        for _ in at_each_line(lambda: lock.set(next(keys), True), change_and_tell):
+            pass
+        for _ in at_each_line(self.probe.stamp, change_and_tell):
+            pass
+        self.assertEqual(self.committed(), (next(keys), False))
+
+    def test_a_handler_can_wait_for_a_thread_that_calls_the_probe(self) -> None:
+        for probe in self.probe, open_probe("a", run=""):
+            lock, keys = probe.keyed_flag("lock"), itertools.count()
+
+            def change() -> None:
+                lock.set(next(keys), True)
+
+            def join_worker() -> None:
+                worker = threading.Thread(target=change, daemon=True)
+                worker.start()
+                worker.join(30)
+                self.assertFalse(worker.is_alive())
+
+            for _ in at_each_line(change, join_worker):
+                pass
+
+    def test_a_history_goes_on_whole_after_a_keyboard_interrupt_anywhere(self) -> None:
+        def press_ctrl_c() -> None:
+            raise KeyboardInterrupt
+
+        for name, stamps in ("d", "direct"), ("v", "vector"):
+            with open_probe(name, run="r", spool=self.root, stamps=stamps) as probe:
+                flag = probe.flag("x")
+                for count in at_each_line(lambda: flag.set(True), press_ctrl_c):
+                    flag.set(True)
+                    flag.set(False)
+                    self.assertEqual(self.committed(name), (2 * count, False))
+                    self.assertNotEqual(probe.stamp(), UNREADABLE)
+
+    def test_a_lowering_is_recorded_though_an_interrupt_cuts_it_short(self) -> None:
         flag = self.probe.flag("x")
-        stamps = []
-        real_set = Recorder.set
+        flag.set(True)
+        with mock.patch("time.time_ns", side_effect=[KeyboardInterrupt, 0]):
+            self.assertRaises(KeyboardInterrupt, flag.set, False)
+        self.assertEqual(self.committed(), (2, False))
 
-        def lower(*_: object) -> None:
-            flag.set(False)
-            stamps.append(self.probe.stamp())
+    def test_a_handler_can_fork_anywhere(self) -> None:
+        lock, keys, parent = self.probe.keyed_flag("lock"), itertools.count(), os.getpid()
 
-        def interrupted_set(recorder: Recorder, name: str, key: str | None, value: bool, note: str | None) -> None:
-            if value:
-                signal.raise_signal(signal.SIGUSR1)
-            real_set(recorder, name, key, value, note)
+        def fork() -> None:
+            if sys._getframe(2).f_code is not change.__code__ and (child := os.fork()):
+                self.assertEqual(os.waitpid(child, 0)[1], 0)
 
-        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, lower))
-        with mock.patch.object(Recorder, "set", interrupted_set):
-            flag.set(True)
+        def change() -> None:
+            status = 1
+            try:
+                lock.set(next(keys), True)
+                status = 0
+            finally:
+                if os.getpid() != parent:
+                    os._exit(status)
 
-        self.assertEqual(stamps, [UNREADABLE])
-        self.assertEqual(direct_time(self.probe.stamp()), 2)
+        for count in at_each_line(change, fork):
+            self.assertEqual(self.committed(), (count, False))
+
+    def test_a_history_is_sound_after_a_recursion_error_anywhere(self) -> None:
+        lock = self.probe.keyed_flag("lock")
+
+        def descend(depth: int) -> None:
+            with suppress(RecursionError):
+                descend(depth + 1)
+            with suppress(RecursionError):
+                lock.set(depth, True)
+
+        descend(0)
+        for depth in range(sys.getrecursionlimit()):
+            lock.set(depth, True)
+        self.assertEqual(self.committed(), (sys.getrecursionlimit(), False))
 
     def test_the_interpreter_exits_though_a_daemon_thread_is_inside_a_call(self) -> None:
         self.assertEqual(subprocess.run([sys.executable, "-c", FROZEN_DAEMON, self.root], timeout=50).returncode, 0)
+        self.assertEqual(self.committed("b"), (1, False), "the finalizer's change should be recorded")

@@ -1,18 +1,20 @@
 """The probe's edges. PythonProbeTest, in Java, holds its spools to the real reader."""
 
+import gc
 import os
 import signal
+import sys
 import tempfile
 import threading
 import unittest
 from collections.abc import Callable
 from pathlib import Path
+from types import FrameType
 from unittest import mock
 
 from cutwatch import Probe, open_probe
-from cutwatch.calls import CALLS
-from cutwatch.history import Writer
 from cutwatch.spool_file import SpoolFile
+from cutwatch.spool_layout import COMMIT
 
 UNREADABLE = b"\xff"
 
@@ -126,35 +128,49 @@ class ProbeTest(unittest.TestCase):
 
         self.assert_in_child(change_and_send)
 
-    def test_a_fork_waits_for_another_threads_call(self) -> None:
+    def test_a_child_can_call_though_another_thread_was_inside_a_call_at_the_fork(self) -> None:
         probe = self.open("a")
-        inside, forking = threading.Event(), threading.Event()
-        os.register_at_fork(before=forking.set)
+        inside, forked = threading.Event(), threading.Event()
+        self.addCleanup(forked.set)
 
-        def call_until_fork() -> None:
-            inside.set()
-            forking.wait()
+        def stall(frame: FrameType, _event: str, _argument: object) -> None:
+            if frame.f_code.co_name == "publishing":
+                inside.set()
+                forked.wait()
 
-        threading.Thread(target=CALLS.run, args=(call_until_fork,)).start()
+        def change() -> None:
+            sys.settrace(stall)
+            probe.flag("x").set(True)
+
+        def use() -> bool:
+            probe.flag("y").set(True)
+            return probe.stamp() != UNREADABLE and self.open("child").enabled
+
+        caller = threading.Thread(target=change)
+        caller.start()
         inside.wait()
-        self.assert_in_child(lambda: probe.stamp() != UNREADABLE and self.open("child").enabled)
+        self.assert_in_child(use)
+        forked.set()
+        caller.join()
+
+    def test_a_close_spares_files_that_have_taken_the_probes_descriptors(self) -> None:
+        def replace_descriptors_and_close() -> bool:
+            probe = self.open("a")
+            os.closerange(3, 200)
+            others = [os.open(os.devnull, os.O_RDONLY) for _ in range(3, 200)]
+            probe.close()
+            del probe
+            gc.collect()
+            return all(os.fstat(descriptor) for descriptor in others)
+
+        self.assert_in_child(replace_descriptors_and_close)
 
     def test_nothing_is_written_after_an_interrupted_close(self) -> None:
         probe = self.open("a")
         flag = probe.flag("x")
         with mock.patch.object(SpoolFile, "close", side_effect=KeyboardInterrupt):
             self.assertRaises(KeyboardInterrupt, probe.close)
-        closed = self.histories()[0].read_bytes()
+        closed = self.histories()[0].read_bytes()[COMMIT:]
         flag.set(True)
         probe.close()
-        self.assertTrue(self.histories()[0].read_bytes() == closed, "a record follows the closing mark")
-
-    def test_an_interrupted_call_leaves_a_gap(self) -> None:
-        probe = self.open("a")
-        flag = probe.flag("x")
-        with mock.patch.object(Writer, "event", side_effect=KeyboardInterrupt):
-            self.assertRaises(KeyboardInterrupt, flag.set, True)
-        header = self.histories()[0].read_bytes()
-        counts_at = 128 + 32 * (header[64] & 1) + 24
-        self.assertEqual(header[counts_at] & 1, 1, "the state should say that records are being dropped")
-        self.assertEqual(probe.stamp(), UNREADABLE)
+        self.assertTrue(self.histories()[0].read_bytes()[COMMIT:] == closed, "a record follows the closing mark")

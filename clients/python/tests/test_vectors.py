@@ -2,11 +2,12 @@
 
 import re
 import unittest
+from functools import partial
 from pathlib import Path
 
 from cutwatch import encoding
-from cutwatch.clocks import DirectClock, VectorClock
-from cutwatch.history import State, Writer
+from cutwatch.atomic import Step
+from cutwatch.history import GAP_NO_SPACE, Identity, State
 from cutwatch.probe import Probe
 from cutwatch.recorder import Recorder
 
@@ -15,29 +16,34 @@ PAGE = Path(__file__).parents[3] / "docs" / "formats.md"
 
 class MemorySink:
     def __init__(self) -> None:
-        self.overdrawing = False
         self.full = False
-        self.written = b""
+        self.written = bytearray()
 
-    def has_room(self, size: int) -> bool:
+    def is_empty(self) -> bool:
         return True
 
-    def has_recovered(self) -> bool:
+    def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
+        return True
+
+    def has_recovered(self, state: State) -> bool:
         return not self.full
 
-    def commit(self, record: bytes, state: State) -> None:
-        self.written += record
+    def publishing(self, records: bytes, state: State) -> list[Step]:
+        return [partial(self.written.extend, records)]
 
-    def roll_back(self) -> State:
-        raise AssertionError("a call failed")
+    def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
+        return []
 
-    def save_entry(self, index: int, history: int, time: int) -> None:
-        pass
-
-    def report_lost_child(self) -> bool:
-        raise AssertionError("nothing forks")
+    def report_unrecorded(self) -> bool:
+        raise AssertionError("nothing is dropped")
 
     def begin_ending(self) -> bool:
+        return False
+
+    def clearing_unrecorded(self) -> Step:
+        raise AssertionError("nothing is dropped")
+
+    def was_stamp_lost(self) -> bool:
         return False
 
     def close(self) -> None:
@@ -50,13 +56,9 @@ class Process:
     def __init__(self, name: str, run: str, kind: str, history: str, wall: str) -> None:
         self.now = int(wall)
         self.sink = MemorySink()
-        self.writer = Writer(self.sink, State(), lambda: self.now)
-        number = int(history, 16)
-        self.writer.open(kind == "direct", number, name, "h")
-        if kind == "direct":
-            self.recorder = Recorder(self.writer, DirectClock(run, number, self.writer))
-        else:
-            self.recorder = Recorder(self.writer, VectorClock(run, number, self.writer, {}))
+        identity = Identity(kind == "direct", int(history, 16), name, "h")
+        self.recorder = Recorder(run, identity, self.sink, State(), {}, lambda: self.now)
+        self.recorder.open()
         self.probe = Probe(self.recorder)
         self.channel = self.probe.channel()
 
@@ -85,7 +87,7 @@ class Process:
                 self.probe.accept_text(stamp)
             case ["space-out"]:
                 self.sink.full = True
-                self.writer.gap()
+                self.recorder.note_gap(GAP_NO_SPACE)
             case ["space-back"]:
                 self.sink.full = False
                 self.recorder.resume_if_possible()
@@ -97,7 +99,8 @@ class Process:
                 pass
             case _:
                 raise AssertionError(f"unknown operation {operation}")
-        written, self.sink.written = self.sink.written, b""
+        written = bytes(self.sink.written)
+        self.sink.written.clear()
         return written.hex()
 
 

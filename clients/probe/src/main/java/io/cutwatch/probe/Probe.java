@@ -54,7 +54,8 @@ public interface Probe extends AutoCloseable {
 
   /**
    * Appends the stamp to a buffer. If it does not fit (see {@link #maxStampBytes}), a single byte
-   * is written instead, which the receiver records as a gap.
+   * is written instead, which the receiver records as a gap. If not even that fits, this process's
+   * history gets the gap.
    */
   void stamp(ByteBuffer into);
 
@@ -84,9 +85,9 @@ public interface Probe extends AutoCloseable {
   Channel channel();
 
   /**
-   * Ends the history. Close after the last receive: a later one cannot be recorded, so the stamps
-   * that follow it become gaps at their receivers. A process that exits without closing loses
-   * nothing.
+   * Ends the history. Close after the last change and the last receive. A later change is a gap,
+   * and the stamps that follow either become gaps at their receivers. A process that exits without
+   * closing loses nothing.
    */
   @Override
   void close();

@@ -78,10 +78,15 @@ public final class ProbeBuilder {
           "the spool limit must be at least " + LEAST_SPOOL_LIMIT + " bytes, not " + limit);
     }
     Path root = spool != null ? spool : Spool.defaultRoot(environment);
+    boolean interrupted = Thread.interrupted(); // It would fail a channel.
     try {
       return new Spool(root).run(run).openProbe(name, kind, limit);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a spool in " + root + ": " + e, e);
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

@@ -44,7 +44,8 @@ final class DecodedHistory {
       if (previous.isEmpty() != record.startsWith("open")
           || previous.equals("gap") != record.equals("skip")
           || (previous.equals("closed") || previous.equals("sealed"))
-              && !record.equals("restart")) {
+              && !record.equals("restart")
+              && !record.equals("gap")) {
         throw new AssertionError(record + " cannot follow " + previous);
       }
       records.add(record);

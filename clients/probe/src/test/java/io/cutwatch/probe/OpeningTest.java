@@ -18,6 +18,16 @@ class OpeningTest {
 
   /** Listing a directory allocates over a hundred bytes for each file. */
   @Test
+  void anInterruptedThreadCanOpenAProbeAndStaysInterrupted() {
+    Thread.currentThread().interrupt();
+    try (Probe probe = Shipment.probe(root, "a", StampKind.DIRECT).open()) {
+      assertThat(probe.isEnabled()).isTrue();
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+  }
+
+  @Test
   void openingDoesNoWorkForTheOtherFilesOfItsRun() throws IOException {
     int others = 3000;
     bytesToOpen("a");

@@ -3,7 +3,6 @@ package io.cutwatch.probe;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolReader.State;
@@ -24,37 +23,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Applications that read every file of their own spool, which drops a process's POSIX locks. */
 class OwnSpoolTest {
-  enum Language {
-    JAVA,
-    PYTHON
-  }
-
-  private static final String PYTHON_READER =
-      """
-      import cutwatch, os, pathlib, sys
-      probe = cutwatch.open_probe("a")
-      for path in pathlib.Path(os.environ["CUTWATCH_SPOOL"]).rglob("*"):
-          if path.is_file():
-              path.read_bytes()
-      print("ready", flush=True)
-      sys.stdin.read()
-      """;
-
-  static final class JavaReader {
-    private JavaReader() {}
-
-    public static void main(String[] arguments) throws IOException {
-      Probe.open("a");
-      try (Stream<Path> files = Files.walk(Spool.defaultRoot())) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          Files.readAllBytes(file);
-        }
-      }
-      System.out.println("ready");
-      System.exit(System.in.read()); // Until the test ends, however it does.
-    }
-  }
-
   private final List<Process> children = new ArrayList<>();
   private Path root;
 
@@ -80,7 +48,7 @@ class OwnSpoolTest {
     "PYTHON,PYTHON,false"
   })
   void aHistoryIsNeitherSealedNorTakenUntilItsProcessDies(
-      Language first, Language namesake, boolean otherContainer) throws Exception {
+      Application first, Application namesake, boolean otherContainer) throws Exception {
     Process reader = start(first);
     try (Shipment shipment = new Shipment(root, "a")) {
       if (otherContainer) {
@@ -103,7 +71,7 @@ class OwnSpoolTest {
   @Test
   void aShipperThatSeesTheProcessLeavesTheSpoolWithPlainFilesOnly() throws IOException {
     new Spool(root).announceShipper();
-    start(Language.JAVA);
+    start(Application.JAVA);
 
     try (Stream<Path> all = Files.walk(root)) {
       assertThat(all).allMatch(path -> Files.isRegularFile(path) || Files.isDirectory(path));
@@ -112,10 +80,10 @@ class OwnSpoolTest {
 
   @ParameterizedTest
   @EnumSource
-  void aSuccessorThatCannotSeeTheProcessWaitsForTheShipperThatCan(Language successor)
+  void aSuccessorThatCannotSeeTheProcessWaitsForTheShipperThatCan(Application successor)
       throws Exception {
     new Spool(root).announceShipper();
-    start(Language.JAVA);
+    start(Application.JAVA);
     try (Shipment shipment = new Shipment(root, "a");
         FileChannel shipper =
             FileChannel.open(root.resolve(Spool.SHIPPER_LOCK_FILE), CREATE, WRITE)) {
@@ -129,25 +97,31 @@ class OwnSpoolTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aProcessThatNobodyCanSeeIsNotTakenForDeadNorForAStranger(Application successor)
+      throws Exception {
+    new Spool(root).announceShipper();
+    start(Application.JAVA);
+    try (Shipment shipment = new Shipment(root, "a")) {
+      moveToAnotherContainer(Path.of(shipment.entry.file() + ".owner"));
+
+      assertThat(shipment.reader.state()).isEqualTo(State.UNKNOWN);
+      assertThat(shipment.reader.seal()).isFalse();
+
+      start(successor);
+      assertThat(shipment.others()).singleElement().matches(other -> other.count("damage") == 1);
+    }
+  }
+
   /** Makes the file name a mount of /proc that no process here has. */
-  private static void moveToAnotherContainer(Path owner) throws IOException {
+  static void moveToAnotherContainer(Path owner) throws IOException {
     Files.writeString(owner, Files.readString(owner).replaceFirst("[0-9]+", "0"));
   }
 
-  private Process start(Language language) throws IOException {
-    assumeTrue(language == Language.JAVA || PythonProbeTest.isPythonInstalled());
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classes = System.getProperty("java.class.path");
-    ProcessBuilder command =
-        language == Language.JAVA
-            ? new ProcessBuilder(java, "-cp", classes, JavaReader.class.getName())
-            : new ProcessBuilder("python3", "-c", PYTHON_READER)
-                .directory(PythonProbeTest.CLIENT.toFile());
-    command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);
-    command.environment().put(ProbeBuilder.SPOOL_VARIABLE, root.toString());
-    Process child = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+  private Process start(Application language) throws IOException {
+    Process child = language.start(root);
     children.add(child);
-    assertThat(child.inputReader().readLine()).isEqualTo("ready");
     return child;
   }
 }

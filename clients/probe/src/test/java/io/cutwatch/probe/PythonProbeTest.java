@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.probe.spool.Spool;
-import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -207,7 +206,7 @@ class PythonProbeTest {
       tell(inChild("busy.set(True)"));
 
       assertThat(parent.shipAll().position).isEqualTo(2);
-      assertThat(historiesBeside(parent))
+      assertThat(parent.others())
           .hasSize(2)
           .allSatisfy(
               child -> {
@@ -225,7 +224,7 @@ class PythonProbeTest {
     try (Shipment parent = new Shipment(root, "a")) {
       tell(inChild("busy.set(False)"));
 
-      assertThat(historiesBeside(parent).get(0).last(3)).containsExactly("gap", "skip", "resume");
+      assertThat(parent.others().get(0).last(3)).containsExactly("gap", "skip", "resume");
     }
   }
 
@@ -244,7 +243,7 @@ class PythonProbeTest {
         assertThat(parent.reader.seal()).isTrue();
       }
 
-      assertThat(historiesBeside(parent)).isEmpty();
+      assertThat(parent.others()).isEmpty();
       assertThat(parent.shipAll().last(4))
           .containsExactly("raise busy", "gap", "skip", parentCloses ? "closed" : "sealed");
     }
@@ -262,7 +261,9 @@ class PythonProbeTest {
               + ", unittest.TestCase().assertRaises(OSError, busy.set, True)"
               + ", resource.setrlimit(resource.RLIMIT_NOFILE, limit), busy.set(True), os._exit(0))");
 
-      assertThat(historiesBeside(parent).get(0).last(2)).containsExactly("damage", "raise busy");
+      assertThat(parent.others().get(0).last(3)).containsExactly("damage", "resume", "raise busy");
+      assertThat(parent.reader.seal()).isTrue();
+      assertThat(parent.shipAll().last(4)).containsExactly("closed", "gap", "skip", "sealed");
     }
   }
 
@@ -282,22 +283,109 @@ class PythonProbeTest {
     }
   }
 
-  private static String inChild(String call) {
-    return "import os; os.wait() if os.fork() else (" + call + ", os._exit(0))";
+  @ParameterizedTest
+  @EnumSource
+  void aRestartContinuesItsOwnHistoryAndNotItsWorkers(Application restart) throws Exception {
+    start("", "");
+    tell("pass");
+    try (Shipment parent = new Shipment(root, "a")) {
+      tell(inChild("busy.set(True)"));
+      tell("busy.set(True)");
+      kill();
+      python = restart.start(root);
+
+      assertThat(parent.shipAll().count("restart")).isOne();
+      assertThat(parent.others().get(0).count("restart")).isZero();
+    }
   }
 
-  private List<DecodedHistory> historiesBeside(Shipment parent) throws IOException {
-    List<DecodedHistory> others = new ArrayList<>();
-    for (SpoolEntry entry : Shipment.histories(root)) {
-      if (!entry.equals(parent.entry)) {
-        try (SpoolReader reader = entry.open()) {
-          byte[] bytes = new byte[(int) reader.length()];
-          reader.read(0, bytes, 0, bytes.length);
-          others.add(new DecodedHistory(bytes));
-        }
-      }
+  @ParameterizedTest
+  @EnumSource
+  void aRestartFollowsADaemonThatOutlivedItsParent(Application restart) throws Exception {
+    start("", "");
+    tell("pass");
+    try (Shipment parent = new Shipment(root, "a")) {
+      tell(inChild("busy.set(True)"));
+      kill();
+      python = restart.start(root);
+
+      DecodedHistory daemon = parent.others().get(0);
+      assertThat(daemon.last(3)).containsExactly("sealed", "restart", "closed");
+      assertThat(parent.shipAll().heard.values()).containsExactly(daemon.time);
     }
-    return others;
+  }
+
+  @Test
+  void aProcessThatClosesItsDescriptorsLivesForReadersThatCannotSeeIt() throws Exception {
+    start("", "");
+    tell("import os; os.closerange(3, 1024)");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
+      OwnSpoolTest.moveToAnotherContainer(Path.of(shipment.entry.file() + ".owner"));
+      assertThat(shipment.reader.seal()).isFalse();
+
+      kill();
+      assertThat(shipment.reader.state()).isEqualTo(State.DEAD);
+    }
+  }
+
+  @Test
+  void aProcessThatReplacesItselfContinuesItsHistory() throws Exception {
+    start("", "");
+    tell(
+        "import os; os.execv(sys.executable, [sys.executable, '-c', 'import cutwatch;"
+            + " print(cutwatch.open_probe(\"a\").stamp_text())'])");
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().count("restart")).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aChangeAfterTheCloseLosesTheClockAndGivesAGapEvenFromTheArchive(StampKind kind)
+      throws Exception {
+    start(kind.toString(), "");
+    tell("busy.set(True); probe.close()");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(tell("busy.set(True)")).hasSizeGreaterThan(2);
+      shipment.shipAll();
+      assertThat(shipment.reader.archive()).isTrue();
+
+      assertThat(tell("busy.set(False)")).isEqualTo("_w");
+      assertThat(shipment.reader.seal()).isTrue();
+      assertThat(shipment.shipAll().last(4)).containsExactly("closed", "gap", "skip", "sealed");
+    }
+  }
+
+  @Test
+  void anEmptyStampIsDamageOnceAProcessOfItsSpoolHasLostOne() throws Exception {
+    start("", "");
+    tell("probe.accept(b'')");
+    try (Probe java = Shipment.probe(root, "b", StampKind.DEFAULT).open();
+        Shipment shipment = new Shipment(root, "a")) {
+      java.stamp(ByteBuffer.allocate(0));
+      tell("probe.accept(b'')");
+
+      assertThat(shipment.shipAll().last(2)).containsExactly("unstamped 1", "damage");
+    }
+  }
+
+  @Test
+  void trueKeysThatExceedTheLimitAndTheSlotsCauseOneGap() throws Exception {
+    start("", "16k");
+    tell("[probe.keyed_flag('held').set(f'{key:0300}', True) for key in range(2000)]");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      shipment.shipAll();
+      tell("busy.set(True)");
+
+      assertThat(shipment.shipAll().last(2)).containsExactly("resume", "raise busy");
+      assertThat(shipment.shipAll().trueFlags).hasSize(2001);
+    }
+  }
+
+  private static String inChild(String call) {
+    return "import os; os.wait() if os.fork() else (" + call + ", os._exit(0))";
   }
 
   private void start(String stamps, String limit) throws IOException {

@@ -101,15 +101,17 @@ class RacingTest {
     first.close();
     try (Probe second = Shipment.probe(root, "a", DIRECT).open()) {
       second.flag("y").set(true);
-      first.flag("z").set(true);
       assertThat(timeOf(first.stamp())).isOne();
+      first.flag("z").set(true);
       first.accept(second.stamp());
       assertThat(first.stamp()).hasSize(1);
     }
 
     try (Probe third = Shipment.probe(root, "a", DIRECT).open();
         Shipment shipment = new Shipment(root, "a")) {
-      assertThat(timeOf(third.stamp())).isEqualTo(shipment.shipAll().time).isEqualTo(4);
+      assertThat(timeOf(third.stamp())).isEqualTo(shipment.shipAll().time).isEqualTo(5);
+      assertThat(shipment.shipAll().last(5))
+          .containsExactly("raise y", "gap", "skip", "closed", "restart");
     }
   }
 

@@ -6,6 +6,7 @@ import io.cutwatch.probe.spool.SpoolReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 
@@ -17,10 +18,12 @@ final class Shipment implements AutoCloseable {
 
   final SpoolEntry entry;
   final SpoolReader reader;
+  private final Path root;
   private final ByteArrayOutputStream shipped = new ByteArrayOutputStream();
 
   /** Ships the first history of the process that it finds. */
   Shipment(Path root, String process) throws IOException {
+    this.root = root;
     for (SpoolEntry candidate : histories(root)) {
       try (SpoolReader look = candidate.open()) {
         if (look.process().equals(process)) {
@@ -61,6 +64,21 @@ final class Shipment implements AutoCloseable {
   DecodedHistory shipAll() throws IOException {
     ship(Integer.MAX_VALUE);
     return new DecodedHistory(shipped.toByteArray());
+  }
+
+  /** The run's other histories, of which nothing may have been released. */
+  List<DecodedHistory> others() throws IOException {
+    List<DecodedHistory> others = new ArrayList<>();
+    for (SpoolEntry other : histories(root)) {
+      if (!other.equals(entry)) {
+        try (SpoolReader look = other.open()) {
+          byte[] bytes = new byte[(int) look.length()];
+          look.read(0, bytes, 0, bytes.length);
+          others.add(new DecodedHistory(bytes));
+        }
+      }
+    }
+    return others;
   }
 
   @Override

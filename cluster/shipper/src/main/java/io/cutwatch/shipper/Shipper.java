@@ -55,7 +55,7 @@ public final class Shipper implements AutoCloseable {
   /** Returns at once, and keeps trying while the cluster is unreachable. */
   public static Shipper start(ShipperConfig config) {
     checkAddresses(config.stores(), config.credential());
-    var root = new SpoolRoot(config.spoolRoot());
+    var root = new SpoolRoot(config.spoolRoot(), config.onlyRun() == null);
     return new Shipper(
         config.host(),
         config.stores(),

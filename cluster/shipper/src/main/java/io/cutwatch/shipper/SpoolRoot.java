@@ -41,6 +41,7 @@ final class SpoolRoot {
 
   final Path path;
 
+  private final boolean lasting;
   private final SecureRandom random = new SecureRandom();
 
   /** Oldest first. */
@@ -51,8 +52,13 @@ final class SpoolRoot {
   private long nextPlace;
   private boolean newestIsSaved;
 
-  /** Keeps a second shipper away, since a spool must have one reader. */
-  SpoolRoot(Path path) {
+  /**
+   * Keeps a second shipper away, since a spool must have one reader.
+   *
+   * @param lasting whether another shipper may take over this one's runs
+   */
+  SpoolRoot(Path path, boolean lasting) {
+    this.lasting = lasting;
     this.path = path;
     boolean shippedBefore = Files.exists(path.resolve(Spool.SHIPPER_LOCK_FILE));
     lock = lock();
@@ -177,7 +183,11 @@ final class SpoolRoot {
           DirectoryLock.tryTake(path, Spool.SHIPPER_LOCK_FILE)
               .orElseThrow(
                   () -> new BadInputException("the spool " + path + " already has a shipper"));
-      new Spool(path).announceShipper();
+      if (lasting) {
+        new Spool(path).announceLastingShipper();
+      } else {
+        new Spool(path).announceShipper();
+      }
       return taken;
     } catch (IOException e) {
       throw unusable(e);

@@ -47,13 +47,16 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     if (owner.tryLock() || lockUnless(race(value, storableNote))) {
       try {
         long changes = getPlain();
-        if (((int) changes & 1) != (value ? 1 : 0) && !owner.closed) {
+        if (((int) changes & 1) != (value ? 1 : 0) && owner.canChange()) {
           setPlain(changes + 1);
           owner.change(value ? RAISE : LOWER, number, 0, null, storableNote);
         }
-      } finally {
         owner.unlock();
+      } catch (Throwable e) {
+        owner.abandoned = true;
+        throw e;
       }
+      owner.doChores();
     }
   }
 
@@ -81,17 +84,30 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     RecordingProbe owner = probe;
     if (owner.tryLock() || lockUnless(raceKey(key, text, value, note))) {
       try {
-        int outcome = owner.closed ? TrueKeys.SAME : owner.trueKeys.set(index, key, text, value);
+        int outcome =
+            owner.closed ? dropKey(key, text, value) : owner.trueKeys.set(index, key, text, value);
         if (outcome == TrueKeys.FULL) {
           owner.trueKeys = owner.trueKeys.addToFull(index, key, text);
         }
         if (outcome != TrueKeys.SAME) {
           owner.change(value ? RAISE_KEY : LOWER_KEY, number, key, text, note);
         }
-      } finally {
         owner.unlock();
+      } catch (Throwable e) {
+        owner.abandoned = true;
+        throw e;
       }
+      owner.doChores();
     }
+  }
+
+  private int dropKey(long key, @Nullable String text, boolean value) {
+    TrueKeys keys = probe.trueKeys;
+    boolean isMember = keys.cellAt(keys.find(index, key, text)) != NONE;
+    if (isMember ? !value : value || !keys.isComplete()) {
+      probe.dropChange();
+    }
+    return TrueKeys.SAME;
   }
 
   /** Returns whether it has locked. */

@@ -106,7 +106,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
       LittleEndian.putWord(into, at + Long.BYTES, DirectStamp.secondWord(field, checked));
       into.position(at + STAMP_BYTES);
     } catch (ReadOnlyBufferException noRoom) {
-      Stamps.putNoRoom(into);
+      putNoRoom(into);
     }
   }
 
@@ -165,9 +165,12 @@ final class DirectProbe extends RecordingProbe implements Channel {
           show(time + time + (clock & 1));
           remember(first, second);
         }
-      } finally {
         unlock();
+      } catch (Throwable e) {
+        abandoned = true;
+        throw e;
       }
+      doChores();
     }
     if (unusual != 0) {
       hear(first, second);
@@ -183,6 +186,15 @@ final class DirectProbe extends RecordingProbe implements Channel {
     }
   }
 
+  /** It costs a second PEER record for those that come back. */
+  @Override
+  void forgetWhatIsRecorded() {
+    long[] empty = HeardTable.empty();
+    peerMask = HeardTable.mask(empty);
+    heardTable = empty;
+    peerCount = 0;
+  }
+
   private void showWritersClock() {
     show(clock());
   }
@@ -193,7 +205,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   @Override
   @Nullable Sequencer newSequencer() {
-    Sequencer sequencer = Sequencer.over(sink);
+    Sequencer sequencer = Sequencer.over(this);
     if (sequencer != null) {
       trueKeys = trueKeys.forRacing();
       racingSink = sequencer.sink();
@@ -211,11 +223,11 @@ final class DirectProbe extends RecordingProbe implements Channel {
   private void stampOtherwise(long shown, @Nullable ByteBuffer into) {
     long now = shown == CLOCK_IN_SINK ? clockFromSink() : shown;
     if (now == CLOCK_LOST) {
-      Stamps.putUnreadable(into);
+      putUnreadable(into);
     } else if (into != null && Stamps.fits(into, STAMP_BYTES)) {
       DirectStamp.put(into, key, id, now);
     } else {
-      Stamps.putNoRoom(into);
+      putNoRoom(into);
     }
   }
 
@@ -229,7 +241,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   private void acceptOtherLength(@Nullable ByteBuffer from) {
     if (from == null || !from.hasRemaining()) {
-      acceptUnstamped();
+      acceptEmpty();
     } else if (from.remaining() > VectorCodec.MAX_STAMP_BYTES) {
       from.position(from.limit());
       acceptUnreadable();
@@ -267,27 +279,32 @@ final class DirectProbe extends RecordingProbe implements Channel {
       lock();
     }
     try {
-      if (closed) {
-        loseClock();
-        return;
+      if (canHear()) {
+        record(first, second, sent);
       }
-      if ((sent & 1) != 0 && !tainted) {
-        taint();
-      }
-      long sender = first & HistoryFormat.ID_MASK;
-      long sentAt = sent >>> 1;
-      int slot = findOrMeet(sender, sentAt);
-      if (slot != NO_SLOT
-          && sentAt > HeardTable.time(heardTable, slot)
-          && heard(HeardTable.number(heardTable, slot), sentAt, 1)) {
-        HeardTable.setTime(heardTable, slot, sentAt);
-      }
-      publishClock();
-      if (slot != NO_SLOT && !dropping) {
-        remember(first, second);
-      }
-    } finally {
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
+    }
+    doChores();
+  }
+
+  private void record(long first, long second, long sent) {
+    if ((sent & 1) != 0 && !tainted) {
+      taint();
+    }
+    long sender = first & HistoryFormat.ID_MASK;
+    long sentAt = sent >>> 1;
+    int slot = findOrMeet(sender, sentAt);
+    if (slot != NO_SLOT
+        && sentAt > HeardTable.time(heardTable, slot)
+        && heard(HeardTable.number(heardTable, slot), sentAt, 1)) {
+      HeardTable.setTime(heardTable, slot, sentAt);
+    }
+    publishClock();
+    if (slot != NO_SLOT && !dropping) {
+      remember(first, second);
     }
   }
 
@@ -339,9 +356,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
       return NO_SLOT;
     }
     if (peerCount == PeerTable.CAPACITY) {
-      heardTable =
-          HeardTable.empty(); // Forgetting costs a second PEER record for those that come back.
-      peerCount = 0;
+      forgetWhatIsRecorded();
     }
     heardTable = HeardTable.with(heardTable, peerCount++, sender, number);
     peerMask = HeardTable.mask(heardTable);

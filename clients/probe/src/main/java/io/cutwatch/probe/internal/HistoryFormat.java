@@ -30,7 +30,7 @@ package io.cutwatch.probe.internal;
  * NOTE       0            text, for the next event                        no
  * DAMAGE     0            wall                                            yes
  * TAINT      0                                                            no
- * GAP        0            wall                                            yes
+ * GAP        GAP_ cause   wall                                            yes
  * SKIP       0            time, position (both absolute)                  no
  * RESUME     0            wall                                            yes
  * RESTART    0            wall                                            yes
@@ -65,7 +65,7 @@ public final class HistoryFormat {
   /** All that follows has a DAMAGE in its past. Written before the HEARD that brought the news. */
   public static final int TAINT = 9;
 
-  /** Spool space ran out. Records are missing until SKIP; flags are unknown until RESUME. */
+  /** Records are missing until SKIP; flags are unknown until RESUME. */
   public static final int GAP = 10;
 
   /** Records go on from this time and position, with every flag taken as false. */
@@ -77,7 +77,7 @@ public final class HistoryFormat {
   /** The process started again with its predecessor's clock. Every flag is false and known. */
   public static final int RESTART = 13;
 
-  /** The process was alive at this wall time. Only RESTART may follow a closing or sealing mark. */
+  /** The process was alive at this wall time. Only RESTART or GAP may follow one that ends it. */
   public static final int MARK = 14;
 
   /** This many more messages arrived with no stamp. */
@@ -87,6 +87,17 @@ public final class HistoryFormat {
 
   /** Wall times come from a trace, so a shipper's sightings do not apply. */
   public static final int OPEN_SCRIPTED = 2;
+
+  /** A forked child's history. It has no interval before its first RESUME or RESTART. */
+  public static final int OPEN_FORKED = 4;
+
+  public static final int GAP_NO_SPACE = 0;
+
+  /** A call came after the close, was cut short, or was made where it could not be recorded. */
+  public static final int GAP_UNRECORDED = 1;
+
+  /** A message left with no stamp, for lack of room in its buffer. */
+  public static final int GAP_STAMP_LOST = 2;
 
   public static final int MARK_ALIVE = 0;
   public static final int MARK_CLOSED = 1;

@@ -25,6 +25,9 @@ public interface HistorySink {
   /** Publishes what has been written and the tail's state, as one step. */
   void commit();
 
+  /** Puts the tail back at the last commit. */
+  void rollBack();
+
   /** Keeps one entry of the vector clock for a successor. Indexes are first used in order. */
   void saveEntry(int index, long history, long time);
 
@@ -37,8 +40,17 @@ public interface HistorySink {
   /** Lets threads write these at once from now on. Returns null if this sink cannot. */
   @Nullable SharedSink shared(AtomicReferenceArray<Proposal> proposals);
 
-  /** Returns whether a forked child, which could open no spool, has left word of that here. */
+  /** Returns whether a change has gone unrecorded, for which a GAP is due. */
   boolean beginEnding();
+
+  /** Says whether one has. It may follow the close, and then needs {@link #doChores}. */
+  void setUnrecorded(boolean unrecorded);
+
+  /** Tells the processes of this spool that a message with no stamp may be one of theirs. */
+  void markStampLost();
+
+  /** Whether any has. Any thread may ask. */
+  boolean wasStampLost();
 
   /** Lets the next writer take its turn. */
   void close();

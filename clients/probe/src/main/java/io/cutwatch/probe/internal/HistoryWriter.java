@@ -164,12 +164,13 @@ abstract class HistoryWriter extends Tail {
   }
 
   /** Writes a GAP in the room that the sink keeps for it, and drops records from here. */
-  void gap() {
+  void gap(int cause) {
     long now = now();
-    record.clear().head(GAP, 0).varint(now - wall);
+    record.clear().head(GAP, cause).varint(now - wall);
     write(record.bytes(), record.length());
     wall = now;
     dropping = true;
+    ended = false;
     tick();
     sink.whenRoomReturns(this::resume);
   }
@@ -222,7 +223,7 @@ abstract class HistoryWriter extends Tail {
   /** Begins a gap if there is no room. */
   private boolean append() {
     if (!dropping && !sink.hasRoom(record.length())) {
-      gap();
+      gap(HistoryFormat.GAP_NO_SPACE);
     }
     if (!dropping) {
       write(record.bytes(), record.length());

@@ -10,9 +10,22 @@ import org.jspecify.annotations.Nullable;
  * <p>At first every call takes it, with one atomic instruction on this object's own word. Once a
  * thread has had to sleep for it, the word stays taken and there is a {@link Sequencer}, for good.
  * Ordinary calls then race through that, and only rare work locks.
+ *
+ * <p>A stack overflow can strike at any call, even one in a {@code finally}. So a holder that meets
+ * an error makes no further call: it sets {@link #abandoned}, and whoever next wants the lock
+ * inherits it and mends the writer. The last thing that {@link #unlock} does is to let go.
+ *
+ * <pre>
+ * lock();
+ * try { work(); unlock(); } catch (Throwable e) { abandoned = true; throw e; }
+ * doChores();
+ * </pre>
  */
 @SuppressWarnings("serial")
 abstract class LockedWriter extends HistoryWriter {
+  /** The lock is taken, and its holder has left. */
+  volatile boolean abandoned;
+
   private volatile @Nullable Sequencer sequencer;
 
   /** There is a sequencer, or the next unlock asks for one. */
@@ -25,6 +38,9 @@ abstract class LockedWriter extends HistoryWriter {
   /** Gives a locked sequencer, or null if calls must go on taking the lock, which is held. */
   abstract @Nullable Sequencer newSequencer();
 
+  /** Makes the writer sound again, wherever its last holder stopped. */
+  abstract void mend();
+
   final @Nullable Sequencer sequencer() {
     return sequencer;
   }
@@ -36,17 +52,46 @@ abstract class LockedWriter extends HistoryWriter {
 
   final void lock() {
     for (int failures = 0; ; failures++) {
+      boolean hasSlept = !Backoff.isSpinning(failures);
       Sequencer racing = sequencer;
-      if (racing != null) {
-        racing.lock();
-        return;
-      }
-      if (tryLock()) {
-        crowded = !Backoff.isSpinning(failures);
+      boolean inherited = abandoned && inherit();
+      if (inherited || (racing == null ? tryLock() : racing.lock())) {
+        try {
+          if (inherited) {
+            mend();
+          } else if (racing != null) {
+            racing.sink().reclaim();
+          }
+        } catch (Throwable e) {
+          abandoned = true;
+          throw e;
+        }
+        crowded |= hasSlept;
         return;
       }
       Backoff.pause(failures);
     }
+  }
+
+  private synchronized boolean inherit() {
+    if (!abandoned) {
+      return false;
+    }
+    abandoned = false;
+    return true;
+  }
+
+  /** Does rare work with the lock. */
+  final void locked(Runnable work) {
+    lock();
+    try {
+      work.run();
+      unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
+    }
+    doChores();
   }
 
   /** The holder acts as if it had slept for the lock. */
@@ -54,12 +99,19 @@ abstract class LockedWriter extends HistoryWriter {
     crowded = true;
   }
 
-  /** Then does the sink's chores, so that no other thread waits for them. */
   final void unlock() {
-    if (!crowded && !hasChores) {
-      release();
+    if (crowded) {
+      unlockCrowded();
     } else {
-      unlockSlowly();
+      release();
+    }
+  }
+
+  /** Follows {@link #unlock}, so that no other thread waits for them. */
+  final void doChores() {
+    if (hasChores) {
+      hasChores = false;
+      sink.doChores();
     }
   }
 
@@ -68,24 +120,17 @@ abstract class LockedWriter extends HistoryWriter {
     setPlain(0);
   }
 
-  private void unlockSlowly() {
-    boolean doesChores = hasChores;
-    hasChores = false;
-    try {
-      if (crowded && sequencer == null) {
-        sequencer = newSequencer();
-      }
-    } finally {
-      Sequencer racing = sequencer;
-      crowded = racing != null;
-      if (racing == null) {
-        release();
-      } else {
-        racing.unlock();
-      }
+  private void unlockCrowded() {
+    Sequencer racing = sequencer;
+    if (racing == null) {
+      racing = newSequencer();
+      sequencer = racing;
     }
-    if (doesChores) {
-      sink.doChores();
+    crowded = racing != null;
+    if (racing == null) {
+      release();
+    } else {
+      racing.unlock();
     }
   }
 }

@@ -78,5 +78,19 @@ final class MemorySink implements HistorySink {
   }
 
   @Override
+  public void rollBack() {}
+
+  @Override
+  public void setUnrecorded(boolean unrecorded) {}
+
+  @Override
+  public void markStampLost() {}
+
+  @Override
+  public boolean wasStampLost() {
+    return false;
+  }
+
+  @Override
   public void close() {}
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.probe.internal;
 
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP_UNRECORDED;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_DIRECT;
@@ -11,6 +12,7 @@ import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,10 +32,13 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   final long id;
   TrueKeys trueKeys = new TrueKeys(false);
 
-  /** A message arrived after the close, so no stamp can tell what this process has heard. */
+  /** A change or a receive came after the close, so no stamp can tell what this process knows. */
   boolean clockLost;
 
   boolean closed;
+
+  private boolean changedAfterClose;
+  private volatile boolean lostAStamp;
 
   private final List<DeclaredFlag> declared = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
@@ -68,6 +73,9 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   /** Lets the stamps show the clock as it is now. */
   protected abstract void publishClock();
 
+  /** Assumes no longer that the history has any of what this process has heard. */
+  abstract void forgetWhatIsRecorded();
+
   /** Prepares for calls that race, or returns null if they cannot. The caller holds the lock. */
   @Override
   @Nullable Sequencer newSequencer() {
@@ -82,30 +90,32 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Goes on as a restarted process. Returns false if the disk has no room for that. */
   public final boolean restart() {
-    lock();
-    try {
-      sink.overdraw(true);
-      if (!sink.hasRoom(RESTART_BYTES)) {
-        return false;
-      }
-      closed = false;
-      clockLost = false;
-      trueKeys = new TrueKeys(sequencer() != null);
-      declared.forEach(DeclaredFlag::reset);
-      if (dropping) {
-        skip();
-      }
-      if (!ended) {
-        beforeEvent();
-      }
-      writeEvent(RESTART);
-      publishClock();
-      declared.forEach(this::declare);
-      return true;
-    } finally {
-      sink.overdraw(false);
-      unlock();
+    locked(
+        () -> {
+          sink.overdraw(true);
+          closed = !sink.hasRoom(RESTART_BYTES);
+          if (!closed) {
+            startAgain();
+          }
+          sink.overdraw(false);
+        });
+    return !closed;
+  }
+
+  private void startAgain() {
+    clockLost = false;
+    changedAfterClose = false;
+    trueKeys = new TrueKeys(sequencer() != null);
+    declared.forEach(DeclaredFlag::reset);
+    if (dropping) {
+      skip();
     }
+    if (!ended) {
+      beforeEvent();
+    }
+    writeEvent(RESTART);
+    publishClock();
+    declared.forEach(this::declare);
   }
 
   /** Ends the history of a process that was last seen at the present wall time. */
@@ -121,7 +131,8 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
             closed = true;
             sink.overdraw(true);
             if (sink.beginEnding()) {
-              enterGap();
+              enterGap(GAP_UNRECORDED);
+              sink.setUnrecorded(false);
             }
             leaveGap();
             beforeEvent(); // A successor's RESTART is an event, and nothing may come before it.
@@ -177,9 +188,49 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     return !closed;
   }
 
-  final void loseClock() {
+  /** Whether a flag's change can still be recorded. The caller holds the lock. */
+  final boolean canChange() {
+    if (closed) {
+      dropChange();
+    }
+    return !closed;
+  }
+
+  /** Has the history's next sealer add a gap. The caller holds the lock. */
+  final void dropChange() {
+    if (!changedAfterClose) {
+      loseClock();
+      sink.setUnrecorded(true);
+      hasChores = true;
+      changedAfterClose = true;
+    }
+  }
+
+  private void loseClock() {
     clockLost = true;
     publishClock();
+  }
+
+  final void putNoRoom(@Nullable ByteBuffer into) {
+    putUnreadable(into);
+    Stamps.warnOfRoom();
+  }
+
+  /** If not even one byte fits, the receiver cannot tell the message from an outsider's. */
+  final void putUnreadable(@Nullable ByteBuffer into) {
+    if (!Stamps.putUnreadable(into) && !lostAStamp) {
+      sink.markStampLost();
+      lostAStamp = true;
+      locked(() -> noteGap(HistoryFormat.GAP_STAMP_LOST));
+    }
+  }
+
+  final void acceptEmpty() {
+    if (sink.wasStampLost()) {
+      acceptUnreadable();
+    } else {
+      acceptUnstamped();
+    }
   }
 
   final void acceptUnstamped() {
@@ -192,9 +243,12 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
       if (!closed) {
         unstamped(1);
       }
-    } finally {
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
+    doChores();
   }
 
   private static boolean raceUnstamped(Sequencer sequencer) {
@@ -218,9 +272,12 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
       if (canHear()) {
         event(DAMAGE);
       }
-    } finally {
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
+    doChores();
   }
 
   /** Records an event that has no argument. The caller holds the lock. */
@@ -250,28 +307,56 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     locked(
         () -> {
           if (!closed) {
-            enterGap();
+            enterGap(HistoryFormat.GAP_NO_SPACE);
           }
         });
   }
 
   @Override
   final boolean resume() {
+    boolean done;
     lock();
     try {
       if (!closed) {
         leaveGap();
       }
-      return closed || !dropping;
-    } finally {
+      done = closed || !dropping;
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
+    }
+    doChores();
+    return done;
+  }
+
+  /** The tables may be ahead of the records, so a gap's end states the flags anew. */
+  @Override
+  final void mend() {
+    if (!closed) {
+      sink.rollBack();
+      sink.overdraw(false);
+      forgetWhatIsRecorded();
+      noteGap(GAP_UNRECORDED);
+      if (dropping) {
+        sink.whenRoomReturns(this::resume);
+      }
     }
   }
 
-  private void enterGap() {
-    if (!dropping) {
+  private void noteGap(int cause) {
+    if (!closed) {
+      enterGap(cause);
+      leaveGap();
+    }
+  }
+
+  private void enterGap(int cause) {
+    if (!dropping && !ended) {
       beforeEvent();
-      gap();
+    }
+    if (!dropping) {
+      gap(cause);
       publishClock();
     }
   }
@@ -286,7 +371,9 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     }
     declared.forEach(this::declare);
     if (!closed) {
+      sink.overdraw(true);
       raiseTrueFlags();
+      sink.overdraw(false);
     }
   }
 
@@ -306,9 +393,10 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   private DeclaredFlag declared(String name) {
     String storable = Texts.storable(name);
+    DeclaredFlag flag;
     lock();
     try {
-      DeclaredFlag flag = flagsByName.get(storable);
+      flag = flagsByName.get(storable);
       if (flag == null) {
         flag = new DeclaredFlag(this, storable, declared.size());
         declared.add(flag);
@@ -317,24 +405,18 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
           declare(flag);
         }
       }
-      return flag;
-    } finally {
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
+    doChores();
+    return flag;
   }
 
   private void declare(DeclaredFlag flag) {
     if (flag.number == UNNUMBERED) {
       flag.number = writeFlag(flag.name);
-    }
-  }
-
-  private void locked(Runnable rareWork) {
-    lock();
-    try {
-      rareWork.run();
-    } finally {
-      unlock();
     }
   }
 }

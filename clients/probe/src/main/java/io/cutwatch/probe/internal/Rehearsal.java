@@ -25,7 +25,7 @@ public final class Rehearsal {
     if (!REHEARSED.add(kind)) {
       return;
     }
-    Probe sender = open(kind, 1);
+    RecordingProbe sender = open(kind, 1);
     Probe receiver = open(kind, 2);
     Flag flag = sender.flag("plain");
     KeyedFlag keyed = sender.keyedFlag("keyed");
@@ -41,9 +41,11 @@ public final class Rehearsal {
       answer.set(value);
       sender.accept(receiver.stamp());
     }
+    // With the stack nearly full, a class that fails to load would fail for good.
+    sender.mend();
   }
 
-  private static Probe open(StampKind kind, long id) {
+  private static RecordingProbe open(StampKind kind, long id) {
     RecordingProbe probe =
         RecordingProbe.create("", kind, id, new MemorySink(), new WriterState(), new WallClock());
     probe.open("", "", 0);

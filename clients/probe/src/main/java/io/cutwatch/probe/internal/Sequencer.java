@@ -25,6 +25,9 @@ final class Sequencer {
   private static final int FIRST_PROPOSAL = 2;
   private static final int HOLDER_MASK = 0xffff;
 
+  /** What {@link #freeTurn} gives if the lock is {@link LockedWriter#abandoned}. */
+  private static final long NEVER_FREE = -1;
+
   /** The most threads that can be inside calls at once without waiting. */
   private static final int PROPOSALS = 256;
 
@@ -47,18 +50,21 @@ final class Sequencer {
   private final AtomicLongArray padded = new AtomicLongArray(4 * TURN);
   private final AtomicReferenceArray<Proposal> proposals;
   private final SharedSink sink;
+  private final LockedWriter writer;
 
-  private Sequencer(AtomicReferenceArray<Proposal> proposals, SharedSink sink) {
+  private Sequencer(
+      AtomicReferenceArray<Proposal> proposals, SharedSink sink, LockedWriter writer) {
+    this.writer = writer;
     this.proposals = proposals;
     this.sink = sink;
     padded.set(TURN, LOCKED);
   }
 
   /** Returns null if threads cannot share the sink. */
-  static @Nullable Sequencer over(HistorySink sink) {
+  static @Nullable Sequencer over(LockedWriter writer) {
     AtomicReferenceArray<Proposal> proposals = new AtomicReferenceArray<>(PROPOSALS);
-    SharedSink shared = sink.shared(proposals);
-    return shared == null ? null : new Sequencer(proposals, shared);
+    SharedSink shared = writer.sink.shared(proposals);
+    return shared == null ? null : new Sequencer(proposals, shared, writer);
   }
 
   SharedSink sink() {
@@ -77,23 +83,33 @@ final class Sequencer {
           return made;
         }
       } else if (proposal.users.compareAndSet(0, 1)) {
-        proposal.refused = false;
-        proposal.attempts = 0;
-        return proposal;
+        if (!proposal.pending) {
+          proposal.refused = false;
+          proposal.attempts = 0;
+          return proposal;
+        }
+        finishLeftOver(proposal);
       } else if (tried >= PROPOSALS) {
         Backoff.pause(tried);
       }
     }
   }
 
-  /** One that an error such as a stack overflow cut short is left to helpers, and never reused. */
+  /** An error such as a stack overflow cut its call short. It may still have the turn. */
+  private void finishLeftOver(Proposal proposal) {
+    try {
+      freeTurn();
+      proposal.pending = false;
+    } finally {
+      proposal.users.decrementAndGet();
+    }
+  }
+
   void release(Proposal proposal) {
     if (proposal.attempts > 1 && padded.get(URGENT) != 0) {
       padded.set(URGENT, 0);
     }
-    if (!proposal.pending) {
-      proposal.users.decrementAndGet();
-    }
+    proposal.users.decrementAndGet();
   }
 
   /**
@@ -106,6 +122,9 @@ final class Sequencer {
     }
     takeTurns(proposal);
     proposal.turn = freeTurn();
+    if (proposal.turn == NEVER_FREE) {
+      return false;
+    }
     proposal.record.clear();
     proposal.table = null;
     proposal.counter = null;
@@ -133,12 +152,13 @@ final class Sequencer {
     return true;
   }
 
-  void lock() {
+  /** Fails if the lock is abandoned. Otherwise {@link SharedSink#reclaim} must follow. */
+  boolean lock() {
     long free;
     do {
       free = freeTurn();
-    } while (!padded.compareAndSet(TURN, free, free + LOCKED));
-    sink.reclaim();
+    } while (free != NEVER_FREE && !padded.compareAndSet(TURN, free, free + LOCKED));
+    return free != NEVER_FREE;
   }
 
   void unlock() {
@@ -167,6 +187,9 @@ final class Sequencer {
     long seen = turn();
     for (int looks = 0; (seen & HOLDER_MASK) != FREE; looks++) {
       if ((seen & HOLDER_MASK) == LOCKED) {
+        if (writer.abandoned) {
+          return NEVER_FREE;
+        }
         Backoff.pause(looks);
       } else if (looks < LOOKS_BEFORE_HELPING) {
         spin(SPINS_BETWEEN_LOOKS);

@@ -21,18 +21,20 @@ final class Stamps {
     return new byte[] {UNREADABLE};
   }
 
-  static void putUnreadable(@Nullable ByteBuffer into) {
-    if (into != null && fits(into, 1)) {
-      into.put(UNREADABLE);
+  /** Returns false if not even that fits. */
+  static boolean putUnreadable(@Nullable ByteBuffer into) {
+    if (into == null || !fits(into, 1)) {
+      return false;
     }
+    into.put(UNREADABLE);
+    return true;
   }
 
   static boolean fits(@Nullable ByteBuffer into, int bytes) {
     return into != null && into.remaining() >= bytes && !into.isReadOnly();
   }
 
-  static void putNoRoom(@Nullable ByteBuffer into) {
-    putUnreadable(into);
+  static void warnOfRoom() {
     if (!WARNED_OF_ROOM.getAndSet(true)) {
       Warnings.warn("a buffer had no room for a stamp; leave Probe.maxStampBytes() free");
     }

@@ -73,7 +73,7 @@ public class Tail extends AtomicInteger {
 
   final HistorySink sink;
 
-  /** Whether the thread that wrote last should call {@link HistorySink#doChores}. */
+  /** Whether a thread that has just written should call {@link HistorySink#doChores}. */
   boolean hasChores;
 
   private ByteBuffer map;
@@ -93,6 +93,11 @@ public class Tail extends AtomicInteger {
   Tail(HistorySink sink, WriterState state) {
     this.sink = sink;
     map = sink.map();
+    adopt(state);
+  }
+
+  /** Takes the numbers of a commit. */
+  public final void adopt(WriterState state) {
     time = state.time();
     position = state.position();
     wall = state.wall();

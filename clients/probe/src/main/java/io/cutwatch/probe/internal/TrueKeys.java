@@ -131,6 +131,9 @@ final class TrueKeys {
       if (member) {
         return SAME;
       }
+      if (text != null) {
+        setText(cell, null); // First, since no error can come between the stores below.
+      }
       all[link] = all[cell];
       all[cell] = all[FREE_LINK];
       all[FREE_LINK] = cell;
@@ -139,6 +142,9 @@ final class TrueKeys {
       if (cell == NONE || (text != null && !hasRoomFor(text))) {
         return FULL;
       }
+      if (text != null) {
+        setText(cell, text);
+      }
       all[FREE_LINK] = all[cell];
       all[cell] = NONE;
       all[cell + 1] = tag;
@@ -146,9 +152,6 @@ final class TrueKeys {
       all[link] = cell;
     } else {
       return complete ? SAME : CHANGED;
-    }
-    if (text != null) {
-      setText(cell, member ? text : null);
     }
     return CHANGED;
   }

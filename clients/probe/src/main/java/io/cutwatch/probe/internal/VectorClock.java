@@ -107,6 +107,19 @@ final class VectorClock {
     }
   }
 
+  /** Has every entry recorded again. */
+  void forgetWhatIsRecorded() {
+    size = entries.size();
+    unrecordedCount = 0;
+    for (int index = 0; index < size; index++) {
+      isUnrecorded[index] = entries.id(index) != ownId && entries.time(index) > 0;
+      if (isUnrecorded[index]) {
+        unrecorded[unrecordedCount++] = index;
+      }
+      raise(index, entries.time(index));
+    }
+  }
+
   private void raise(int index, long time) {
     entries.setTime(index, time);
     roseAt[index] = ++version;

@@ -87,56 +87,81 @@ final class VectorProbe extends RecordingProbe {
     }
   }
 
+  @Override
+  void forgetWhatIsRecorded() {
+    clock.forgetWhatIsRecorded();
+  }
+
   private byte[] stampOn(@Nullable Link link) {
+    byte[] copy;
     lock();
     try {
-      if (clockLost) {
-        return Stamps.unreadable();
-      }
-      Encoder stamp = codec.encode(link, tainted);
-      byte[] copy = Arrays.copyOf(stamp.bytes(), stamp.length());
-      codec.sent(link);
-      return copy;
-    } finally {
+      copy = clockLost ? Stamps.unreadable() : encode(link);
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
+    doChores();
+    return copy;
+  }
+
+  private byte[] encode(@Nullable Link link) {
+    Encoder stamp = codec.encode(link, tainted);
+    byte[] copy = Arrays.copyOf(stamp.bytes(), stamp.length());
+    codec.sent(link);
+    return copy;
   }
 
   private void stampOn(@Nullable Link link, ByteBuffer into) {
+    boolean hasClock;
+    boolean fitted;
     lock();
     try {
-      if (clockLost) {
-        Stamps.putUnreadable(into);
-        return;
-      }
-      Encoder stamp = codec.encode(link, tainted);
-      if (Stamps.fits(into, stamp.length())) {
-        into.put(stamp.bytes(), 0, stamp.length());
-        codec.sent(link);
-        return;
-      }
-    } finally {
+      hasClock = !clockLost;
+      fitted = hasClock && encode(link, into);
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
-    Stamps.putNoRoom(into);
+    doChores();
+    if (!hasClock) {
+      putUnreadable(into);
+    } else if (!fitted) {
+      putNoRoom(into);
+    }
+  }
+
+  private boolean encode(@Nullable Link link, ByteBuffer into) {
+    Encoder stamp = codec.encode(link, tainted);
+    if (!Stamps.fits(into, stamp.length())) {
+      return false;
+    }
+    into.put(stamp.bytes(), 0, stamp.length());
+    codec.sent(link);
+    return true;
   }
 
   private void acceptOn(@Nullable Link link, byte @Nullable [] stamp) {
     if (stamp == null || stamp.length == 0) {
-      acceptUnstamped();
+      acceptEmpty();
       return;
     }
     lock();
     try {
       hear(link, stamp, stamp.length);
-    } finally {
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
+    doChores();
   }
 
   private void acceptOn(@Nullable Link link, @Nullable ByteBuffer from) {
     if (from == null || !from.hasRemaining()) {
-      acceptUnstamped();
+      acceptEmpty();
       return;
     }
     int length = from.remaining();
@@ -152,9 +177,12 @@ final class VectorProbe extends RecordingProbe {
       }
       from.get(incoming, 0, length);
       hear(link, incoming, length);
-    } finally {
       unlock();
+    } catch (Throwable e) {
+      abandoned = true;
+      throw e;
     }
+    doChores();
   }
 
   private void hear(@Nullable Link link, byte[] stamp, int length) {

@@ -11,6 +11,10 @@ import java.time.Instant;
 public final class Host {
   private static final Path LINUX_BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path LINUX_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+  private static final Path PID_NAMESPACE = Path.of("/proc/self/ns/pid");
+
+  /** The kernel gives it this fixed number. */
+  private static final String FIRST_PID_NAMESPACE = "pid:[4026531836]";
 
   private Host() {}
 
@@ -23,6 +27,24 @@ public final class Host {
         .flatMap(first -> first.info().startInstant())
         .map(Instant::toString)
         .orElseThrow(() -> new IOException("this system does not tell one boot from the next"));
+  }
+
+  /** Whether a container has mounted a boot id of its own over the kernel's. */
+  static boolean hasOwnBootId() throws IOException {
+    return Files.exists(LINUX_BOOT_ID)
+        && !Files.getAttribute(LINUX_BOOT_ID, "unix:dev")
+            .equals(Files.getAttribute(Path.of("/proc"), "unix:dev"));
+  }
+
+  /** When the host booted, by its wall clock as that is set now. */
+  static long bootStartMillis() {
+    return System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+  }
+
+  /** Whether this process sees only some of the host's processes. */
+  static boolean isInContainer() throws IOException {
+    return Files.isSymbolicLink(PID_NAMESPACE)
+        && !Files.readSymbolicLink(PID_NAMESPACE).toString().equals(FIRST_PID_NAMESPACE);
   }
 
   /** Random bits from the kernel. SecureRandom reads the same, but loads megabytes of classes. */

@@ -68,12 +68,20 @@ final class LivenessSocket implements AutoCloseable {
       user.use(UnixDomainSocketAddress.of(file));
       return;
     }
-    Path link = Path.of("/tmp", "cutwatch-" + Long.toHexString(Host.randomLong()));
-    Files.createSymbolicLink(link, file.resolveSibling("."));
+    Path link = linkTo(file.resolveSibling("."));
     try {
       user.use(UnixDomainSocketAddress.of(link.resolve(file.getFileName())));
     } finally {
       Files.delete(link);
+    }
+  }
+
+  private static Path linkTo(Path directory) throws IOException {
+    String name = "cutwatch-" + Long.toHexString(Host.randomLong());
+    try {
+      return Files.createSymbolicLink(Path.of("/tmp", name), directory);
+    } catch (IOException readOnlyContainer) {
+      return Files.createSymbolicLink(Path.of("/dev/shm", name), directory);
     }
   }
 }

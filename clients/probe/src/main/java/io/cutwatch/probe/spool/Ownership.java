@@ -10,10 +10,10 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Java probe's claim on its history. Unlike a POSIX lock, it survives the application's opening
- * and closing of the spool's files. The owner file names the process. Where the shipper may be
- * unable to see that process, a {@link LivenessSocket} stands for it. There is not always one,
- * because some archivers fail on a socket. See journal/liveness.md.
+ * A probe's claim on its history. Unlike a POSIX lock, it survives the application's opening and
+ * closing of the spool's files. The owner file names the process. Where the shipper may be unable
+ * to see that process, a {@link LivenessSocket} stands for it. There is not always one, because
+ * some archivers fail on a socket. See journal/liveness.md.
  */
 final class Ownership {
   enum Owner {
@@ -23,7 +23,10 @@ final class Ownership {
     ALIVE,
 
     /** Only the running shipper can see it, and will erase its claim once it has died. */
-    HIDDEN
+    HIDDEN,
+
+    /** Nothing shows whether it lives. */
+    UNKNOWN
   }
 
   private final Path ownerFile;
@@ -46,12 +49,15 @@ final class Ownership {
     if (owner.isVisible()) {
       return owner.isAlive() ? Owner.ALIVE : Owner.NONE;
     }
+    if (owner.hasLastingLocks()) {
+      return Owner.NONE;
+    }
     if (Files.exists(socketFile)) {
       return LivenessSocket.isListening(socketFile) ? Owner.ALIVE : Owner.NONE;
     }
     ProcessIdentity shipper = shipper();
     boolean watched = shipper != null && shipper.view().equals(owner.view()) && isShipperRunning();
-    return watched ? Owner.HIDDEN : Owner.NONE;
+    return watched ? Owner.HIDDEN : Owner.UNKNOWN;
   }
 
   /** The caller has the turn to write, and has {@link #erase}d any earlier claim. */
@@ -59,15 +65,20 @@ final class Ownership {
     try {
       ProcessIdentity self = ProcessIdentity.current();
       if (self != null) {
+        try {
+          // First, since a kill must not leave a claim that nobody can judge.
+          ProcessIdentity shipper = shipper();
+          if (shipper == null || !shipper.isVisible() || !shipper.isAlive()) {
+            socket = LivenessSocket.listen(socketFile);
+          }
+        } catch (IOException | UnsupportedOperationException e) {
+          Warnings.warn("a shipper in another container will not see this process die: " + e);
+        }
         self.writeTo(ownerFile);
         claimant = self;
-        ProcessIdentity shipper = shipper();
-        if (shipper == null || !shipper.isVisible() || !shipper.isAlive()) {
-          socket = LivenessSocket.listen(socketFile);
-        }
       }
-    } catch (IOException | UnsupportedOperationException e) {
-      // A history must go on when the disk is full, or sockets are forbidden.
+    } catch (IOException e) {
+      // A history must go on when the disk is full.
       Warnings.warn("this process must not open its spool's files, for lack of a claim: " + e);
     }
   }
@@ -94,8 +105,8 @@ final class Ownership {
 
   /** Removes a claim whose owner writes no more. */
   void erase() throws IOException {
-    Files.deleteIfExists(socketFile);
     ProcessIdentity.erase(ownerFile);
+    Files.deleteIfExists(socketFile);
   }
 
   private @Nullable ProcessIdentity shipper() throws IOException {

@@ -9,28 +9,24 @@ import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Rehearsal;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
+import io.cutwatch.probe.spool.Ownership.Owner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one probe: on its dead predecessor's history if there is one, and else on a new one. */
 final class ProbeOpener {
-  /** How long to wait for a sealer. One that takes longer is paused. */
-  private static final long PATIENCE_NANOS = 5_000_000_000L;
-
-  private static final long POLL_NANOS = 1_000_000;
-
   /** The bits above these count the histories of the host, so that few groups have them all. */
   private static final int RANDOM_ID_BITS = 36;
 
   /** The count rises by one for so many histories. A group is its top six bits. */
   private static final int GROUP_HISTORIES = 12;
 
-  private record Predecessor(SpoolEntry entry, long openedMillis) {}
+  private record Predecessor(
+      SpoolEntry entry, long openedMillis, boolean forked, long lastAliveMicros) {}
 
   private final SpoolRun run;
   private final String process;
@@ -49,20 +45,61 @@ final class ProbeOpener {
       return tooLate();
     }
     NameIndex index = NameIndex.of(run);
-    for (Predecessor predecessor : predecessorsNewestFirst(index)) {
-      sealIfDead(predecessor.entry());
-      Probe probe = writeTo(predecessor.entry(), true);
-      if (probe != null) {
-        return probe;
+    List<Predecessor> earlier = predecessorsNewestFirst(index);
+    boolean inDoubt = false;
+    Probe probe = null;
+    for (Predecessor predecessor : earlier) {
+      if (probe == null && !predecessor.forked()) {
+        Acquisition turn = takeOver(predecessor.entry());
+        probe = writeTo(predecessor.entry(), turn, true);
+        if (probe != null) {
+          endOrphans(earlier, predecessor, probe);
+        }
+        inDoubt |= turn.owner() == Owner.UNKNOWN && !wasSeenSince(predecessor);
       }
     }
+    if (probe == null) {
+      probe = create(index);
+    }
+    if (inDoubt) {
+      // If that process has died, this one follows all that it had heard.
+      probe.accept(IdleProbe.TOO_LATE.stamp());
+    }
+    return probe;
+  }
+
+  private Probe create(NameIndex index) throws IOException {
     SpoolEntry entry = SpoolEntry.of(run, process, newId(index.count()));
     index.add(entry);
-    Probe probe = writeTo(entry, false);
+    Probe probe = writeTo(entry, Acquisition.of(entry, true), false);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
     }
     return probe;
+  }
+
+  /** A forked child that outlived its parent, as a daemon does, was the process too. */
+  private void endOrphans(List<Predecessor> earlier, Predecessor parent, Probe successor) {
+    for (Predecessor child : earlier) {
+      if (child.forked() && child.lastAliveMicros() > parent.lastAliveMicros()) {
+        try (Probe orphan = writeTo(child.entry(), takeOver(child.entry()), true)) {
+          if (orphan != null) {
+            successor.accept(orphan.stamp());
+          }
+        } catch (IOException unreadable) {
+          successor.accept(IdleProbe.TOO_LATE.stamp());
+        }
+      }
+    }
+  }
+
+  private static boolean wasSeenSince(Predecessor predecessor) throws IOException {
+    return openWhereverItIs(predecessor.entry()).lastAliveMicros() > predecessor.lastAliveMicros();
+  }
+
+  private static Acquisition takeOver(SpoolEntry entry) throws IOException {
+    sealIfDead(entry);
+    return Acquisition.of(entry, true);
   }
 
   /** Until the seal, a shipper would take this probe's lock for a sign that the dead one lives. */
@@ -92,7 +129,8 @@ final class ProbeOpener {
       try {
         SpoolFile file = openWhereverItIs(entry);
         if (file.isFromThisBoot() && file.kind() == kind && file.process().equals(process)) {
-          found.add(new Predecessor(entry, file.openedMillis()));
+          found.add(
+              new Predecessor(entry, file.openedMillis(), file.isForked(), file.lastAliveMicros()));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);
@@ -115,8 +153,9 @@ final class ProbeOpener {
   }
 
   /** Returns null if another probe has the history. Unless it exists, it is created. */
-  private @Nullable Probe writeTo(SpoolEntry entry, boolean exists) throws IOException {
-    WriterLock lock = acquire(entry);
+  private @Nullable Probe writeTo(SpoolEntry entry, Acquisition turn, boolean exists)
+      throws IOException {
+    WriterLock lock = turn.lock();
     if (lock == null) {
       return null;
     }
@@ -158,27 +197,6 @@ final class ProbeOpener {
     Housekeeper.wake();
     Rehearsal.once(kind); // Last, since loading a class can undo what has been compiled.
     return probe;
-  }
-
-  /** Null if another probe has the history. */
-  private static @Nullable WriterLock acquire(SpoolEntry entry) throws IOException {
-    for (long start = System.nanoTime();
-        System.nanoTime() - start <= PATIENCE_NANOS;
-        LockSupport.parkNanos(POLL_NANOS)) {
-      WriterLock lock = new WriterLock(entry);
-      boolean taken = false;
-      try {
-        taken = lock.tryTakeTurn() && lock.isLinked() && lock.tryShowAlive();
-        if (taken || lock.isProbeAlive()) {
-          return taken ? lock : null;
-        }
-      } finally {
-        if (!taken) {
-          lock.close();
-        }
-      }
-    }
-    return null;
   }
 
   private Probe tooLate() {

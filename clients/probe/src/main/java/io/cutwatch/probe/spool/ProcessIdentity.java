@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view the mount's device number
  * @param started in clock ticks since the boot, which tells the users of one pid apart
+ * @param stack where its stack starts, which an exec changes. Only some probes give it
  */
-record ProcessIdentity(String view, String pid, String started) {
+record ProcessIdentity(String view, String pid, String started, @Nullable String stack) {
   private static final Path PROC = Path.of("/proc");
 
   // Fields of /proc/PID/stat, counted from the one after the command's name.
   private static final int STATE = 0;
   private static final int THREADS = 17;
   private static final int STARTED = 19;
+  private static final int STACK = 25;
 
   /** Null on a system without /proc. */
   static @Nullable ProcessIdentity current() throws IOException {
@@ -33,7 +35,7 @@ record ProcessIdentity(String view, String pid, String started) {
       return null;
     }
     String pid = Files.readSymbolicLink(self).toString();
-    return new ProcessIdentity(currentView(), pid, status(pid)[STARTED]);
+    return new ProcessIdentity(currentView(), pid, status(pid)[STARTED], null);
   }
 
   /** Null if the file is missing or names no process. */
@@ -43,8 +45,8 @@ record ProcessIdentity(String view, String pid, String started) {
     }
     String line = read(file);
     String[] words = line.strip().split(" ", -1);
-    return line.matches("[0-9]+ [0-9]+ [0-9]+\n")
-        ? new ProcessIdentity(words[0], words[1], words[2])
+    return line.matches("[0-9]+( [0-9]+){2,3}\n")
+        ? new ProcessIdentity(words[0], words[1], words[2], words.length > 3 ? words[3] : null)
         : null;
   }
 
@@ -61,6 +63,11 @@ record ProcessIdentity(String view, String pid, String started) {
     }
   }
 
+  /** Whether its locks belong to an open file, so that free ones show its death. */
+  boolean hasLastingLocks() {
+    return stack != null;
+  }
+
   /** Whether this process's /proc is the one in which the pid has its meaning. */
   boolean isVisible() throws IOException {
     return Files.exists(PROC) && view.equals(currentView());
@@ -71,7 +78,9 @@ record ProcessIdentity(String view, String pid, String started) {
     try {
       String[] status = status(pid);
       boolean exited = "ZX".contains(status[STATE]) && Integer.parseInt(status[THREADS]) <= 1;
-      return status[STARTED].equals(started) && !exited;
+      boolean replaced =
+          stack != null && !status[STACK].equals("0") && !status[STACK].equals(stack);
+      return status[STARTED].equals(started) && !exited && !replaced;
     } catch (IOException unreadable) {
       if (Files.exists(PROC.resolve(pid))) {
         throw unreadable;

@@ -64,6 +64,22 @@ public final class Spool {
     }
   }
 
+  /**
+   * The same for a shipper that another may follow. In a container it stays unnamed, so that probes
+   * leave a sign of life which the shipper of the next container can read.
+   */
+  public void announceLastingShipper() {
+    try {
+      if (Host.isInContainer()) {
+        ProcessIdentity.erase(root.resolve(SHIPPER_IDENTITY_FILE));
+      } else {
+        announceShipper();
+      }
+    } catch (IOException e) {
+      Warnings.warn("cannot name the shipper in " + root + ": " + e);
+    }
+  }
+
   /** The runs that have a directory here. */
   public List<SpoolRun> runs() throws IOException {
     List<IOException> failures = new ArrayList<>();

@@ -82,6 +82,11 @@ public record SpoolEntry(String run, long id, Path file) {
     return file.resolveSibling(HexFormat.of().toHexDigits(id, ID_DIGITS) + ".sock");
   }
 
+  /** It exists once a process of this run and spool has had no room for a stamp. */
+  Path lostStampMark() {
+    return file.resolveSibling("lost-stamp");
+  }
+
   Path overflowFile(long number) {
     return file.resolveSibling(file.getFileName() + "." + number);
   }

@@ -12,6 +12,7 @@ import static io.cutwatch.probe.internal.Tail.stateAt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.PeerTable;
 import io.cutwatch.probe.internal.RecordingProbe;
@@ -34,10 +35,13 @@ import java.nio.file.StandardOpenOption;
  * <pre>
  *    0  magic "cutspool"        8  version (4), kind (4)      16  id       24  opened, in ms
  *   32  1 once a probe that knows the archive has had it
- *   40  1 once a forked child has gone unrecorded             48  1 once an ending has begun
+ *   40  1 while a change is missing and no GAP says so        48  1 once an ending has begun
+ *   56  1 if a forked child created it
  *   64  commit: length * 2 + which state is current           72  spilled
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
+ *  208  hash of a boot id, under which a reader found the process alive
+ *  216  when the host booted, in ms                          224  1 if the boot id is a container's
  *  256  slot of block b, at byte b mod 32
  *  512  boot, 1024 process: each a length (4) and UTF-8
  * 4096  32 slots of 8 KiB
@@ -59,11 +63,15 @@ class SpoolFile {
   private static final int ID_AT = 16;
   private static final int OPENED_AT = 24;
   private static final int ARCHIVABLE_AT = 32;
-  private static final int LOST_CHILD_AT = 40;
+  private static final int UNRECORDED_AT = 40;
   private static final int ENDING_AT = 48;
+  private static final int FORKED_AT = 56;
   static final int SPILLED_AT = 72;
   static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
+  private static final int SEEN_IN_BOOT_AT = 208;
+  private static final int BOOT_START_AT = 216;
+  private static final int OWN_BOOT_ID_AT = 224;
   static final int SLOT_TABLE_AT = 256;
   private static final int BOOT_AT = 512;
   private static final int PROCESS_AT = 1024;
@@ -71,6 +79,9 @@ class SpoolFile {
   private static final int ENTRIES_AT = SLOTS_AT + SLOTS * BLOCK_BYTES;
   private static final int ENTRY_BYTES = 16;
   private static final long ENTRY_PRESENT = 1L << 48;
+
+  /** No host reboots as quickly. */
+  private static final long SAME_START_MILLIS = 1_000;
 
   private static final VarHandle WORDS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -93,6 +104,8 @@ class SpoolFile {
     content.putLong(0, MAGIC).putInt(VERSION_AT, VERSION);
     content.putInt(KIND_AT, kind == StampKind.DIRECT ? 1 : 0);
     content.putLong(ID_AT, entry.id()).putLong(OPENED_AT, System.currentTimeMillis());
+    content.putLong(BOOT_START_AT, Host.bootStartMillis());
+    content.putLong(OWN_BOOT_ID_AT, Host.hasOwnBootId() ? 1 : 0);
     putText(content, BOOT_AT, Host.boot());
     putText(content, PROCESS_AT, process);
     PrivateFiles.writeDurably(entry.file(), content.array());
@@ -161,15 +174,42 @@ class SpoolFile {
   /** Either this sees a child's report, or that child sees this mark and fails. */
   public boolean beginEnding() {
     WORDS.setVolatile(map, ENDING_AT, 1L);
-    return (long) WORDS.getVolatile(map, LOST_CHILD_AT) != 0;
+    return hasUnrecorded();
+  }
+
+  /** Whether a change went unrecorded, after a close or in a forked child, with no GAP as yet. */
+  boolean hasUnrecorded() {
+    return (long) WORDS.getVolatile(map, UNRECORDED_AT) != 0;
+  }
+
+  public void setUnrecorded(boolean unrecorded) {
+    WORDS.setVolatile(map, UNRECORDED_AT, unrecorded ? 1L : 0L);
+  }
+
+  boolean isForked() {
+    return map.getLong(FORKED_AT) != 0;
   }
 
   String process() {
     return text(PROCESS_AT);
   }
 
+  /** A container may have a boot id of its own, and then the time of the boot decides. */
   boolean isFromThisBoot() throws IOException {
-    return text(BOOT_AT).equals(Host.boot());
+    String boot = Host.boot();
+    if (text(BOOT_AT).equals(boot) || acquire(SEEN_IN_BOOT_AT) == Hash.of(0, boot)) {
+      return true;
+    }
+    return (map.getLong(OWN_BOOT_ID_AT) != 0 || Host.hasOwnBootId())
+        && Math.abs(map.getLong(BOOT_START_AT) - Host.bootStartMillis()) <= SAME_START_MILLIS;
+  }
+
+  void markSeenInThisBoot() throws IOException {
+    release(SEEN_IN_BOOT_AT, Hash.of(0, Host.boot()));
+  }
+
+  long lastAliveMicros() {
+    return Math.max(wall(commitWord()), lastSeenMicros());
   }
 
   /** The bytes of history that have been published. */

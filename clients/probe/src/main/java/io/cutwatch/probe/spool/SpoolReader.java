@@ -5,6 +5,7 @@ import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
+import io.cutwatch.probe.spool.Ownership.Owner;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.VarHandle;
@@ -25,7 +26,10 @@ public final class SpoolReader implements AutoCloseable {
     /** A process is just opening or closing it. Ask again shortly. */
     CHANGING,
 
-    /** Its process died without closing it. It should be sealed. */
+    /** This reader cannot see its process, which may have died or only lost its locks. */
+    UNKNOWN,
+
+    /** Its process died without closing it, or changed a flag afterwards. It should be sealed. */
     DEAD,
 
     /** It is closed or sealed. A restart may continue it until the run is marked finished. */
@@ -67,9 +71,17 @@ public final class SpoolReader implements AutoCloseable {
     this.entry = entry;
     this.file = SpoolFile.openFront(entry, mappedSlots);
     this.released = file.released();
-    this.fromThisBoot = file.isFromThisBoot();
     this.overflow = new Overflow(entry, file);
     this.lock = new WriterLock(entry);
+    try {
+      if (!file.isFromThisBoot() && lock.isHeldByProbe()) {
+        file.markSeenInThisBoot();
+      }
+      this.fromThisBoot = file.isFromThisBoot();
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
   }
 
   public String process() {
@@ -130,7 +142,8 @@ public final class SpoolReader implements AutoCloseable {
     long commit = file.commitWord();
     boolean empty = length() == 0;
     boolean ended = file.state().ended();
-    if (lock.isProbeAlive()) {
+    Owner owner = lock.owner();
+    if (owner == Owner.ALIVE) {
       return empty || ended ? State.CHANGING : State.ALIVE;
     }
     if (commit != file.commitWord()) {
@@ -139,7 +152,10 @@ public final class SpoolReader implements AutoCloseable {
     if (empty) {
       return State.EMPTY;
     }
-    return ended ? State.ENDED : State.DEAD;
+    if (ended && !file.hasUnrecorded()) {
+      return State.ENDED;
+    }
+    return owner == Owner.NONE ? State.DEAD : State.UNKNOWN;
   }
 
   /** Notes that the process was alive at this wall time, for whoever seals the history. */
@@ -151,7 +167,7 @@ public final class SpoolReader implements AutoCloseable {
 
   /** Whether the history was closed or sealed and all of it released, so that no reboot hurts. */
   public boolean isEndedAndReleased() {
-    return file.state().ended() && released() == length();
+    return isEnded() && released() == length();
   }
 
   /**
@@ -163,12 +179,12 @@ public final class SpoolReader implements AutoCloseable {
       if (!fromThisBoot || !turn.tryTakeTurn() || length() == 0) {
         return false;
       }
-      if (!file.state().ended()) {
+      if (!isEnded()) {
         new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
             .recover(file::lastSeenMicros)
             .seal(new WallClock().getAsLong());
       }
-      return file.state().ended();
+      return isEnded();
     }
   }
 
@@ -187,6 +203,10 @@ public final class SpoolReader implements AutoCloseable {
         return false;
       }
       Archive.put(entry, kind());
+      if (file.hasUnrecorded()) { // A probe that marks it any later finds it in the archive.
+        Archive.restore(entry, kind());
+        return false;
+      }
       entry.deleteRest(length());
       return true;
     }
@@ -238,6 +258,10 @@ public final class SpoolReader implements AutoCloseable {
     if (ahead != bytes) { // Storing a reference would mark a card for the collector.
       ahead = bytes;
     }
+  }
+
+  private boolean isEnded() {
+    return file.state().ended() && !file.hasUnrecorded();
   }
 
   private boolean isPastEnd(long offset) {

@@ -8,8 +8,10 @@ import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.SharedSink;
 import io.cutwatch.probe.internal.Tail;
 import io.cutwatch.probe.internal.Warnings;
+import java.io.File;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
+import java.nio.file.Files;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -43,6 +45,10 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private Tail tail;
 
   private boolean overdrawing;
+  private long overdrawnFrom;
+
+  /** The bytes last overdrawn. True keys that exceed the limit would else cause gap after gap. */
+  private long allowance;
 
   /** Up to here there is known to be room. */
   private long roomEnd;
@@ -55,6 +61,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
   private boolean warned;
 
+  private final File lostStampMark;
   private volatile boolean closed;
 
   SpoolSink(SpoolEntry entry, SpoolFile file, WriterLock turn, long limitBytes) {
@@ -63,6 +70,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     this.overflow = new Overflow(entry, file);
     this.turn = turn;
     this.limitBytes = limitBytes;
+    this.lostStampMark = entry.lostStampMark().toFile();
   }
 
   @Override
@@ -89,6 +97,11 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   @Override
   public void overdraw(boolean allowed) {
+    if (allowed) {
+      overdrawnFrom = tail.length();
+    } else if (overdrawing) {
+      allowance = Math.max(0, tail.length() - overdrawnFrom);
+    }
     overdrawing = allowed;
     roomEnd = 0;
     tail.refuseShortRecords();
@@ -132,6 +145,26 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     tail.allowShortRecordsUpTo(knownRoomEnd());
   }
 
+  @Override
+  public void rollBack() {
+    tail.adopt(state());
+    attach(tail);
+  }
+
+  @Override
+  public void markStampLost() {
+    try {
+      PrivateFiles.create(entry.lostStampMark());
+    } catch (IOException e) {
+      Warnings.warn("cannot tell other processes that a stamp was lost: " + e);
+    }
+  }
+
+  @Override
+  public boolean wasStampLost() {
+    return lostStampMark.exists();
+  }
+
   Tail tail() {
     return tail;
   }
@@ -146,7 +179,9 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   public void doChores() {
     int taken = crowding;
     crowding = 0;
-    if (taken >= SLOTS - SLOTS / 4 && !closed) {
+    if (closed) {
+      leaveArchive();
+    } else if (taken >= SLOTS - SLOTS / 4) {
       spill(BLOCKS_IN_A_CHORE);
     } else if (taken != 0 && !spillWanted) {
       spillWanted = true;
@@ -209,6 +244,25 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     return resume.get() != null;
   }
 
+  /** No shipper would see the mark of an unrecorded change there. */
+  private void leaveArchive() {
+    if (!hasUnrecorded() || !Files.exists(Archive.fileOf(entry))) {
+      return;
+    }
+    boolean interrupted = Thread.interrupted(); // It would fail a channel.
+    try (WriterLock lock = Acquisition.of(entry, false).lock()) {
+      if (lock != null) {
+        Archive.restore(entry, kind());
+      }
+    } catch (IOException e) {
+      Warnings.warn("cannot record that a flag of " + process() + " changed after its close: " + e);
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
   private long knownRoomEnd() {
     return tail.isRecording() && !closed ? roomEnd : 0;
   }
@@ -219,7 +273,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   private boolean findRoom(long end) {
     int reserved = overdrawing ? GAP_BYTES : RESERVED_BYTES;
-    long released = released();
+    long released = released() + allowance;
     if (!overdrawing && end - released > limitBytes) {
       return false;
     }

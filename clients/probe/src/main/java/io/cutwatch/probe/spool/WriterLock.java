@@ -123,14 +123,18 @@ final class WriterLock implements AutoCloseable {
     }
   }
 
-  boolean isProbeAlive() throws IOException {
+  Owner owner() throws IOException {
+    synchronized (OPEN) {
+      return isHeldByProbe() ? Owner.ALIVE : ownership.owner();
+    }
+  }
+
+  /** Unlike a claim, a lock cannot be left from an earlier boot. */
+  boolean isHeldByProbe() throws IOException {
     synchronized (OPEN) {
       try (FileLock test = tryLock(ALIVE_BYTE, true)) {
-        if (test == null) {
-          return true;
-        }
+        return test == null;
       }
-      return ownership.owner() == Owner.ALIVE;
     }
   }
 

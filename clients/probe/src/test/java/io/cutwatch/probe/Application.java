@@ -1,0 +1,69 @@
+package io.cutwatch.probe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cutwatch.probe.spool.Spool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A process named a that reads every file of its own spool, which drops a process's POSIX locks. At
+ * the end of its input it changes a flag many times, and exits.
+ */
+enum Application {
+  JAVA,
+  PYTHON;
+
+  private static final int CHANGES = 100_000;
+
+  private static final String SCRIPT =
+      """
+      import cutwatch, os, pathlib, sys
+      busy = cutwatch.open_probe("a").flag("busy")
+      for path in pathlib.Path(os.environ["CUTWATCH_SPOOL"]).rglob("*"):
+          if path.is_file():
+              path.read_bytes()
+      print("ready", flush=True)
+      sys.stdin.read()
+      for change in range(int(sys.argv[1])):
+          busy.set(change % 2 == 0)
+      """;
+
+  public static void main(String[] arguments) throws IOException {
+    Flag busy = Probe.open("a").flag("busy");
+    try (Stream<Path> files = Files.walk(Spool.defaultRoot())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.readAllBytes(file);
+      }
+    }
+    System.out.println("ready");
+    System.in.readAllBytes(); // Until the test ends, however it does.
+    for (int change = 0; change < CHANGES; change++) {
+      busy.set(change % 2 == 0);
+    }
+  }
+
+  /** Returns once it has read its spool. */
+  Process start(Path root, String... wrapper) throws IOException {
+    assumeTrue(this == JAVA || PythonProbeTest.isPythonInstalled());
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    List<String> words = new ArrayList<>(List.of(wrapper));
+    words.addAll(
+        this == JAVA
+            ? List.of(
+                java, "-cp", System.getProperty("java.class.path"), Application.class.getName())
+            : List.of("python3", "-c", SCRIPT, Integer.toString(CHANGES)));
+    ProcessBuilder command = new ProcessBuilder(words);
+    command.environment().put("PYTHONPATH", PythonProbeTest.CLIENT.toString());
+    command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);
+    command.environment().put(ProbeBuilder.SPOOL_VARIABLE, root.toString());
+    Process child = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    assertThat(child.inputReader().readLine()).isEqualTo("ready");
+    return child;
+  }
+}

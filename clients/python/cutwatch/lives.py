@@ -1,0 +1,128 @@
+"""What a probe is to one process: a recorder, nothing, or a forked child that may come to have one."""
+
+import logging
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, Protocol
+
+from . import writer_lock
+from .clocks import Link
+from .recorder import FlagId, Recorder
+from .stamps import UNREADABLE
+
+
+class Life(Protocol):
+    def declare(self, name: str) -> None: ...
+
+    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None: ...
+
+    def stamp(self, link: Link | None) -> bytes: ...
+
+    def accept(self, stamp: bytes, link: Link | None) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Unrecorded:
+    """A process with no history, whose every stamp is the same."""
+
+    def __init__(self, stamp: bytes) -> None:
+        self._stamp = stamp
+
+    def declare(self, name: str) -> None:
+        pass
+
+    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+        pass
+
+    def stamp(self, link: Link | None) -> bytes:
+        return self._stamp
+
+    def accept(self, stamp: bytes, link: Link | None) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
+
+
+class Bequest(NamedTuple):
+    """What a process had when it forked."""
+
+    stamp: bytes
+    true_flags: frozenset[FlagId] = frozenset()
+    recorder: Recorder | None = None
+
+
+def bequest_of(life: Life) -> Bequest:
+    if isinstance(life, Recorder):
+        return Bequest(life.stamp_at_fork(), frozenset(life.true_flags()), life)
+    return life.bequest() if isinstance(life, Child) else Bequest(life.stamp(None))
+
+
+class Child:
+    """A forked child. A history has one writer, so it starts its own at its first change or receive."""
+
+    def __init__(self, bequest: Bequest, names: Iterable[str], open_child: Callable[[], Recorder | None]) -> None:
+        writer_lock.forget_after_fork()  # Native code can fork without running Python's hooks.
+        self._bequest = bequest
+        self._names = names
+        self._open_child = open_child
+        self._parents_flags = set(bequest.true_flags)
+        # Threads and signal handlers may each make a history. The first that is put here is the one.
+        self._opened: list[Recorder] = []
+        self._born: Life | None = None
+
+    def declare(self, name: str) -> None:
+        self._life().declare(name)
+
+    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+        life = self._life()
+        if (name, key) in self._parents_flags:
+            if not value and isinstance(life, Recorder):
+                life.note_gap()  # The child has acted as this flag's holder, which its history does not show.
+            self._parents_flags.discard((name, key))
+        life.set(name, key, value, note)
+
+    def stamp(self, link: Link | None) -> bytes:
+        return self._born.stamp(link) if self._born else self._bequest.stamp
+
+    def accept(self, stamp: bytes, link: Link | None) -> None:
+        self._life().accept(stamp, link)
+
+    def close(self) -> None:
+        if self._born:
+            self._born.close()
+
+    def bequest(self) -> Bequest:
+        own = bequest_of(self._born) if self._born else self._bequest
+        return own._replace(true_flags=own.true_flags | self._parents_flags)
+
+    def _life(self) -> Life:
+        if not self._born:
+            self._born = self._begin() if self._opened or self._open() else Unrecorded(UNREADABLE)
+        return self._born
+
+    def _open(self) -> bool:
+        try:
+            opened = self._open_child()
+        except OSError as error:
+            if not (self._bequest.recorder and self._bequest.recorder.report_unrecorded()):
+                # No history is sure to show the loss, so fail as open_probe does. The next call tries again.
+                self._bequest = self._bequest._replace(stamp=UNREADABLE)
+                raise
+            logging.getLogger("cutwatch").error("a forked child is not recorded, which is a gap: %s", error)
+            return False
+        if opened:
+            self._opened.append(opened)
+            if self._opened[0] is not opened:
+                opened.discard()
+        return bool(opened)
+
+    def _begin(self) -> Recorder:
+        """Each step may be repeated."""
+        recorder = self._opened[0]
+        recorder.open()
+        for name in list(self._names):
+            recorder.declare(name)
+        recorder.accept(self._bequest.stamp, None)
+        recorder.note_birth()
+        return recorder
