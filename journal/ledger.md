@@ -38,7 +38,7 @@ on an old address would answer the lost member's appends, and be counted twice.
   The first version kept the link across starts and set its time at each, which looked like a `chown`: an older copy that was written into the files
   then voted with no `chown` at all. Each start now makes the link anew. Still missed: a copy taken since the last start, by a tool that writes into the files,
   keeps their times and skips links, followed by a `chown`. It leaves the very metadata that an intact disk has, as does a restored snapshot of the device.
-- What remains is that case with a rollback below the file system. `docs/ledger.md` states it.
+- That left a rollback below the file system, which [a mark in memory](bugs/detection-vanishes-after-in-place-rollback.md) now covers.
 - Founding needs every founder, since a majority of empty disks is exactly the trial above.
 - `RaftAnswers` refuses Raft messages for another identity.
 

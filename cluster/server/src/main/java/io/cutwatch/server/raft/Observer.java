@@ -29,7 +29,7 @@ final class Observer implements Runnable {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration IDLE_PAUSE = Duration.ofMillis(250);
   private static final Duration SHUN = Duration.ofSeconds(2);
-  private static final Duration SHORTEST_PATIENCE = Voter.FETCH_WAIT.plusMillis(250);
+  private static final Duration SHORTEST_PATIENCE = ObserverFeed.FETCH_WAIT.plusMillis(250);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
 
   private final Replica replica;

@@ -66,7 +66,7 @@ final class RaftSnapshots implements StateMachineStorage {
     }
   }
 
-  /** Ratis moves the directory aside before it puts a received one in its place. */
+  /** The directory is moved aside before a received one is put in its place. */
   private List<Path> replaced() throws IOException {
     return Directories.list(root.resolve("..").normalize()).stream()
         .filter(sibling -> sibling.toFile().getName().startsWith(root.getFileName() + ".tmp"))
@@ -75,10 +75,7 @@ final class RaftSnapshots implements StateMachineStorage {
 
   /** Looks at the disk, and loads the latest snapshot into the replica. */
   Position load(Replica replica) throws IOException {
-    List<Path> replaced = replaced();
-    if (Files.notExists(root) && !replaced.isEmpty()) {
-      Files.move(replaced.get(replaced.size() - 1), root);
-    }
+    moveBackIfNotReplaced();
     List<Position> all = positions();
     if (all.isEmpty()) {
       return Position.NONE;
@@ -98,9 +95,23 @@ final class RaftSnapshots implements StateMachineStorage {
     sync(snapshot);
   }
 
-  /** Makes it durable that a received snapshot has replaced the others. */
-  void syncReplacement() throws IOException {
+  /** Makes way for a received snapshot. If Ratis failed to do so, it would delete the others. */
+  void moveAside() throws IOException {
+    Files.move(root, root.resolveSibling(root.getFileName() + ".tmp" + System.currentTimeMillis()));
+  }
+
+  /** Follows {@link #moveAside}, whether or not a snapshot has arrived. */
+  void finishReplacement() throws IOException {
+    moveBackIfNotReplaced();
     Directories.sync(root.resolve(".."));
+    deleteLeftovers();
+  }
+
+  private void moveBackIfNotReplaced() throws IOException {
+    List<Path> replaced = replaced();
+    if (Files.notExists(root) && !replaced.isEmpty()) {
+      Files.move(replaced.get(replaced.size() - 1), root);
+    }
   }
 
   private static void sync(Path snapshot) throws IOException {

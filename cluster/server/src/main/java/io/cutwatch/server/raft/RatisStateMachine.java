@@ -205,6 +205,10 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Ratis would go on sending heartbeats with a log that takes no more entries. */
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    fail(cause);
+  }
+
+  void fail(Throwable cause) {
     failure = cause;
   }
 

@@ -135,6 +135,12 @@ final class Replica implements AutoCloseable {
     submitter.resendAll(); // Their entries may be among those that were skipped.
   }
 
+  void clearIfDamaged() {
+    if (isDamaged()) {
+      clear();
+    }
+  }
+
   synchronized void clear() {
     state.clear(this::emptyTable);
     applied = -1;

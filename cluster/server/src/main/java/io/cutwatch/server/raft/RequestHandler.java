@@ -73,9 +73,9 @@ final class RequestHandler implements Acceptor.Handler {
     } else if (request instanceof Request.Stand stand) {
       return CompletableFuture.completedFuture(voter.stand(stand));
     } else if (request instanceof Request.Fetch fetch) {
-      return CompletableFuture.completedFuture(voter.fetch(fetch.after()));
+      return CompletableFuture.completedFuture(voter.feed().fetch(fetch.after()));
     } else if (request instanceof Request.ReadSnapshot read) {
-      return CompletableFuture.completedFuture(voter.readSnapshot(read));
+      return CompletableFuture.completedFuture(voter.feed().readSnapshot(read));
     } else if (request instanceof Request.MayHold question) {
       return CompletableFuture.completedFuture(voter.mayHold(question.entry()));
     } else if (request instanceof Request.Apply apply) {

@@ -18,9 +18,16 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends and serves {@link Request}s, on the port and the connections that Raft uses too. */
 final class Rpc implements AutoCloseable {
+  /** How long the answer to a simple question may take. */
+  static final Duration QUESTION = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
+
   /** No caller waits longer. */
   private static final Duration LONGEST_ANSWER = Duration.ofSeconds(30);
 
@@ -72,6 +79,16 @@ final class Rpc implements AutoCloseable {
   <T> T await(Address node, Request request, Class<T> answer, Duration silence) throws IOException {
     var frame = new Frame(Frame.Kind.REQUEST, Codec.encode(request));
     return Codec.decode(dialer.call(dial.apply(node), frame, silence), answer);
+  }
+
+  /** Asks for a yes or a no. Silence is a no. */
+  boolean agrees(Address node, Request request) {
+    try {
+      return await(node, request, Boolean.class, QUESTION);
+    } catch (IOException e) {
+      LOG.debug("No answer from {}", node, e);
+      return false;
+    }
   }
 
   /** Answers a frame that holds a request. */

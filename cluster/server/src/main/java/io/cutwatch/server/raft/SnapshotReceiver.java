@@ -55,17 +55,19 @@ final class SnapshotReceiver {
     }
   }
 
-  /** Ratis has all of the files. At the word that they are all, it deletes the voter's own. */
+  /** Ratis has all of the files. At the word that they are all, it purges the log. */
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto last) throws IOException {
     SnapshotChunkProto chunk = last.getSnapshotChunk();
     snapshots.accept(
         snapshots.incoming().resolve("snapshot-" + chunk.getRequestId()),
         new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex()));
-    InstallSnapshotReplyProto reply =
-        pass(
-            last, chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1));
-    snapshots.syncReplacement();
-    return reply;
+    snapshots.moveAside();
+    try {
+      return pass(
+          last, chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1));
+    } finally {
+      snapshots.finishReplacement();
+    }
   }
 
   private InstallSnapshotReplyProto pass(

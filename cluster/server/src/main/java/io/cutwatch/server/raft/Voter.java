@@ -11,19 +11,24 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -46,11 +51,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One running Ratis server, under one identity. */
 final class Voter implements AutoCloseable {
-  /** How long a request for entries waits for some. An observer takes longer silence for death. */
-  static final Duration FETCH_WAIT = Duration.ofMillis(200);
-
-  private static final int FETCH_BYTES = 1 << 20;
   private static final long OPERATION_MILLIS = 3_000;
+
+  /** Longer than between heartbeats, and shorter than any election timeout. */
+  private static final Duration OUT_OF_TOUCH = Duration.ofMillis(250);
 
   /** At the supervisor's pace, many times as long as a round of an election. */
   private static final int IDLE_CANDIDATE_LOOKS = 20;
@@ -132,9 +136,29 @@ final class Voter implements AutoCloseable {
     }
     byte[] reply =
         message.kind() == Frame.Kind.SNAPSHOT ? receiver.answer(message) : answers.answer(message);
+    if (message.kind() == Frame.Kind.APPEND) {
+      checkAgreement(message, AppendEntriesReplyProto.parseFrom(reply));
+    }
     // Ratis caches entries that it failed to write, and acknowledges them when they come again.
     throwIfFailed();
     return reply;
+  }
+
+  /** Ratis would only refuse, for ever, a leader whose log contradicts what it has committed. */
+  private void checkAgreement(Frame append, AppendEntriesReplyProto reply) throws IOException {
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+      return;
+    }
+    var request = AppendEntriesRequestProto.parseFrom(append.body());
+    TermIndexProto previous = request.getPreviousLog();
+    Stream<Position> named =
+        Stream.concat(
+            Stream.of(new Position(previous.getTerm(), previous.getIndex()))
+                .filter(any -> request.hasPreviousLog()),
+            request.getEntriesList().stream().map(e -> new Position(e.getTerm(), e.getIndex())));
+    if (named.anyMatch(entry -> entry.index() <= durable() && !mayHold(entry))) {
+      machine.fail(new IOException("the leader lacks entries that were committed"));
+    }
   }
 
   private void throwIfFailed() throws IOException {
@@ -188,9 +212,17 @@ final class Voter implements AutoCloseable {
         : voters().find(id.toString()).map(Seat::address);
   }
 
-  /** The voter has this id and has won an election, though it may not be ready for entries yet. */
+  /**
+   * The voter has this id and has won an election, though it may not be ready for entries yet. One
+   * that can be called but cannot call out is of no more use than a dead one.
+   */
   boolean isElected(String id) {
-    return identity.seat().id().equals(id) && division.getInfo().isLeader();
+    if (!identity.seat().id().equals(id) || !division.getInfo().isLeader()) {
+      return false;
+    }
+    Set<String> inTouch = new HashSet<>(outgoing.answeredWithin(OUT_OF_TOUCH));
+    inTouch.add(id);
+    return voters().isQuorum(inTouch);
   }
 
   /** Empty unless this voter is a follower with a full vote. */
@@ -303,10 +335,18 @@ final class Voter implements AutoCloseable {
     return scrubber.isBeyondMending();
   }
 
-  /** False if the log shows that this entry is not part of it. A purged one cannot be told. */
+  /**
+   * False if the log shows that this entry is not part of it. One in the snapshot cannot be told.
+   */
   boolean mayHold(Position entry) {
+    Position snapshot = snapshots.latestPosition();
+    if (entry.index() <= snapshot.index()) {
+      return entry.index() < snapshot.index() || entry.equals(snapshot);
+    }
     TermIndex held = division.getRaftLog().getTermIndex(entry.index());
-    return held == null ? entry.index() <= durable() : held.getTerm() == entry.term();
+    return held == null
+        ? entry.index() <= snapshots.latestPosition().index()
+        : held.getTerm() == entry.term();
   }
 
   /** Completes once the entry is committed. Fails unless this voter leads. */
@@ -351,46 +391,8 @@ final class Voter implements AutoCloseable {
                 client, server.getId(), group, calls.incrementAndGet(), to.toPeer().getId(), 500)));
   }
 
-  /** Serves an observer. A voter that knows no leader may be cut off, so it sends it elsewhere. */
-  Request.Fetched fetch(long after) throws IOException, InterruptedException {
-    long applied = machine.awaitBeyond(after, FETCH_WAIT);
-    Address leader = leader().orElseThrow(() -> new IOException("no leader is known"));
-    if (applied < after) {
-      throw new IOException("this voter is behind");
-    }
-    List<byte[]> entries = new ArrayList<>();
-    int bytes = 0;
-    for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
-      LogEntryProto entry = read(index);
-      if (entry == null) {
-        return new Request.Fetched(
-            identity.group(), voters(), leader, List.of(), snapshots.listLatest());
-      }
-      entries.add(RatisStateMachine.content(entry));
-      bytes += entry.getSerializedSize();
-    }
-    return new Request.Fetched(identity.group(), voters(), leader, entries, null);
-  }
-
-  /** Null if the entry is to be had only from the snapshot. */
-  private @Nullable LogEntryProto read(long index) throws IOException {
-    try {
-      return division.getRaftLog().get(index);
-    } catch (IOException e) {
-      scrubber.suspect();
-      if (index > snapshots.latestPosition().index()) {
-        throw e;
-      }
-      return null;
-    }
-  }
-
-  /** Serves an observer that copies the snapshot, and may find it damaged. */
-  byte[] readSnapshot(Request.ReadSnapshot request) throws IOException {
-    if (request.file().equals(Replica.CATALOG) && request.offset() == 0) {
-      scrubber.suspect();
-    }
-    return snapshots.read(request);
+  ObserverFeed feed() {
+    return new ObserverFeed(this, division.getRaftLog(), machine, scrubber);
   }
 
   private static CompletableFuture<Boolean> succeeded(CompletableFuture<RaftClientReply> call) {

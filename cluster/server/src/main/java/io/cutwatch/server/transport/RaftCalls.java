@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +30,12 @@ public final class RaftCalls implements RaftServerRpc {
   /** For a message that waits for no disk, or that is of no use late. */
   private static final Duration PROMPT = Duration.ofSeconds(1);
 
+  /**
+   * Ratis skips the pre-vote in every round of a forced election, so a candidate that cannot win
+   * would depose all others. It gives up only if every call ends within the round.
+   */
+  private static final Duration FORCED_VOTE = Duration.ofMillis(200);
+
   private static final Duration SYNC = Duration.ofSeconds(3);
 
   /** The last chunk is answered only once the snapshot is loaded. */
@@ -40,6 +47,8 @@ public final class RaftCalls implements RaftServerRpc {
   private final Durability durability;
   private final DamageWatch damage;
   private final AtomicLong votesAsked = new AtomicLong();
+  private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
+  private volatile long preVotedTerm = -1;
 
   public RaftCalls(Address own, Dialer dialer, Durability durability, DamageWatch damage) {
     this.durability = durability;
@@ -70,11 +79,15 @@ public final class RaftCalls implements RaftServerRpc {
     votesAsked.incrementAndGet();
     TermIndexProto last = request.getCandidateLastEntry();
     durability.requireElectable(last.getTerm(), last.getIndex());
-    if (!request.getPreVote()) {
-      durability.requireTerm(request.getCandidateTerm(), true);
+    long term = request.getCandidateTerm();
+    if (request.getPreVote()) {
+      preVotedTerm = term;
+    } else {
+      durability.requireTerm(term, true);
     }
+    boolean forced = !request.getPreVote() && term != preVotedTerm + 1;
     return RequestVoteReplyProto.parseFrom(
-        call(Frame.Kind.VOTE, request.getServerRequest(), request, PROMPT));
+        call(Frame.Kind.VOTE, request.getServerRequest(), request, forced ? FORCED_VOTE : PROMPT));
   }
 
   @Override
@@ -89,6 +102,14 @@ public final class RaftCalls implements RaftServerRpc {
     return votesAsked.get();
   }
 
+  /** The ids of the voters that have answered any call so recently. */
+  public List<String> answeredWithin(Duration span) {
+    return answeredNanos.entrySet().stream()
+        .filter(peer -> System.nanoTime() - peer.getValue() < span.toNanos())
+        .map(peer -> peer.getKey().toString())
+        .toList();
+  }
+
   DamageWatch damageWatch() {
     return damage;
   }
@@ -101,7 +122,9 @@ public final class RaftCalls implements RaftServerRpc {
     if (address == null) {
       throw new IOException("no address is known for " + peer);
     }
-    return dialer.call(address, new Frame(kind, request.toByteArray()), silence);
+    byte[] answer = dialer.call(address, new Frame(kind, request.toByteArray()), silence);
+    answeredNanos.put(peer, System.nanoTime());
+    return answer;
   }
 
   @Override

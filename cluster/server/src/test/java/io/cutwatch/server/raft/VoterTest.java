@@ -14,6 +14,7 @@ import io.cutwatch.server.transport.Dialer;
 import io.cutwatch.server.transport.Frame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -23,9 +24,13 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -249,6 +254,82 @@ class VoterTest extends ClusterFixture {
     assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
     Files.deleteIfExists(obstacle);
     assertThatThrownBy(() -> voter.answer(batch)).hasMessageContaining("store its term");
+  }
+
+  /** As after a user has vouched for an old disk while this voter was cut off. */
+  @Test
+  void itStopsAtALeaderThatContradictsWhatItHasCommitted() throws IOException {
+    Appends leader = startFollower();
+    append(leader.batch(0, 3, ByteString.EMPTY));
+    voter.answer(leader.heartbeat(3, 2));
+    cluster.until(() -> voter.durable() == 2);
+    var other = new Appends(group, TERM + 1, leader.from(), leader.to());
+    assertThatThrownBy(() -> voter.answer(other.batch(1, 1, ByteString.EMPTY)))
+        .hasMessageContaining("were committed");
+  }
+
+  /** One voter has a longer log, and the old leader takes calls but answers none. */
+  @Test
+  void aForcedCandidateThatCannotWinGoesBackToPreVotes() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat leader = Seat.fresh(cluster.address(1));
+    Seat better = Seat.fresh(cluster.address(2));
+    List<Seat> founders = List.of(self, leader, better);
+    var preVotedLater = new AtomicBoolean();
+    Acceptor.Handler refuser =
+        frame -> {
+          var request = RequestVoteRequestProto.parseFrom(frame.body());
+          if (request.getPreVote() && request.getCandidateTerm() > TERM) {
+            preVotedLater.set(true);
+          }
+          var refusal =
+              RaftRpcReplyProto.newBuilder().setReplyId(better.toPeer().getId().toByteString());
+          return RequestVoteReplyProto.newBuilder().setServerReply(refusal).build().toByteArray();
+        };
+    try (var mute = new ServerSocket();
+        var unused = new Acceptor(better.address().ledger(), null, refuser)) {
+      mute.bind(leader.address().ledger().resolve());
+      start(self, founders);
+      var appends = new Appends(group, TERM, leader, self);
+      append(appends.opening(founders));
+      cluster.until(() -> standsAfter(appends));
+      cluster.until(preVotedLater::get);
+    }
+  }
+
+  private boolean standsAfter(Appends leader) {
+    try {
+      voter.answer(leader.heartbeat(1, 0));
+      return voter.stand(new Request.Stand(leader.from().id(), new Position(TERM, 0)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** So that an early election replaces it, and no follower with a shorter log stands first. */
+  @Test
+  void aLeaderWhoseCallsGoUnansweredDeniesThatItLeads() throws IOException {
+    Seat self = Seat.fresh(cluster.address(0));
+    Seat other = Seat.fresh(cluster.address(1));
+    List<Seat> founders = List.of(self, other);
+    start(self, founders);
+    Voter follower = startVoter(other, founders);
+    var answering = new AtomicBoolean(true);
+    Acceptor.Handler handler =
+        frame -> {
+          if (!answering.get()) {
+            throw new IOException("cut off");
+          }
+          return follower.answer(frame);
+        };
+    try (var unused = new Acceptor(other.address().ledger(), null, handler)) {
+      cluster.until(
+          () -> {
+            answering.set(!voter.leads());
+            // It leads both before and after, so it has not merely stepped down.
+            return voter.leads() && !voter.isElected(self.id()) && voter.leads();
+          });
+    }
   }
 
   private Path logOf(Seat seat) {

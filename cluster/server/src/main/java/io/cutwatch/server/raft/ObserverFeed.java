@@ -1,0 +1,64 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a voter's committed entries, and its snapshot, to each {@link Observer}. */
+record ObserverFeed(Voter voter, RaftLog log, RatisStateMachine machine, Scrubber scrubber) {
+  /** How long a request for entries waits for some. An observer takes longer silence for death. */
+  static final Duration FETCH_WAIT = Duration.ofMillis(200);
+
+  private static final int FETCH_BYTES = 1 << 20;
+
+  /** A voter that knows no leader may be cut off, so it sends it elsewhere. */
+  Request.Fetched fetch(long after) throws IOException, InterruptedException {
+    long applied = machine.awaitBeyond(after, FETCH_WAIT);
+    Address leader = voter.leader().orElseThrow(() -> new IOException("no leader is known"));
+    if (applied < after) {
+      throw new IOException("this voter is behind");
+    }
+    List<byte[]> entries = new ArrayList<>();
+    int bytes = 0;
+    for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
+      LogEntryProto entry = read(index);
+      if (entry == null) {
+        return new Request.Fetched(
+            voter.identity().group(),
+            voter.voters(),
+            leader,
+            List.of(),
+            voter.snapshots().listLatest());
+      }
+      entries.add(RatisStateMachine.content(entry));
+      bytes += entry.getSerializedSize();
+    }
+    return new Request.Fetched(voter.identity().group(), voter.voters(), leader, entries, null);
+  }
+
+  /** Null if the entry is to be had only from the snapshot. */
+  private @Nullable LogEntryProto read(long index) throws IOException {
+    try {
+      return log.get(index);
+    } catch (IOException e) {
+      scrubber.suspect();
+      if (index > voter.snapshots().latestPosition().index()) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** The observer that copies the snapshot may find it damaged. */
+  byte[] readSnapshot(Request.ReadSnapshot request) throws IOException {
+    if (request.file().equals(Replica.CATALOG) && request.offset() == 0) {
+      scrubber.suspect();
+    }
+    return voter.snapshots().read(request);
+  }
+}
