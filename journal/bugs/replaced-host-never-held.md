@@ -7,7 +7,6 @@ again there. The run ended `never-held` without the first history, in which the 
 
 **Cause, fix and cost.** As for [a shipper with an empty spool](same-host-name-vouches-for-unshipped-history.md): the run now waits for the first spool too.
 
-`abandon --host` and `forget` take a name, so they had to choose among its spools. They take those whose shippers are away. Before, `abandon --host`
-also dropped a connected host from later runs, which then did not wait for it. A connected spool now stays, and a shipper that finds itself off the list registers again.
+`abandon --host` and `forget` take a name, so they had to choose among its spools. They take those whose shippers are away.
 
-**Tests.** `HostIdentityTest.anotherSpoolUnderTheNameDoesNotVouchForTheFirst` and `abandoningAReplacedHostSparesItsSuccessor`; `ForgottenHostTest`.
+**Tests.** `HostIdentityTest.anotherSpoolUnderTheNameDoesNotVouchForTheFirst` and `abandoningAReplacedHostSparesItsSuccessor`.

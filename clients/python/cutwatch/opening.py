@@ -29,6 +29,7 @@ _DEFAULT_LIMIT = 1 << 30
 _LEAST_LIMIT = 16 << 10
 _RANDOM_ID_BITS = 36
 _GROUP_HISTORIES = 12
+_MAX_TRIES = 20
 
 
 def open_probe(
@@ -55,8 +56,15 @@ def open_probe(
     if limit < _LEAST_LIMIT:
         raise ValueError(f"the spool limit must be at least {_LEAST_LIMIT} bytes, not {limit}")
     root = Path(spool or os.environ.get("CUTWATCH_SPOOL") or _home() / ".cutwatch" / "spool")
-    opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
-    return Probe(opener.open(), open_in_child=opener.open_child)
+
+    def attempt(run: str) -> Probe:
+        opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
+        return Probe(opener.open(), open_in_child=opener.open_child)
+
+    for _ in range(_MAX_TRIES - 1):
+        with suppress(FileNotFoundError):  # The directory went meanwhile, as that of a deleted run does.
+            return attempt(run)
+    return attempt(run)
 
 
 def _home() -> Path:

@@ -2,6 +2,7 @@
 
 import gc
 import os
+import shutil
 import signal
 import sys
 import tempfile
@@ -12,7 +13,7 @@ from pathlib import Path
 from types import FrameType
 from unittest import mock
 
-from cutwatch import Probe, open_probe
+from cutwatch import Probe, open_probe, spool_layout
 from cutwatch.spool_file import SpoolFile
 from cutwatch.spool_layout import COMMIT
 
@@ -85,6 +86,18 @@ class ProbeTest(unittest.TestCase):
             self.assertEqual(self.open("b").stamp(), UNREADABLE)
         self.assertEqual(len(self.histories()), 1)
         self.assertTrue((self.histories()[0].parent / "turned-away").exists())
+
+    def test_it_opens_though_the_directory_is_deleted_meanwhile(self) -> None:
+        create = spool_layout.create
+
+        def create_after_a_deletion(path: Path, history: int, process: str, direct: bool, forked: bool) -> None:
+            if patched.call_count == 1:
+                shutil.rmtree(path.parent)
+            create(path, history, process, direct, forked)
+
+        with mock.patch.object(spool_layout, "create", side_effect=create_after_a_deletion) as patched:
+            self.open("a")
+        self.assertEqual(len(self.histories()), 1)
 
     def assert_in_child(self, check: Callable[[], bool]) -> None:
         child = os.fork()

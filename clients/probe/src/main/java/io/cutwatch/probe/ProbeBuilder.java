@@ -80,7 +80,7 @@ public final class ProbeBuilder {
     Path root = spool != null ? spool : Spool.defaultRoot(environment);
     boolean interrupted = Thread.interrupted(); // It would fail a channel.
     try {
-      return new Spool(root).run(run).openProbe(name, kind, limit);
+      return new Spool(root).openProbe(run, name, kind, limit);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a spool in " + root + ": " + e, e);
     } finally {

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolRun;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +72,26 @@ class OpeningTest {
     Shipment.probe(root, "a", DIRECT).open().close();
 
     assertThat(Shipment.histories(root)).singleElement().matches(entry -> entry.id() != deleted);
+  }
+
+  @Test
+  void itOpensThoughTheDirectoryIsDeletedMeanwhile() throws IOException {
+    for (int round = 0; round < 20; round++) {
+      SpoolRun run = new Spool(root).run(Shipment.RUN);
+      run.delete();
+      CompletableFuture<Void> opening =
+          CompletableFuture.runAsync(() -> Shipment.probe(root, "a", DIRECT).open().close());
+      while (!opening.isDone() && !Files.exists(run.directory().resolve("index"))) {
+        Thread.onSpinWait();
+      }
+      try {
+        run.delete();
+      } catch (DirectoryNotEmptyException probeWasFaster) {
+        // A shipper would try again later.
+      }
+
+      assertThat(opening).succeedsWithin(Duration.ofMinutes(1));
+    }
   }
 
   private long bytesToOpen(String process) {

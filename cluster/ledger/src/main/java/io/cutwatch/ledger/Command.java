@@ -152,8 +152,11 @@ public sealed interface Command {
    * Records for good that a spool's list may lack histories, if the run still waits for that list.
    *
    * @param run null for every run
+   * @param unlessListed if not empty, the doubt is only whether the run has these histories listed
    */
-  record DoubtList(@Nullable String run, String host, long spool, String cause) implements OfHost {}
+  record DoubtList(
+      @Nullable String run, String host, long spool, String cause, List<Long> unlessListed)
+      implements OfHost {}
 
   /** Records for good that the rest of a history, or a process that never appeared, is lost. */
   record Lose(String run, RunFacts.Loss loss) implements Command {}

@@ -22,7 +22,8 @@ public final class DataPath {
       return new Command.ListHistories(
           r.run(), r.host().name(), r.host().spool(), r.histories(), r.complete());
     } else if (request instanceof HostRequest.DoubtList r) {
-      return new Command.DoubtList(r.run(), r.host().name(), r.host().spool(), r.cause());
+      return new Command.DoubtList(
+          r.run(), r.host().name(), r.host().spool(), r.cause(), r.unlessListed());
     }
     var loss = (HostRequest.ReportLoss) request;
     return new Command.Lose(loss.run(), loss.loss());

@@ -29,7 +29,9 @@ final class HostChanges {
       String only = doubt.run();
       return changeRuns(
           catalog,
-          run -> (only == null || only.equals(run.name)) && run.doubtList(host, doubt.cause()));
+          run ->
+              (only == null || only.equals(run.name))
+                  && run.doubtList(host, doubt.cause(), doubt.unlessListed()));
     } else if (command instanceof Command.AbandonHost abandon) {
       catalog.run(abandon.run()).abandonHost(abandon.host(), abandon.connected());
       catalog.registry.removeAway(abandon.host(), abandon.connected());

@@ -228,8 +228,9 @@ final class RunRecord {
     return confirm(host);
   }
 
-  boolean doubtList(HostId host, String cause) {
-    return spools.awaits(host) && loseUnlisted(cause);
+  boolean doubtList(HostId host, String cause, List<Long> unlessListed) {
+    boolean dispelled = !unlessListed.isEmpty() && listed.keySet().containsAll(unlessListed);
+    return !dispelled && spools.awaits(host) && loseUnlisted(cause);
   }
 
   void list(HostId host, List<Listed> histories, boolean complete) {

@@ -80,8 +80,8 @@ class HostRulesTest {
     commit(new Command.ListHistories(RUN, "h", 1, List.of(), true));
     start("live");
 
-    commit(new Command.DoubtList(null, "h", 1, "deleted"));
-    commit(new Command.DoubtList("live", "h", 1, "deleted"));
+    commit(new Command.DoubtList(null, "h", 1, "deleted", List.of()));
+    commit(new Command.DoubtList("live", "h", 1, "deleted", List.of()));
 
     assertThat(state.run(RUN).facts().losses()).isEmpty();
     assertThat(state.run("live").facts().losses())

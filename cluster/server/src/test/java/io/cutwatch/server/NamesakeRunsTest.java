@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What another cluster, or an undone state of this one, has said of a run is never obeyed. */
@@ -117,6 +118,23 @@ class NamesakeRunsTest extends HostFixture {
     finish(RUN);
 
     assertLostOnlyThrough(finalWatch(RUN), "was restored");
+  }
+
+  @Test
+  void historyThatWasArchivedAfterTheBackupIsAGap() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    backUp();
+    IntStream.range(0, 300).parallel().forEach(i -> live(RUN, "spool", "p" + i, true));
+    eventually("some are archived", () -> Files.exists(directory().directory().resolve("ended")));
+    cluster.stop(0);
+    restore();
+
+    finish(RUN);
+    awaitListsBut(RUN, 0);
+
+    assertThat(cluster.run(RUN).facts().losses())
+        .anyMatch(loss -> loss.cause().contains("restored"));
   }
 
   private void finishOnAnEarlierCluster() throws InterruptedException {

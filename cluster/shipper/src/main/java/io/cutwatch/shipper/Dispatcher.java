@@ -111,7 +111,7 @@ public final class Dispatcher {
       checkProcesses(now);
     }
     for (RunShipping run : intake.runs()) {
-      attempt(run.directory.isFinished() ? run::finish : () -> run.archive(checked));
+      attempt(run.directory.isFinished() ? () -> run.finish(checked) : () -> run.archive(checked));
     }
     if (upkeep) {
       upkeep(now);
@@ -290,6 +290,7 @@ public final class Dispatcher {
         run.checkAll();
       }
       return !intake.coversEverything()
+          || intake.runs().stream().anyMatch(RunShipping::isBehind)
           || !spoolTrouble.recent().isEmpty()
           || !shipments().stream().allMatch(Shipment::isDelivered);
     } catch (IOException e) {

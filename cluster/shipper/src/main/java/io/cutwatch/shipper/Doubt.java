@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ final class Doubt {
     Cause(String text) {
       this.text = text;
     }
+
+    HostRequest request(@Nullable String run, HostId host, List<Long> unlessListed) {
+      return new HostRequest.DoubtList(run, host, text.formatted(host.name()), unlessListed);
+    }
   }
 
   /** Making a directory again while it is being deleted would fail whoever deletes it. */
@@ -34,7 +39,7 @@ final class Doubt {
   Doubt(@Nullable String run, HostId host, Cause cause, Requests requests, Clock clock) {
     this.clock = clock;
     requests.add(
-        new HostRequest.DoubtList(run, host, cause.text.formatted(host.name())),
+        cause.request(run, host, List.of()),
         () -> settledAtMillis = clock.millis() + SETTLING_MILLIS);
   }
 

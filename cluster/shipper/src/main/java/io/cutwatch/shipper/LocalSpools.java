@@ -149,6 +149,11 @@ final class LocalSpools implements Spools {
     }
 
     @Override
+    public List<Long> archived() throws IOException {
+      return run.archivedIds();
+    }
+
+    @Override
     public History open(long id) throws IOException {
       SpoolEntry entry = entries.get(id);
       if (entry == null) {

@@ -100,7 +100,7 @@ final class RunIntake {
       }
     }
     names.removeIf(name -> onlyRun != null && !onlyRun.equals(name));
-    passedOver.retainAll(names);
+    passedOver.removeIf(name -> depth.includes(Depth.REVIEW) && !names.contains(name));
     heldBack.keySet().retainAll(names);
     for (String name : names) {
       try {
@@ -191,7 +191,8 @@ final class RunIntake {
       passOver(id.name(), run, run + " has spools of a run of that name on another cluster");
       return;
     }
-    passedOver.remove(id.name());
+    // Processes may go on opening probes here, and must get a moment in which to do so.
+    passedOver.add(id.name());
     heldBack.remove(id.name());
     if (confirmed) {
       run.delete();

@@ -21,6 +21,7 @@ final class RunShipping {
   private static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
 
   private static final int MAX_HISTORIES_PER_REQUEST = 1_000;
+  private static final int MAX_IDS_PER_REQUEST = 20_000;
 
   /** A backlog of ended processes is opened so many at a time, since each takes a file handle. */
   private static final int MAX_ENDED_OPEN = 2_000;
@@ -35,6 +36,9 @@ final class RunShipping {
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
   private long listByMillis;
+  private boolean behind;
+  private boolean marked;
+  private boolean archiveChecked;
   private boolean listed;
   private boolean markListed;
   private boolean archiveDeleted;
@@ -61,6 +65,11 @@ final class RunShipping {
     return archiveDeleted && shipments.isEmpty();
   }
 
+  /** Whether some spools are not yet open, and so neither shipped nor known. */
+  boolean isBehind() {
+    return behind;
+  }
+
   /** Opens the spools that are new. If one cannot be opened, it throws after trying the rest. */
   void discover(boolean fresh) throws IOException {
     if (listed) {
@@ -71,14 +80,19 @@ final class RunShipping {
       opened = ids;
       return;
     }
+    opened = null;
+    behind = true;
     IOException failure = null;
     long ended = shipments.values().stream().filter(Shipment::awaitsArchive).count();
     for (long id : ids) {
-      if (ended >= MAX_ENDED_OPEN && !fresh) {
+      if (shipments.containsKey(id)) {
+        continue;
+      }
+      if (ended >= MAX_ENDED_OPEN) {
         return;
       }
       try {
-        ended += !shipments.containsKey(id) && open(id).awaitsArchive() ? 1 : 0;
+        ended += open(id).awaitsArchive() ? 1 : 0;
       } catch (IOException e) {
         failure = e;
       }
@@ -87,6 +101,7 @@ final class RunShipping {
       throw failure;
     }
     opened = ids;
+    behind = false;
   }
 
   private Shipment open(long id) throws IOException {
@@ -113,7 +128,7 @@ final class RunShipping {
     dispatcher.requests.add(new HostRequest.ReportLoss(name, loss));
   }
 
-  /** Does the next step of letting ended processes go. It is for a run that has not finished. */
+  /** Does the next step of letting ended processes go, until the host gives its complete list. */
   void archive(boolean review) throws IOException {
     if (review) {
       archiver.review();
@@ -132,7 +147,7 @@ final class RunShipping {
   }
 
   /** Does the next step of what a finish calls for. */
-  void finish() throws IOException {
+  void finish(boolean review) throws IOException {
     if (listed) {
       if (markListed && dispatcher.requests.isEmpty()) {
         markListed = false;
@@ -143,6 +158,10 @@ final class RunShipping {
       return;
     }
     if (lengthsAtFinish == null) {
+      if (behind && marked) {
+        archive(review); // That makes room for the rest.
+        return;
+      }
       lengthsAtFinish = takeStock();
       if (lengthsAtFinish == null) {
         return;
@@ -162,6 +181,7 @@ final class RunShipping {
     }
     list(List.copyOf(shipments.values()), true, () -> {});
     listed = true;
+    behind = false;
     markListed = directory.isAwaited();
     lengthsAtFinish = null;
   }
@@ -172,17 +192,33 @@ final class RunShipping {
       return null;
     }
     spools.put(Spools.Mark.FINISHED);
+    marked = true;
     checkAll();
-    if (!directory.isSound(false) || !dispatcher.registration.isRootIntact()) {
+    if (behind || !directory.isSound(false) || !dispatcher.registration.isRootIntact()) {
       return null;
     }
+    checkArchive();
     listByMillis = dispatcher.clock.millis() + CONFIRMATION_PATIENCE_MILLIS;
     Map<Shipment, Long> lengths = new LinkedHashMap<>();
     shipments.values().forEach(shipment -> lengths.put(shipment, shipment.length));
     return lengths;
   }
 
-  /** Finds every history, and the state of each. */
+  /** The ledger had every archived history, but may have been restored from a backup since. */
+  private void checkArchive() throws IOException {
+    if (archiveChecked) {
+      return;
+    }
+    List<Long> ids = spools.archived();
+    for (int from = 0; from < ids.size(); from += MAX_IDS_PER_REQUEST) {
+      List<Long> part = ids.subList(from, Math.min(ids.size(), from + MAX_IDS_PER_REQUEST));
+      dispatcher.requests.add(
+          Doubt.Cause.SET_BACK.request(name, dispatcher.registration.id(), List.copyOf(part)));
+    }
+    archiveChecked = true;
+  }
+
+  /** Finds every history, unless it stays behind, and the state of each. */
   void checkAll() throws IOException {
     discover(true);
     Set<Long> present = listed || opened == null ? shipments.keySet() : Set.copyOf(opened);
@@ -225,9 +261,13 @@ final class RunShipping {
   /** Whether nothing is left to ship or list, so that the host can leave. It lists if it can. */
   boolean prepareToRetire() throws IOException {
     checkAll();
-    return (listed || (!directory.isFinished() && directory.isSound(false)))
-        && shipments.values().stream().allMatch(Shipment::isDelivered)
-        && !listDelivered();
+    if (behind
+        || !(listed || (!directory.isFinished() && directory.isSound(false)))
+        || !shipments.values().stream().allMatch(Shipment::isDelivered)) {
+      return false;
+    }
+    checkArchive();
+    return !listDelivered();
   }
 
   /** Asks the ledger to list histories. {@code then} runs once it has them all. */

@@ -31,7 +31,7 @@ public final class Shipper implements AutoCloseable {
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
-  private Shipper(
+  Shipper(
       String host,
       List<Address> stores,
       @Nullable Credential credential,

@@ -76,6 +76,11 @@ public interface Spools {
     /** The ids of its histories, with {@code fresh} as in {@link #runNames}. */
     List<Long> histories(boolean fresh) throws IOException;
 
+    /** The ids of those that {@link History#archive} has taken. */
+    default List<Long> archived() throws IOException {
+      return List.of();
+    }
+
     History open(long id) throws IOException;
 
     /** Takes histories that {@link #open} gave. It is good until one of them is closed. */

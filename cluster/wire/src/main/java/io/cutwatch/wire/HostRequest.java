@@ -42,8 +42,10 @@ public sealed interface HostRequest {
    * The host's list may lack histories. That is a gap if the run still waits for the list.
    *
    * @param run null for every run
+   * @param unlessListed if not empty, the doubt is only whether the run has these histories listed
    */
-  record DoubtList(@Nullable String run, HostId host, String cause) implements HostRequest {}
+  record DoubtList(@Nullable String run, HostId host, String cause, List<Long> unlessListed)
+      implements HostRequest {}
 
   /**
    * Changes nothing. Just before its reply, the store sends a view that has all that the ledger had

@@ -78,7 +78,8 @@ public final class MessageReader {
       case DOUBT_LIST ->
           new Message.Request(
               in.number(),
-              new HostRequest.DoubtList(in.flag() ? in.text() : null, host(), in.text()));
+              new HostRequest.DoubtList(
+                  in.flag() ? in.text() : null, host(), in.text(), in.list(this::history)));
       case CONFIRM_VIEW -> new Message.Request(in.number(), new HostRequest.ConfirmView());
       case LIST_HISTORIES ->
           new Message.Request(

@@ -105,7 +105,7 @@ public final class MessageWriter {
       if (r.run() != null) {
         out.text(r.run());
       }
-      host(r.host()).text(r.cause());
+      host(r.host()).text(r.cause()).list(r.unlessListed(), history -> out.number(history));
     } else if (request instanceof HostRequest.ConfirmView) {
       type(MessageType.CONFIRM_VIEW).number(id);
     } else if (request instanceof HostRequest.ListHistories r) {

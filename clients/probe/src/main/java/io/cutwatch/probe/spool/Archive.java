@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -66,6 +67,16 @@ final class Archive {
       Files.move(archived, entry.file(), StandardCopyOption.ATOMIC_MOVE);
       PrivateFiles.sync(entry.file().resolveSibling("."));
     }
+  }
+
+  static List<Long> idsIn(SpoolRun run) throws IOException {
+    List<Long> ids = new ArrayList<>();
+    for (Path shard : PrivateFiles.list(run.directory().resolve(DIRECTORY), "", "")) {
+      for (Path file : PrivateFiles.list(shard, "", SpoolEntry.SUFFIX)) {
+        SpoolEntry.parse(run.name(), file).ifPresent(entry -> ids.add(entry.id()));
+      }
+    }
+    return ids;
   }
 
   /** Deletes a part of a run's archive, and returns whether none is left. */

@@ -2,10 +2,13 @@ package io.cutwatch.probe.spool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.ProbeBuilder;
+import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.Texts;
 import io.cutwatch.probe.internal.Warnings;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,6 +31,7 @@ public final class Spool {
 
   private static final String RUN_SUFFIX = ".run";
   private static final String NAME_FILE = "name";
+  private static final int MAX_TRIES = 20;
 
   private final Path root;
 
@@ -119,6 +123,23 @@ public final class Spool {
       throw new IOException(directory + " belongs to another run");
     }
     return new SpoolRun(normal, directory.toRealPath());
+  }
+
+  /**
+   * As {@link SpoolRun#openProbe}. It starts again if the directory goes meanwhile, as that of a
+   * deleted run does.
+   */
+  public Probe openProbe(String run, String process, StampKind kind, long limitBytes)
+      throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return run(run).openProbe(process, kind, limitBytes);
+      } catch (NoSuchFileException | FileNotFoundException gone) {
+        if (tries == MAX_TRIES) {
+          throw gone;
+        }
+      }
+    }
   }
 
   static String hashed(String name) {

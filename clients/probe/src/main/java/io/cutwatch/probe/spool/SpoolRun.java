@@ -4,6 +4,7 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ public final class SpoolRun {
 
   /** Left by such a probe, since it may belong to a later run of the same name. */
   public static final String TURNED_AWAY_FILE = "turned-away";
+
+  private static final int MAX_DELETE_TRIES = 5;
 
   private final String name;
   private final Path directory;
@@ -47,6 +50,11 @@ public final class SpoolRun {
       SpoolEntry.parse(name, file).ifPresent(entries::add);
     }
     return entries;
+  }
+
+  /** The ids of the histories that {@link SpoolReader#archive} has taken. */
+  public List<Long> archivedIds() throws IOException {
+    return Archive.idsIn(this);
   }
 
   /** Whether a probe that is opening must record nothing. If so, it leaves a trace. */
@@ -86,11 +94,20 @@ public final class SpoolRun {
 
   /** Removes the run's directory with all that is in it, the finish mark included. */
   public void delete() throws IOException {
-    deleteArchived();
-    for (Path file : PrivateFiles.list(directory, "", "")) {
-      Files.deleteIfExists(file);
+    for (int tries = 1; ; tries++) {
+      deleteArchived();
+      for (Path file : PrivateFiles.list(directory, "", "")) {
+        Files.deleteIfExists(file);
+      }
+      try {
+        Files.deleteIfExists(directory);
+        return;
+      } catch (DirectoryNotEmptyException probeIsOpening) {
+        if (tries == MAX_DELETE_TRIES) {
+          throw probeIsOpening;
+        }
+      }
     }
-    Files.deleteIfExists(directory);
   }
 
   /** Opens a probe that writes here. Applications use {@link Probe#builder}. */
