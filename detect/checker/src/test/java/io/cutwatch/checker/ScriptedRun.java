@@ -46,6 +46,12 @@ final class ScriptedRun implements Findings {
     return ScriptedProbe.open("run", process, names.size(), StampKind.DIRECT, 0);
   }
 
+  ScriptedProbe fork(String process, ScriptedProbe parent) {
+    names.add(process);
+    byte[] stamp = parent.probe().stamp();
+    return ScriptedProbe.openForked("run", process, names.size(), StampKind.DIRECT, stamp);
+  }
+
   /** Its wall clock starts at 0, and {@link #sight} says how long it has lived. */
   ScriptedProbe openLive(String process) {
     names.add(process);

@@ -60,6 +60,14 @@ final class GapAdvice {
               "Keep the host's shipper running, and raise CUTWATCH_SPOOL_LIMIT or free its disk."
                   + FOR_GOOD),
           rule(
+              "a call of the probe could not be recorded",
+              "Close the probe after the last change of a flag. Look also for a stack overflow, and"
+                  + " for a forked child that lowered its parent's flag or had no spool."
+                  + FOR_GOOD),
+          rule(
+              "a message left without its stamp",
+              "Leave `probe.maxStampBytes()` free in the buffer." + FOR_GOOD),
+          rule(
               "the log lacks events",
               "Check the whole log of every host, with a pattern that matches each event."),
           rule(

@@ -37,6 +37,12 @@ final class PartState {
     evaluate(position);
   }
 
+  /** A forked child has no state until its birth. */
+  void awaitBirth() {
+    forget(false, 0);
+    intervals = 0;
+  }
+
   /** Every true flag has been raised again since the gap. */
   void resume(long position) {
     othersAreFalse = true;

@@ -70,6 +70,19 @@ class VerifierTest {
   }
 
   @Test
+  void aForkedChildsFirstIntervalStartsAtItsBirth() {
+    kind = StampKind.DIRECT;
+    set("a", true);
+    probes.put("b", ScriptedProbe.openForked("run", "b", 2, kind, probe("a").probe().stamp()));
+    CutEntry a = openEntry("a", 1, 1, 2, Map.of("a", 1L));
+    String condition = "up@a AND NOT up@b";
+
+    assertThat(verify(condition, a, openEntry("b", 1, 1, 2, Map.of("a", 1L, "b", 1L))))
+        .isEqualTo(VERIFIED);
+    assertThat(verify(condition, a, openEntry("b", 1, 0, 2, Map.of()))).isEqualTo(REFUTED);
+  }
+
+  @Test
   void variablesMustBeBoundToTheCutsDistinctProcesses() {
     kind = StampKind.DIRECT;
     probe("a").probe().keyedFlag("lock").set("17", true);

@@ -41,6 +41,17 @@ public final class ScriptedProbe {
     return new ScriptedProbe(run, id, kind, wallMicros).begin(process, host, 0);
   }
 
+  /** Opens the history of a child that a process with this stamp has forked. */
+  public static ScriptedProbe openForked(
+      String run, String process, long id, StampKind kind, byte[] parentsStamp) {
+    ScriptedProbe child =
+        new ScriptedProbe(run, id, kind, 0)
+            .begin(process, "", HistoryFormat.OPEN_SCRIPTED | HistoryFormat.OPEN_FORKED);
+    child.probe.accept(parentsStamp);
+    child.probe.locked(() -> child.probe.event(HistoryFormat.RESUME));
+    return child;
+  }
+
   /** The probe. It and its flags stay usable through {@link #restart}. */
   public Probe probe() {
     return probe;

@@ -65,7 +65,7 @@ final class Events {
     }
     if (event.splits()) {
       return event.opensGap()
-          ? "ran out of spool space"
+          ? "began a gap"
           : event.clearsFlags() ? "restarted" : "resumed recording";
     }
     return (event.raises() ? "raised " : "lowered ")

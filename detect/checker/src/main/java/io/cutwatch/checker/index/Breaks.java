@@ -16,6 +16,9 @@ public final class Breaks {
   /** The stretches with no records: the GAP's time, and the last time that is missing. */
   private final Marks holes;
 
+  /** For each hole, its time and its GAP's argument. */
+  private final Marks causes;
+
   /** The damaged stamps: time and wall time. */
   private final Marks damages;
 
@@ -27,19 +30,31 @@ public final class Breaks {
 
   private long taintedAfter = NEVER;
   private long firstHole = NEVER;
+  private boolean forked;
 
   Breaks(Scratch scratch) {
     splits = new Marks(scratch);
     holes = new Marks(scratch);
+    causes = new Marks(scratch);
     damages = new Marks(scratch);
     deaths = new Marks(scratch);
     restarts = new Marks(scratch);
   }
 
-  void split(long time, int type) {
+  void markForked() {
+    forked = true;
+  }
+
+  /** Whether it is a forked child's history, which has no interval before its first split. */
+  public boolean isForked() {
+    return forked;
+  }
+
+  void split(long time, int type, long argument) {
     splits.add(time, type);
     if (type == HistoryFormat.GAP) {
       holes.add(time, NEVER);
+      causes.add(time, argument);
       firstHole = Math.min(firstHole, time);
     }
   }
@@ -134,6 +149,10 @@ public final class Breaks {
     return holes.time(index);
   }
 
+  public long holeCause(long index) {
+    return causes.value(index);
+  }
+
   /** The time of the last split at or before this time, or 0. */
   public long lastSplit(long time) {
     long count = splits.countBy(time);
@@ -147,7 +166,7 @@ public final class Breaks {
 
   /** Whether the flags are unknown just after this time. */
   public boolean isInGap(long time) {
-    return lastSplitIs(HistoryFormat.GAP, time);
+    return lastSplitIs(HistoryFormat.GAP, time) || (forked && lastSplit(time) == 0);
   }
 
   public boolean isRestart(long time) {
@@ -164,13 +183,14 @@ public final class Breaks {
   }
 
   void save(Saver out) {
-    List.of(splits, holes, damages, deaths, restarts).forEach(marks -> marks.save(out));
-    out.put(taintedAfter).put(firstHole);
+    List.of(splits, holes, causes, damages, deaths, restarts).forEach(marks -> marks.save(out));
+    out.put(taintedAfter).put(firstHole).put(forked);
   }
 
   void load(Loader in) {
-    List.of(splits, holes, damages, deaths, restarts).forEach(marks -> marks.load(in));
+    List.of(splits, holes, causes, damages, deaths, restarts).forEach(marks -> marks.load(in));
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
+    forked = in.nextBoolean();
   }
 }

@@ -9,6 +9,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_FORKED;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.PEER;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
@@ -95,6 +96,9 @@ public final class Timeline extends IndexedRecords {
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
+    if ((record.argument() & OPEN_FORKED) != 0) {
+      breaks.markForked();
+    }
     startRecords(record, endOffset);
     run.opened(this);
   }
@@ -114,7 +118,7 @@ public final class Timeline extends IndexedRecords {
       noteDeath(record);
       breaks.restarted(record.time(), ended && closed);
     }
-    breaks.split(record.time(), type);
+    breaks.split(record.time(), type, record.argument());
     run.noteHole(breaks.firstHole());
     setEnded(false);
   }

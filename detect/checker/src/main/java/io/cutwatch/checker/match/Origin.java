@@ -150,7 +150,14 @@ final class Origin {
   /** How many intervals a part with no variables had in the history that has been trimmed. */
   long startedInTrimmed(List<Literal> part) {
     return new IntervalNumbers(run.base(), condition)
-        .startedInCut(part.get(0).process().history(), ground(part), Map.of());
+            .startedInCut(part.get(0).process().history(), ground(part), Map.of())
+        - beforeBirth(part);
+  }
+
+  /** 1 for the interval that the part would have from the start, were it not a forked child's. */
+  private static long beforeBirth(List<Literal> part) {
+    boolean forked = part.get(0).process().breaks().isForked();
+    return forked && part.stream().allMatch(Literal::negated) ? 1 : 0;
   }
 
   /** Whether the watch was added after a trim, so that its counts may be too low. */
@@ -172,7 +179,9 @@ final class Origin {
     }
     var adjuster = new DetectionAdjuster(run.base(), coverage);
     Map<String, Set<GroundTerm>> parts = new HashMap<>();
+    Map<String, Long> unborn = new HashMap<>();
     for (List<Literal> part : instance.parts()) {
+      unborn.put(HistoryIds.format(part.get(0).process().history()), beforeBirth(part));
       parts.put(HistoryIds.format(part.get(0).process().history()), ground(part));
     }
     Map<String, Long> join = found.join() == null ? null : new LinkedHashMap<>(found.join());
@@ -183,7 +192,11 @@ final class Origin {
     for (CutEntry entry : found.cut()) {
       Set<GroundTerm> part = parts.getOrDefault(entry.history(), Set.of());
       long history = HistoryIds.parse(entry.history());
-      long before = fromFloor ? numbers.startedInCut(history, part, found.bindings()) : 0;
+      long before =
+          fromFloor
+              ? numbers.startedInCut(history, part, found.bindings())
+                  - unborn.getOrDefault(entry.history(), 0L)
+              : 0;
       cut.add(adjuster.amend(entry, part, before + entry.interval(), found.cut(), join != null));
     }
     List<Gap> gaps = new ArrayList<>(found.afterGaps());

@@ -56,6 +56,7 @@ final class StreamedIntervals implements Intervals {
     timeline = literals[0].process();
     cursor = new EventCursor(timeline, 0);
     raised = new boolean[literals.length];
+    inGap = timeline.breaks().isForked();
     startIfHolding(0);
   }
 

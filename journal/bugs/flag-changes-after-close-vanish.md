@@ -1,0 +1,16 @@
+# Changes after close() vanished
+
+Found by the tester of `probes`, a model.
+
+**Showed as** a false alarm for a clean handover, and a false `never-held` for a real overlap, with no gap.
+
+**Cause.** A closed probe dropped a change, and went on making sound stamps.
+
+**Fix.** The first such change makes later stamps unreadable, and sets the header's **unrecorded** mark. A shipper seals a marked history again, with a GAP. If the spool has been archived, the probe brings it back.
+The mark is the one that a forked child with no spool leaves, so that child's loss now shows even if its parent's history had ended, or an older shipper had sealed it.
+
+Going on with a RESTART was rejected: it lowers every flag, so `NOT` terms would match falsely.
+
+**Cost.** A GAP may follow a closing mark. A program that changes flags after its close now ends `incomplete`.
+
+**Tests.** `UnrecordedChangesTest`, and `PythonProbeTest.aChangeAfterTheCloseLosesTheClockAndGivesAGapEvenFromTheArchive`.

@@ -1,0 +1,16 @@
+# A stamp with no room at all gave a false alarm
+
+Found by the tester of `probes`, a model.
+
+**Showed as** a clean handover that was `detected`, with no gap, when `stamp(ByteBuffer)` found not one byte free.
+
+**Cause.** The message left with no stamp, and its receiver took it for an outsider's.
+
+**Fix.** The sender's history gets a gap, and it leaves a `lost-stamp` file in the run's spool before it returns. From then on, probes of that spool take an empty stamp for a damaged one.
+
+**Still open:** a receiver on another host. The report has the sender's gap, but can have the false alarm too. The message carries nothing, and the call may neither throw nor wait.
+A checker cannot act on the sender's record, which may arrive after it has reported. Taking every empty stamp for damage would taint each service that has outside clients.
+
+**Cost.** A message with no stamp takes one system call.
+
+**Tests.** `UnrecordedChangesTest`, where the open part is expected to fail, and `PythonProbeTest.anEmptyStampIsDamageOnceAProcessOfItsSpoolHasLostOne`.
