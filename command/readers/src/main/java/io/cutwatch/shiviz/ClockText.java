@@ -46,6 +46,21 @@ record ClockText(int start, int end, Map<String, Integer> entries, boolean close
     return clock;
   }
 
+  /** One that ends a line and has a name of its own on its left, if only as the end of a word. */
+  static @Nullable ClockText findAtEndAfterItsName(String line) {
+    int start = line.lastIndexOf('{');
+    ClockText clock = start < 0 ? null : at(line, start);
+    return clock != null
+            && line.substring(clock.end).isBlank()
+            && !clock.namesOnLeft(line).isEmpty()
+        ? clock
+        : null;
+  }
+
+  List<String> namesOnLeft(String text) {
+    return entries.keySet().stream().filter(wordBefore(text)::endsWith).toList();
+  }
+
   private static @Nullable ClockText at(String text, int start) {
     Map<String, Integer> entries = new LinkedHashMap<>();
     Matcher matcher = ENTRY.matcher(text);

@@ -17,7 +17,7 @@ final class Event {
   final String file;
 
   final int line;
-  final long micros;
+  long micros;
 
   /** What it does to the watched flags. Null for a stand-in. */
   final @Nullable Effects effects;

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringTokenizer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class EventReader {
   /** All that have been read, in the order of the files. */
   List<Event> events() {
     return events;
+  }
+
+  boolean hasDaylessTimes() {
+    return times != null && times.isDayless();
   }
 
   /** The lines that show further events. Call it once, after the last section. */
@@ -141,18 +146,46 @@ final class EventReader {
     }
   }
 
-  /** Where an event lacks its line of text, the next event's line is taken for it. */
+  /**
+   * Where an event's line of text is missing or out of turn, another event's line is taken for it.
+   * An event's text may quote a clock too, so there must be a further sign.
+   */
   private static void scanSwallowed(
       Regex.Match match, Window window, Regex regex, UnreadText unread) {
+    String text = window.colourless();
+    int start = match.start() - window.offset;
     int end = match.end() - window.offset;
-    int lastLine = window.text.lastIndexOf('\n', end - 1) + 1;
-    if (lastLine > match.start() - window.offset
-        && ClockText.findOfEvent(match.group("event")) != null) {
+    int lastLine = text.lastIndexOf('\n', end - 1) + 1;
+    if (lastLine <= start || match.group("event").indexOf('{') < 0) {
+      return;
+    }
+    String line = text.substring(lastLine, end);
+    if (ClockText.findOfEvent(line) != null) {
       Regex.Match next = regex.find(window.text, lastLine);
-      if (next != null && next.start() == lastLine) {
+      if (next != null
+          && next.start() < end
+          && wordsBefore(text, next.start()) == wordsBefore(text, start)) {
         unread.scan(window, window.offset + lastLine, match.end());
+        return;
       }
     }
+    ClockText last = ClockText.findAtEndAfterItsName(line);
+    int nextLineEnd = text.indexOf('\n', end + 1);
+    if (last != null
+        && match.group("event").length() >= line.length()
+        && nextLineEnd > 0
+        && !text.substring(end, nextLineEnd).isBlank()) {
+      Regex.Match next = regex.find(window.text, end);
+      if (next == null || next.start() > nextLineEnd) {
+        unread.wasSwallowed(last, line, window.lineAt(window.offset + lastLine));
+      }
+    }
+  }
+
+  /** Those of a prefix, such as a container runner puts on each line. */
+  private static int wordsBefore(String text, int index) {
+    return new StringTokenizer(text.substring(text.lastIndexOf('\n', index - 1) + 1, index))
+        .countTokens();
   }
 
   /**

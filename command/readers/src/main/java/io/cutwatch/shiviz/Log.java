@@ -54,7 +54,11 @@ public record Log(Trace trace, int eventCount, List<String> gaps, List<String> u
       Set<String> roster = new HashSet<>(hosts.names());
       watches.forEach(watch -> watch.checkRoster(roster));
       Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
-      causality.order().forEach(playback::play);
+      List<Event> order = causality.order();
+      if (reader.hasDaylessTimes()) {
+        Midnight.pass(order);
+      }
+      order.forEach(playback::play);
       return new Log(playback.finish(), reader.events().size(), causality.gaps(), unmatched);
     }
   }

@@ -33,8 +33,13 @@ final class TimeFormat {
 
   private static final int MAX_DIGITS = 40;
 
+  private static final List<ChronoField> PARTS_OF_A_DATE =
+      List.of(ChronoField.DAY_OF_MONTH, ChronoField.DAY_OF_YEAR, ChronoField.MONTH_OF_YEAR);
+
   private final String format;
   private final @Nullable DateTimeFormatter formatter;
+
+  private boolean dayless;
 
   TimeFormat(String format) {
     this.format = format;
@@ -50,6 +55,11 @@ final class TimeFormat {
           "--time-format must be ns, us, ms, s, iso or a pattern such as 'yyyy-MM-dd HH:mm:ss.SSS': "
               + e.getMessage());
     }
+  }
+
+  /** Whether the times that it has read are only times of day. */
+  boolean isDayless() {
+    return dayless;
   }
 
   long micros(String text) {
@@ -74,9 +84,11 @@ final class TimeFormat {
 
   private long date(TemporalAccessor parsed) {
     LocalDate day = parsed.query(TemporalQueries.localDate());
-    if (day == null && parsed.isSupported(ChronoField.DAY_OF_MONTH)) {
-      throw new BadInputException("--time-format has a day but not its month and year");
+    if (day == null && PARTS_OF_A_DATE.stream().anyMatch(parsed::isSupported)) {
+      throw new BadInputException(
+          "--time-format has only a part of a date: it needs the year (yyyy), the month (MM) and the day (dd)");
     }
+    dayless = day == null;
     ZoneId zone = parsed.query(TemporalQueries.zone());
     Instant instant =
         parsed.isSupported(ChronoField.INSTANT_SECONDS)

@@ -59,6 +59,11 @@ final class UnreadText {
             event.file, event.line, cause, Map.of(event.host, event.number), List.of(event.host)));
   }
 
+  /** Notes a line that was read as an event's text, and left the next line to no event. */
+  void wasSwallowed(ClockText clock, String text, int line) {
+    candidates.add(new Candidate(clock, line, clock.namesOnLeft(text), "", true));
+  }
+
   void lacksClock(int line) {
     String cause = "the log is cut off after this event's text, before its clock";
     certain.add(new Unread(section.source().file(), line, cause, Map.of(), ownHosts));
@@ -82,7 +87,7 @@ final class UnreadText {
 
   /** Takes in a stretch of the window, as when one event's line was taken for another's text. */
   void scan(Window window, int from, int to) {
-    String text = window.text;
+    String text = window.colourless();
     int start = from - window.offset;
     int end = to - window.offset;
     for (ClockText clock = ClockText.find(text, start, end);

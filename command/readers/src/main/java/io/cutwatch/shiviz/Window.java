@@ -1,7 +1,12 @@
 package io.cutwatch.shiviz;
 
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** A stretch of a {@link LogText}, with enough on both sides to search its middle. */
 final class Window {
+  private static final Pattern COLOUR = Pattern.compile("\\e\\[[0-9;:]{0,64}+[mK]");
+
   /** Where the text starts in its file. */
   final int offset;
 
@@ -13,6 +18,7 @@ final class Window {
   private final int firstLine;
   private int countedTo;
   private int countedLines;
+  private @Nullable String colourless;
 
   Window(int offset, String text, int firstLine, int middleEnd) {
     this.offset = offset;
@@ -38,5 +44,13 @@ final class Window {
       countedLines++;
     }
     return firstLine + countedLines;
+  }
+
+  /** The text with spaces in place of a terminal's colour codes. */
+  String colourless() {
+    if (colourless == null) {
+      colourless = COLOUR.matcher(text).replaceAll(code -> " ".repeat(code.group().length()));
+    }
+    return colourless;
   }
 }
