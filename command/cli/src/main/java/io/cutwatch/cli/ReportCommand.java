@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.cli.console.Finality;
 import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
@@ -54,7 +55,8 @@ final class ReportCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
-      description = "How long to wait for final verdicts. Default: 10s if the run has finished.")
+      description =
+          "How long to wait for final verdicts. Default: 10s for the checkers of a finished run.")
   @Nullable Duration wait;
 
   @Mixin ReportOptions report;
@@ -73,8 +75,10 @@ final class ReportCommand implements Callable<Integer> {
       if (follow) {
         return follow(debugger);
       }
-      if (wait != null || debugger.report(run, 0).finished()) {
-        VerdictWait.await(debugger, run, wait == null ? USUAL_WAIT : wait, report.stopAtFirst);
+      if (wait != null) {
+        VerdictWait.awaitFinal(debugger, run, wait, report.stopAtFirst);
+      } else if (debugger.report(run, 0).finished()) {
+        VerdictWait.await(debugger, run, USUAL_WAIT, report.stopAtFirst);
       }
       return new ReportWriter(report, debugger, run, watch).print();
     }
@@ -82,13 +86,14 @@ final class ReportCommand implements Callable<Integer> {
 
   private int follow(Debugger debugger) throws IOException {
     long startNanos = System.nanoTime();
+    var finality = new Finality(debugger, run);
     try (LiveDetections live =
         new LiveDetections(debugger, run, report.after, report.stopAtFirst, this::print)) {
       while (!live.hasEnded()
           && !System.out.checkError()
           && (wait == null
               || wait.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) > 0)) {
-        if (debugger.awaitVerdicts(run, SLICE)) {
+        if (finality.await(SLICE)) {
           live.drain();
           break;
         }

@@ -1,10 +1,12 @@
 package io.cutwatch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import io.cutwatch.api.Json;
+import io.cutwatch.os.CheckedFile;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -160,6 +162,74 @@ class OperationsIT {
       }
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void followersWaitForALateRosterAndForAProcessThatStillRuns() throws Exception {
+    on("start", "late").expect(0);
+    on("watch", "add", "late", "all", "ALL lock[0]@*").expect(0);
+    on("watch", "add", "late", "last", "lock[last]@b").expect(0);
+    hold("late", "busy", "k");
+    Probe running = Probe.builder("b").run("late").spool(directory.resolve("busy")).open();
+    running.keyedFlag("lock").set("0", true);
+    try (Running notify = notifier("--run", "late", "cat");
+        Running follow =
+            Running.cutwatch(directory, withCluster("report", "late", "--follow", "--json"))) {
+      on("finish", "late").expect(0);
+      for (Running each : List.of(notify, follow)) {
+        each.awaitOutput("may still come: roster not known");
+      }
+      on("finish", "late", "--roster", "a,b").expect(0);
+      for (Running each : List.of(notify, follow)) {
+        each.awaitOutput("may still come: history not finished");
+      }
+      running.keyedFlag("lock").set("last", true);
+      running.close();
+      assertThat(notify.outcome().expect(0).out().lines()).hasSize(2);
+      assertThat(follow.outcome().expect(1).out().lines()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aMisspeltFlagAnAbsentProcessOrARosterThatNoWatchNeedsIsNotWaitedFor() {
+    on("start", "absent").expect(0);
+    on("watch", "add", "absent", "w", "lokc@a AND lock[0]@b").expect(0);
+    hold("absent", "busy", "k");
+    on("finish", "absent").expect(0);
+    on("report", "absent", "--follow").expect(3);
+    on("finish", "absent", "--roster", "a,b").expect(0);
+    on("report", "absent", "--follow").expect(3);
+  }
+
+  @Test
+  void aStateFromAnotherRunOfTheSameNameHidesNothing() throws Exception {
+    Path state = directory.resolve("moved");
+    detectOnce("first");
+    detectOnce("second");
+    assertThat(notified("first", state)).hasSize(1);
+    assertThat(notified("first", state)).isEmpty();
+
+    String saved = new String(CheckedFile.read(state), UTF_8);
+    CheckedFile.write(state, saved.replace("first", "second").getBytes(UTF_8));
+    assertThat(notified("second", state)).hasSize(1);
+    assertThat(notified("second", state)).isEmpty();
+  }
+
+  @Test
+  void aStateOfVersion1IsGoneOnFromUnlessItIsPastTheEnd() throws Exception {
+    Path state = directory.resolve("version-1");
+    detectOnce("stored");
+    String version1 = "{\"version\":1,\"delivered\":{\"stored\":%d}}";
+    CheckedFile.write(state, version1.formatted(1).getBytes(UTF_8));
+    assertThat(notified("stored", state)).isEmpty();
+    CheckedFile.write(state, version1.formatted(2).getBytes(UTF_8));
+    assertThat(notified("stored", state)).hasSize(1);
+  }
+
+  private static List<String> notified(String run, Path state) throws Exception {
+    try (Running notify = notifier("--run", run, "--state", state, "cat")) {
+      return notify.outcome().expect(0).out().lines().toList();
     }
   }
 

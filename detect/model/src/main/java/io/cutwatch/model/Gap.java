@@ -23,6 +23,8 @@ public record Gap(
   /** Stands for the process of a history that is known only from a stamp. */
   public static final String UNKNOWN_PROCESS = "?";
 
+  public static final Gap NO_ROSTER = late(WHOLE_RUN, "roster not known");
+
   public static Gap late(String process, String reason) {
     return new Gap(process, reason, false, null, null, null);
   }

@@ -6,8 +6,9 @@ import io.cutwatch.report.Units;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/** Waits for a run's final verdicts, and says meanwhile what they wait for. */
+/** Waits for a run to settle, and says meanwhile what it waits for. */
 public final class VerdictWait {
   public static final Duration FOR_EVER = Duration.ofNanos(Long.MAX_VALUE);
 
@@ -27,13 +28,30 @@ public final class VerdictWait {
 
   public static boolean await(
       Debugger debugger, String run, Duration timeout, BooleanSupplier giveUp) {
+    return await(debugger, run, timeout, slice -> debugger.awaitVerdicts(run, slice), giveUp);
+  }
+
+  /** As {@link #await}, but also for the late gaps that {@link Finality} waits for. */
+  public static void awaitFinal(
+      Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
+    var finality = new Finality(debugger, run);
+    await(
+        debugger, run, timeout, finality::await, () -> stopAtFirst && hasDetection(debugger, run));
+  }
+
+  private static boolean await(
+      Debugger debugger,
+      String run,
+      Duration timeout,
+      Predicate<Duration> isOver,
+      BooleanSupplier giveUp) {
     Progress progress = new Progress();
     long startNanos = System.nanoTime();
     for (Duration left = timeout; ; left = timeout.minusNanos(System.nanoTime() - startNanos)) {
       if (left.isNegative()) {
         return false;
       }
-      if (debugger.awaitVerdicts(run, left.compareTo(SLICE) < 0 ? left : SLICE)) {
+      if (isOver.test(left.compareTo(SLICE) < 0 ? left : SLICE)) {
         return true;
       }
       if (giveUp.getAsBoolean()) {

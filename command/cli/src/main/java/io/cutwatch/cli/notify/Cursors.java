@@ -1,26 +1,39 @@
 package io.cutwatch.cli.notify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.cutwatch.api.Json;
+import io.cutwatch.api.Reported;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.os.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The sequence number of the last detection that was delivered, for each run. */
+/** The last detection that was delivered, for each run. */
 public final class Cursors {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  /** A stored format. */
-  record Saved(int version, Map<String, Long> delivered) {}
+  /**
+   * A stored format.
+   *
+   * @param marks tell each of those detections from one that has its number in another cluster, or
+   *     after a restore. Version 1 has none
+   */
+  record Saved(int version, Map<String, Long> delivered, @Nullable Map<String, String> marks) {}
 
   private final @Nullable Path file;
   private final Map<String, Long> delivered = new TreeMap<>();
+  private final Map<String, String> marks = new TreeMap<>();
   private final boolean isNew;
 
   private Cursors(@Nullable Path file, @Nullable Saved saved) {
@@ -28,6 +41,7 @@ public final class Cursors {
     isNew = saved == null;
     if (saved != null) {
       delivered.putAll(saved.delivered());
+      marks.putAll(Objects.requireNonNullElse(saved.marks(), Map.of()));
     }
   }
 
@@ -39,7 +53,7 @@ public final class Cursors {
   private static Saved read(Path file) {
     try {
       Saved saved = Json.MAPPER.readValue(CheckedFile.read(file), Saved.class);
-      if (saved.version() != VERSION) {
+      if (saved.version() > VERSION) {
         throw new BadInputException(file + ": written by a later version of `cutwatch notify`");
       }
       return saved;
@@ -57,19 +71,43 @@ public final class Cursors {
     return delivered.getOrDefault(run, 0L);
   }
 
-  void advance(String run, long sequence) {
-    delivered.put(run, sequence);
+  /** Whether this may be the detection that the run's cursor stands at. */
+  boolean isAt(String run, Reported detection) {
+    String mark = markOf(detection);
+    return detection.sequence() == of(run) && marks.getOrDefault(run, mark).equals(mark);
+  }
+
+  void moveTo(String run, Reported detection) {
+    delivered.put(run, detection.sequence());
+    marks.put(run, markOf(detection));
+  }
+
+  void rewind(String run) {
+    delivered.remove(run);
+    marks.remove(run);
   }
 
   void keepOnly(Set<String> runs) {
     delivered.keySet().retainAll(runs);
+    marks.keySet().retainAll(runs);
+  }
+
+  private static String markOf(Reported reported) {
+    Detection detection = reported.detection();
+    var text = new StringBuilder(detection.watch()).append(' ').append(detection.instance());
+    for (CutEntry entry : detection.cut()) {
+      text.append(' ').append(entry.history()).append(' ').append(entry.from());
+      text.append(' ').append(entry.startMicros());
+    }
+    return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).toString();
   }
 
   /** They are on disk when this returns. */
   void save() {
     if (file != null) {
       try {
-        CheckedFile.write(file, Json.MAPPER.writeValueAsBytes(new Saved(VERSION, delivered)));
+        CheckedFile.write(
+            file, Json.MAPPER.writeValueAsBytes(new Saved(VERSION, delivered, marks)));
       } catch (IOException e) {
         throw new BadInputException(file + ": cannot be written (" + e + ")");
       }

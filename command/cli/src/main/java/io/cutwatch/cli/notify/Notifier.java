@@ -8,13 +8,18 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Json;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunInfo;
+import io.cutwatch.cli.console.Finality;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,21 @@ public final class Notifier {
   /** Runs take turns, so that a flood in one does not hold up the others. */
   private static final int DETECTIONS_PER_TURN = 20;
 
+  /** How one of many runs stands. */
+  private static final class Turn {
+    /** The run as it was when it last had nothing to deliver. */
+    @Nullable RunInfo levelWith;
+
+    long pauseMillis;
+    long failedNanos = System.nanoTime();
+
+    boolean isDue(RunInfo run) {
+      return !run.equals(levelWith)
+          && System.nanoTime() - failedNanos >= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+    }
+  }
+
+  private final Map<String, Turn> turns = new HashMap<>();
   private final Debugger debugger;
   private final @Nullable String onlyRun;
   private final Hook hook;
@@ -49,55 +69,84 @@ public final class Notifier {
     if (onlyRun != null) {
       debugger.watches(onlyRun); // Refuses an unknown run.
     } else if (cursors.isNew()) {
-      debugger.runs().forEach(run -> cursors.advance(run.name(), run.detections()));
+      debugger.runs().forEach(this::skipToEnd);
     }
     cursors.save();
     Terminal.tell("waiting for detections");
+    Finality finality = onlyRun == null ? null : new Finality(debugger, onlyRun);
     long pauseMillis = 0;
     while (!stopped.await(pauseMillis, TimeUnit.MILLISECONDS)) {
       try {
-        boolean isFinal = onlyRun != null && debugger.awaitVerdicts(onlyRun, Duration.ZERO);
+        boolean isFinal = finality != null && finality.await(Duration.ZERO);
         boolean hadAny = onlyRun == null ? deliverForEachRun() : deliver(next(onlyRun), onlyRun);
         if (isFinal && !hadAny) {
           return;
         }
         pauseMillis = hadAny ? 0 : POLL_MILLIS;
       } catch (IOException | DebuggerException e) {
-        pauseMillis = Math.min(MAX_PAUSE_MILLIS, Math.max(POLL_MILLIS, 2 * pauseMillis));
-        Terminal.tell(e.getMessage() + "; trying again");
+        pauseMillis = pauseAfter(e, pauseMillis);
       }
+    }
+  }
+
+  private static long pauseAfter(Exception failure, long lastPauseMillis) {
+    Terminal.tell(failure.getMessage() + "; trying again");
+    return Math.min(MAX_PAUSE_MILLIS, Math.max(POLL_MILLIS, 2 * lastPauseMillis));
+  }
+
+  private void skipToEnd(RunInfo run) {
+    if (run.detections() > 0) {
+      unlessDeleted(() -> debugger.detections(run.name(), null, run.detections() - 1, 1))
+          .forEach(last -> cursors.moveTo(run.name(), last));
     }
   }
 
   /** A run whose detection the hook keeps refusing holds up no other. */
-  private boolean deliverForEachRun() throws IOException, InterruptedException {
+  private boolean deliverForEachRun() throws InterruptedException {
     List<RunInfo> runs = debugger.runs();
-    cursors.keepOnly(runs.stream().map(RunInfo::name).collect(Collectors.toSet()));
+    Set<String> names = runs.stream().map(RunInfo::name).collect(Collectors.toSet());
+    cursors.keepOnly(names);
+    turns.keySet().retainAll(names);
     boolean hadAny = false;
-    IOException failure = null;
     for (RunInfo run : runs) {
-      try {
-        hadAny |= run.detections() > cursors.of(run.name()) && deliver(next(run), run.name());
-      } catch (IOException e) {
-        failure = e;
+      Turn turn = turns.computeIfAbsent(run.name(), name -> new Turn());
+      if (turn.isDue(run)) {
+        try {
+          boolean hadSome = deliver(unlessDeleted(() -> next(run.name())), run.name());
+          hadAny |= hadSome;
+          turn.levelWith = hadSome ? null : run;
+          turn.pauseMillis = 0;
+        } catch (IOException e) {
+          turn.pauseMillis = pauseAfter(e, turn.pauseMillis);
+          turn.failedNanos = System.nanoTime();
+        }
       }
-    }
-    if (failure != null && !hadAny) {
-      throw failure;
     }
     return hadAny;
   }
 
-  private List<Reported> next(RunInfo run) {
+  private static List<Reported> unlessDeleted(Supplier<List<Reported>> page) {
     try {
-      return next(run.name());
+      return page.get();
     } catch (BadInputException justDeleted) {
       return List.of();
     }
   }
 
+  /** The page starts with the last one delivered, which shows that the run is still the same. */
   private List<Reported> next(String run) {
-    return debugger.detections(run, null, cursors.of(run), DETECTIONS_PER_TURN);
+    long cursor = cursors.of(run);
+    if (cursor > 0) {
+      List<Reported> page = debugger.detections(run, null, cursor - 1, 1 + DETECTIONS_PER_TURN);
+      if (!page.isEmpty() && cursors.isAt(run, page.get(0))) {
+        return page.subList(1, page.size());
+      }
+      Terminal.tell(
+          "run %s is not the one that was delivered from, as in a new or restored cluster; starting it over"
+              .formatted(run));
+      cursors.rewind(run);
+    }
+    return debugger.detections(run, null, 0, DETECTIONS_PER_TURN);
   }
 
   private boolean deliver(List<Reported> page, String run)
@@ -114,7 +163,7 @@ public final class Notifier {
         String which = "detection " + detection.sequence() + " of run " + run;
         throw new IOException(which + ": " + e.getMessage(), e);
       }
-      cursors.advance(run, detection.sequence());
+      cursors.moveTo(run, detection);
       cursors.save();
     }
     return !page.isEmpty();

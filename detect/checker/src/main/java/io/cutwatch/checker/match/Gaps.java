@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Names what is missing from a run's histories. */
 public final class Gaps {
-  static final Gap NO_ROSTER = Gap.late(Gap.WHOLE_RUN, "roster not known");
 
   /** Further stretches of one history are given as one. */
   private static final int MAX_STRETCHES = 8;
@@ -96,7 +95,7 @@ public final class Gaps {
       gaps.add(Gap.late(Gap.WHOLE_RUN, "run not finished"));
     }
     if (facts.roster() == null) {
-      gaps.add(NO_ROSTER);
+      gaps.add(Gap.NO_ROSTER);
     }
   }
 

@@ -167,6 +167,6 @@ final class HistoryChoices {
 
   /** Until the finish, it goes without saying that more history may come. */
   private boolean mayHideADeclaration(Gap gap) {
-    return gap.lost() || (run.facts().finished() && !gap.equals(Gaps.NO_ROSTER));
+    return gap.lost() || (run.facts().finished() && !gap.equals(Gap.NO_ROSTER));
   }
 }

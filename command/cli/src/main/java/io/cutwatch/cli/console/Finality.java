@@ -1,0 +1,95 @@
+package io.cutwatch.cli.console;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Report;
+import io.cutwatch.api.Status;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.Gap;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Glob;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells when a run's verdicts are final: it is settled, and no late gap can still bring a
+ * detection. A process or a flag that every host's list lacks is not waited for.
+ */
+public final class Finality {
+  /** {@code finish --roster-seen} sends the roster only once the run has settled without one. */
+  private static final Duration ROSTER_GRACE = Duration.ofSeconds(5);
+
+  private static final long SIGN_OF_LIFE_MILLIS = 10_000;
+
+  private final Debugger debugger;
+  private final String run;
+  private @Nullable Long settledNanos;
+  private @Nullable Gap told;
+
+  public Finality(Debugger debugger, String run) {
+    this.debugger = debugger;
+    this.run = run;
+  }
+
+  /** Waits no longer than this. It says once which gap it waits for. */
+  public boolean await(Duration slice) {
+    if (!debugger.awaitVerdicts(run, slice)) {
+      settledNanos = null;
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    settledNanos = Objects.requireNonNullElse(settledNanos, nowNanos);
+    boolean inGrace = nowNanos - settledNanos < ROSTER_GRACE.toNanos();
+    Report report = debugger.report(run, 0);
+    Optional<Gap> awaited = awaited(report, inGrace);
+    if (report.settled() && awaited.isEmpty()) {
+      return true;
+    }
+    if (!inGrace && awaited.isPresent() && !awaited.get().equals(told)) {
+      told = awaited.get();
+      Terminal.tell(
+          "waiting, since a detection may still come: " + told.reason() + ". " + told.advice());
+    }
+    LockSupport.parkNanos(slice.toNanos());
+    return false;
+  }
+
+  private Optional<Gap> awaited(Report report, boolean inGrace) {
+    for (WatchReport watch : report.watches()) {
+      if (watch.gaps().contains(Gap.NO_ROSTER) && (inGrace || hasAll(watch))) {
+        return Optional.of(Gap.NO_ROSTER);
+      }
+    }
+    List<Gap> gaps = report.watches().stream().flatMap(w -> w.gaps().stream()).distinct().toList();
+    List<Gap> late = gaps.stream().filter(gap -> !gap.lost() && gap.history() != null).toList();
+    if (late.isEmpty() || gaps.stream().noneMatch(Finality::isOfAbandonedHost)) {
+      return late.stream().findFirst();
+    }
+    // Nobody knows which histories were that host's, and abandoning it was to end the wait.
+    Set<String> living = livingHistories();
+    return late.stream().filter(gap -> living.contains(gap.history())).findFirst();
+  }
+
+  private static boolean hasAll(WatchReport watch) {
+    return ConditionParser.parse(watch.condition()).terms().stream()
+        .anyMatch(term -> term.process() instanceof Glob);
+  }
+
+  private static boolean isOfAbandonedHost(Gap gap) {
+    return gap.lost() && gap.reason().startsWith("host ") && gap.reason().endsWith("abandoned");
+  }
+
+  private Set<String> livingHistories() {
+    return debugger.status().runs().stream()
+        .filter(status -> status.name().equals(run))
+        .flatMap(status -> status.processes().stream())
+        .filter(each -> each.lagMillis() != null && each.lagMillis() < SIGN_OF_LIFE_MILLIS)
+        .map(Status.Process::history)
+        .collect(Collectors.toSet());
+  }
+}
