@@ -188,6 +188,31 @@ class HttpApiTest {
   }
 
   @Test
+  void aGetChangesNothingWhateverItsHeadersSay() throws IOException {
+    assertThat(ask("GET /api/runs?run=r", "", "X-HTTP-Method-Override: DELETE")).contains(" 400 ");
+    assertThat(cluster.client.runs()).extracting(RunInfo::name).contains("r");
+  }
+
+  @Test
+  void aQueryIsUtf8WhateverTheBodyIs() throws IOException {
+    for (String charset : List.of("ISO-8859-1", "unheard-of")) {
+      String type = "Content-Type: text/plain; charset=" + charset;
+      assertThat(ask("POST /api/runs?run=caf%C3%A9+" + charset, "{}", type)).contains(" 204 ");
+      assertThat(cluster.client.runs()).extracting(RunInfo::name).contains("café " + charset);
+    }
+  }
+
+  @Test
+  void textThatIsNoUnicodeIsRefused() throws IOException {
+    for (String name : List.of("caf%E9", "caf%E9s", "caf%C3", "100%", "100%zz")) {
+      assertThat(ask("POST /api/runs?run=" + name, "{}")).contains(" 400 ", "UTF-8");
+      assertThat(ask("GET /api/detections?run=r&watch=" + name, "")).contains(" 400 ", "UTF-8");
+    }
+    assertThat(ask("POST /api/runs?run=half", "{\"hosts\":[\"\\ud800\"]}"))
+        .contains(" 400 ", "surrogate");
+  }
+
+  @Test
   void servesMetrics() throws IOException {
     assertThat(ask("GET /metrics", ""))
         .contains(

@@ -32,6 +32,9 @@ public final class Credential {
 
   public static final String ALIAS = "cutwatch";
 
+  /** A server must ask for it by name: a context of this protocol enables older ones too. */
+  public static final String PROTOCOL = "TLSv1.3";
+
   private final X509ExtendedTrustManager trustManager;
   private final SSLContext sslContext;
 
@@ -47,7 +50,7 @@ public final class Credential {
     trustManagers.init(anchors);
     trustManager = new AnyHostName((X509TrustManager) trustManagers.getTrustManagers()[0]);
 
-    sslContext = SSLContext.getInstance("TLSv1.3");
+    sslContext = SSLContext.getInstance(PROTOCOL);
     sslContext.init(keyManagers.getKeyManagers(), new TrustManager[] {trustManager}, null);
   }
 

@@ -213,6 +213,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
       SSLEngine engine = credential.sslContext().createSSLEngine();
       engine.setUseClientMode(client);
       engine.setNeedClientAuth(true);
+      engine.setEnabledProtocols(new String[] {Credential.PROTOCOL});
       // A handshake takes milliseconds of arithmetic, for which open links must not wait.
       SslHandler tls = new SslHandler(engine, handshakeWork);
       if (!client) {

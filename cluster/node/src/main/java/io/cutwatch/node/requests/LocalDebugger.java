@@ -306,7 +306,11 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<Timing> timings(String run) {
-    return peers.timings(ledger.view().run(run).name(), peers.addresses());
+    return timings(run, peers.addresses());
+  }
+
+  public List<Timing> timings(String run, List<Address> nodes) {
+    return peers.timings(ledger.view().run(run).name(), nodes);
   }
 
   @Override

@@ -101,7 +101,7 @@ public final class ApiRoutes implements Routes {
                 answer(
                     r,
                     debugger.headlines(
-                        run(r), r.queryParam("watch"), number(r, "skip", 0), limit(r)))));
+                        run(r), Routes.optionalText(r, "watch"), number(r, "skip", 0), limit(r)))));
     routes.get("/api/explain", granted(r -> pageBytes(r, EXPLANATION_COPIES), this::explain));
     routes.get(
         "/api/search",
@@ -140,7 +140,7 @@ public final class ApiRoutes implements Routes {
       List<RecordedDetection> page =
           debugger.storedDetections(
               run(request),
-              request.queryParam("watch"),
+              Routes.optionalText(request, "watch"),
               number(request, "after", 0),
               limit(request));
       grant.shrinkTo(RequestMemory.ofPage(page));
@@ -161,7 +161,7 @@ public final class ApiRoutes implements Routes {
 
   private List<RunInfo> runs(Context request) {
     List<RunInfo> runs = debugger.runs();
-    return "false".equals(request.queryParam("rosters"))
+    return "false".equals(Routes.optionalText(request, "rosters"))
         ? runs.stream().map(RunInfo::withoutRoster).toList()
         : runs;
   }
@@ -181,13 +181,13 @@ public final class ApiRoutes implements Routes {
   }
 
   private static @Nullable String name(Context request, String parameter) {
-    String name = request.queryParam(parameter);
+    String name = Routes.optionalText(request, parameter);
     return name == null ? null : Names.normalize(name, "the " + parameter);
   }
 
   private void explain(Context request) {
     Question question = Routes.question(request);
-    switch (Objects.requireNonNullElse(request.queryParam("format"), "json")) {
+    switch (Objects.requireNonNullElse(Routes.optionalText(request, "format"), "json")) {
       case "json" -> answer(request, debugger.explain(question));
       case "outline" -> answer(request, Outline.of(debugger.explain(question)));
       case "text" -> answerWithText(request, TextReport.of(debugger.explain(question)));

@@ -91,6 +91,7 @@ public final class HttpServer implements AutoCloseable {
       SslContextFactory.@Nullable Server tls) {
     http.setRequestHeaderSize(MAX_HEADER_BYTES);
     if (tls != null) {
+      tls.setIncludeProtocols(Credential.PROTOCOL);
       http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     }
     var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));

@@ -1,10 +1,11 @@
 package io.cutwatch.server.http;
 
-import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.Timing;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.requests.LocalDebugger;
+import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -18,10 +19,10 @@ import java.util.Map;
 
 /** The cluster's status for Prometheus. */
 public final class Metrics implements Routes {
-  private final Debugger debugger;
+  private final LocalDebugger debugger;
   private final LedgerView ledger;
 
-  public Metrics(Debugger debugger, LedgerView ledger) {
+  public Metrics(LocalDebugger debugger, LedgerView ledger) {
     this.ledger = ledger;
     this.debugger = debugger;
   }
@@ -70,14 +71,20 @@ public final class Metrics implements Routes {
       gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
     }
     status.runs().forEach(run -> addRun(run, gauges));
-    status.runs().forEach(run -> addStages(run.name(), gauges));
+    // A silent node would be waited for once for each run.
+    List<Address> up =
+        status.nodes().stream()
+            .filter(Status.Node::up)
+            .map(node -> Address.parse(node.address()))
+            .toList();
+    status.runs().forEach(run -> addStages(run.name(), up, gauges));
     return gauges.snapshots();
   }
 
-  private void addStages(String run, Gauges gauges) {
+  private void addStages(String run, List<Address> nodes, Gauges gauges) {
     List<Timing> timings;
     try {
-      timings = debugger.timings(run);
+      timings = debugger.timings(run, nodes);
     } catch (BadInputException deletedMeanwhile) {
       return;
     }

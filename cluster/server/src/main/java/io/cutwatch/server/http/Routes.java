@@ -1,5 +1,8 @@
 package io.cutwatch.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.ObjectWriter;
@@ -14,6 +17,10 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharsetEncoder;
+import java.util.Objects;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** A group of HTTP routes. Names travel in the query, never in the path, so any name will do. */
@@ -24,8 +31,24 @@ public interface Routes {
 
   void addTo(RoutesConfig routes);
 
+  /** Javalin would decode it in the charset of the body, and pass over what it cannot decode. */
+  private static Fields query(Context request) {
+    String query = Objects.requireNonNullElse(request.queryString(), "");
+    var fields = new Fields(/* caseSensitive= */ true);
+    try {
+      UrlEncoded.decodeUtf8To(query, 0, query.length(), fields);
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException("the query is not percent-encoded UTF-8");
+    }
+    return fields;
+  }
+
+  static @Nullable String optionalText(Context request, String name) {
+    return query(request).getValue(name);
+  }
+
   static String text(Context request, String name) {
-    String value = request.queryParam(name);
+    String value = optionalText(request, name);
     if (value == null) {
       throw new BadInputException("the query parameter \"" + name + "\" is missing");
     }
@@ -42,11 +65,11 @@ public interface Routes {
   }
 
   static long number(Context request, String name, long ifAbsent) {
-    return request.queryParam(name) == null ? ifAbsent : number(request, name);
+    return optionalText(request, name) == null ? ifAbsent : number(request, name);
   }
 
   static @Nullable Long optionalNumber(Context request, String name) {
-    return request.queryParam(name) == null ? null : number(request, name);
+    return optionalText(request, name) == null ? null : number(request, name);
   }
 
   static long parseNumber(String name, String text) {
@@ -64,18 +87,22 @@ public interface Routes {
   }
 
   static Question question(Context request) {
-    String watch = request.queryParam("watch");
-    if ((watch == null) == (request.queryParam("detection") == null)) {
+    String watch = optionalText(request, "watch");
+    if ((watch == null) == (optionalText(request, "detection") == null)) {
       throw new BadInputException("give one of the query parameters \"detection\" and \"watch\"");
     }
     return new Question(
-        run(request), watch, number(request, "detection", 0), request.queryParams("process"));
+        run(request),
+        watch,
+        number(request, "detection", 0),
+        query(request).getValuesOrEmpty("process"));
   }
 
   static <T> T body(Context request, Class<T> type) throws IOException {
     T value;
     try {
       value = Json.MAPPER.readValue(request.bodyAsBytes(), type);
+      requireWholeCharacters(request.bodyAsBytes());
     } catch (JsonProcessingException e) {
       throw new BadInputException("the request's body is not right: " + e.getOriginalMessage());
     }
@@ -83,6 +110,18 @@ public interface Routes {
       throw new BadInputException("the request's body is null");
     }
     return value;
+  }
+
+  /** JSON can escape half a surrogate pair, which no stored form can hold. */
+  private static void requireWholeCharacters(byte[] json) throws IOException {
+    CharsetEncoder encoder = UTF_8.newEncoder();
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      while (parser.nextToken() != null) {
+        if (!encoder.canEncode(parser.getText())) {
+          throw new BadInputException("the request's body has half a surrogate pair");
+        }
+      }
+    }
   }
 
   /** Writes it as it goes, so that no buffer has to hold the whole answer. */

@@ -2,8 +2,10 @@ package io.cutwatch.server.http;
 
 import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.Header;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -35,6 +37,10 @@ final class SameSiteGuard implements Routes {
         && !LOOPBACK_NAMES.contains(name)
         && own.stream().map(Address::host).noneMatch(name::equalsIgnoreCase)) {
       throw new ForbiddenResponse("this node answers only to its own name or a loopback name");
+    }
+    // Javalin would obey it, and so let a GET change something.
+    if (request.header(Header.X_HTTP_METHOD_OVERRIDE) != null) {
+      throw new BadRequestResponse("send the method itself, not " + Header.X_HTTP_METHOD_OVERRIDE);
     }
     String origin = request.header("Origin");
     if (origin != null && !origin.equalsIgnoreCase(request.scheme() + "://" + request.host())) {

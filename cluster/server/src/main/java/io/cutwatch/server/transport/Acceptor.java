@@ -98,6 +98,7 @@ public final class Acceptor implements AutoCloseable {
     var tls =
         (SSLSocket) credential.sslContext().getSocketFactory().createSocket(plain, null, true);
     tls.setNeedClientAuth(true);
+    tls.setEnabledProtocols(new String[] {Credential.PROTOCOL});
     tls.startHandshake();
     return tls;
   }

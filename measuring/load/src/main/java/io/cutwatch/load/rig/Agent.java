@@ -42,6 +42,7 @@ public final class Agent implements AutoCloseable {
             : credential.sslContext().getServerSocketFactory().createServerSocket();
     if (listener instanceof SSLServerSocket tls) {
       tls.setNeedClientAuth(true);
+      tls.setEnabledProtocols(new String[] {Credential.PROTOCOL});
     }
     try {
       listener.bind(address.resolve());

@@ -1,0 +1,76 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.PATIENCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.HttpNode;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.launch.FreePorts;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node takes on its ports, and what it sends to those of others. */
+@Timeout(120)
+class PortsTest {
+  @TempDir Path root;
+
+  @Test
+  void everyPortSpeaksOnlyTls13() throws IOException {
+    Credential credential = CredentialGenerator.create(root.resolve("credential"));
+    try (var cluster = new TestCluster(root, 1, credential)) {
+      Address node = cluster.addresses.get(0);
+      for (Address port : List.of(node, node.store(), node.ledger())) {
+        assertThat(shakeHands(credential, port, "TLSv1.3")).isEqualTo("TLSv1.3");
+        assertThatThrownBy(() -> shakeHands(credential, port, "TLSv1.2"))
+            .isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  private static String shakeHands(Credential credential, Address port, String protocol)
+      throws IOException {
+    var sockets = credential.sslContext().getSocketFactory();
+    try (var socket = (SSLSocket) sockets.createSocket(port.host(), port.port())) {
+      socket.setEnabledProtocols(new String[] {protocol});
+      socket.startHandshake();
+      return socket.getSession().getProtocol();
+    }
+  }
+
+  @Test
+  void aScrapeAsksANodeThatIsDownNothingAboutRuns() throws IOException {
+    Address down = FreePorts.forNodes(1).get(0);
+    Queue<String> asked = new ConcurrentLinkedQueue<>();
+    var server = com.sun.net.httpserver.HttpServer.create(down.resolve(), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          asked.add(exchange.getRequestURI().getPath());
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    server.start();
+    try (var cluster = new TestCluster(root, 1, null)) {
+      cluster.client.startRun("r", RunStart.watching(List.of()));
+      cluster.enrol(down);
+
+      byte[] metrics = new HttpNode(cluster.addresses.get(0), null).getBytes("/metrics", PATIENCE);
+
+      assertThat(new String(metrics, UTF_8)).contains("node_up{node=\"" + down + "\"} 0.0");
+      assertThat(asked).contains("/peer/health").doesNotContain("/peer/timings");
+    } finally {
+      server.stop(0);
+    }
+  }
+}
