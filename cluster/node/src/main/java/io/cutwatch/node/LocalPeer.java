@@ -98,8 +98,8 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public @Nullable Survey survey(Job job, long base, long goneBeforeMicros) {
-    return snapshots.survey(job, base, goneBeforeMicros).join();
+  public @Nullable Survey survey(Job job, long base, long goneAfterMicros) {
+    return snapshots.survey(job, base, goneAfterMicros).join();
   }
 
   @Override

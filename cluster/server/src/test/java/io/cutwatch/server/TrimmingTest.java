@@ -219,6 +219,29 @@ class TrimmingTest {
     assertThat(app.finish().watches()).extracting(WatchReport::verdict).containsOnly(INCOMPLETE);
   }
 
+  @Test
+  void noDeadProcessIsGivenUpWhileAHostIsAway(@TempDir Path spool) throws InterruptedException {
+    var app = new App("away", Duration.ofSeconds(1), List.of("a", "b"), 1);
+    app.awake = 2;
+    List<Address> stores = cluster.addresses.stream().map(Address::store).toList();
+    try (var shipper = Shipper.start(new ShipperConfig("away", spool, stores, null, null))) {
+      assertThat(shipper.awaitReady(Duration.ofMinutes(1))).isTrue();
+    }
+    try (Probe first = cluster.probe("away", "c")) {
+      first.flag("leader");
+    }
+    long wellPastTheRetention = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+    app.runUntil("bases have been tried", () -> System.nanoTime() > wellPastTheRetention);
+    try (Probe again = cluster.probe("away", "c")) {
+      again.flag("leader").set(true);
+    }
+    client.abandon("away", new Abandon(Abandon.Kind.HOST, "away"));
+
+    assertThat(app.finish().watches().get(1).detections().get(0).detection().cut())
+        .extracting(CutEntry::interval)
+        .containsOnly(1L);
+  }
+
   private boolean isHealthy() {
     return client.status().nodes().stream()
         .allMatch(node -> node.up() && node.problems().isEmpty() && node.missingCopies() == 0);

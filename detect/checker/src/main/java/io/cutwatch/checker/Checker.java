@@ -314,14 +314,15 @@ public final class Checker {
   /**
    * Starts to find out what history the present watches still need. Step it just after the checker.
    *
-   * @param goneBeforeMicros nothing is kept for a process that ended before this wall time
+   * @param goneAfterMicros nothing is kept for a process that the checker has known to be dead for
+   *     so long
    */
-  public NeedsSurvey survey(long goneBeforeMicros) {
+  public NeedsSurvey survey(long goneAfterMicros) {
     return new NeedsSurvey(
         run,
         bases().newest(),
         watches.all().flatMap(watch -> watch.shares.stream()).toList(),
-        goneBeforeMicros);
+        goneAfterMicros);
   }
 
   private List<Gap> gaps() {

@@ -49,7 +49,7 @@ class AbandonedHolderTest {
 
   private static long spared(ScriptedRun run, ScriptedProbe process) {
     run.settle();
-    NeedsSurvey survey = run.checker.survey(Long.MIN_VALUE);
+    NeedsSurvey survey = run.checker.survey(Long.MAX_VALUE);
     Needs needs = survey.step();
     for (; needs == null; needs = survey.step()) {
       run.settle();

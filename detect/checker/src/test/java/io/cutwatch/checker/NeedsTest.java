@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 class NeedsTest {
   private static final long OPENED_MICROS = 1_000_000_000;
 
+  private static final long RETAIN_MICROS = 60_000_000;
+
   private final ScriptedRun run = new ScriptedRun("lock[$k]@$x AND lock[$k]@$y");
   private final ScriptedProbe holder = openLive("a", 1);
   private final ScriptedProbe newcomer = openLive("b", 2);
@@ -53,13 +55,30 @@ class NeedsTest {
     assertThat(sparedOfHolder()).isPositive();
   }
 
+  @Test
+  void aDeadProcessIsGivenUpByTheCheckersOwnClock() {
+    newcomer.probe().keyedFlag("lock");
+    newcomer.seal();
+    run.ship(newcomer);
+    assertThat(sparedOfHolder(RETAIN_MICROS)).isLessThan(2);
+    run.restore(run.checker.snapshot().finishAndSync(), run.scratch);
+    for (int second = 0; second < RETAIN_MICROS / 1_000_000; second++) {
+      run.settle();
+    }
+    assertThat(sparedOfHolder(RETAIN_MICROS)).isEqualTo(2);
+  }
+
   private static ScriptedProbe openLive(String process, long id) {
     return ScriptedProbe.openLive("run", process, "host", id, StampKind.DIRECT, OPENED_MICROS);
   }
 
   private long sparedOfHolder() {
+    return sparedOfHolder(Long.MAX_VALUE);
+  }
+
+  private long sparedOfHolder(long goneAfterMicros) {
     run.settle();
-    NeedsSurvey survey = run.checker.survey(Long.MIN_VALUE);
+    NeedsSurvey survey = run.checker.survey(goneAfterMicros);
     Needs needs = survey.step();
     for (; needs == null; needs = survey.step()) {
       run.settle();

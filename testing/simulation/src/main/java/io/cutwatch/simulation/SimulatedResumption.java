@@ -166,7 +166,7 @@ final class SimulatedResumption implements Resumption {
     }
     surveyed = bases;
     if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengthsGiven)) {
-      survey = current.checker().survey(Long.MIN_VALUE);
+      survey = current.checker().survey(Long.MAX_VALUE);
     }
     Needs needs = survey == null ? null : survey.step();
     if (needs != null) {

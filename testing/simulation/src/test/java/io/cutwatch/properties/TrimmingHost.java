@@ -77,7 +77,7 @@ final class TrimmingHost implements Findings {
   private Base base = Base.START;
   private List<Needs.Hold> holds = List.of();
   private RunFacts facts = RunFacts.NONE;
-  private long goneBeforeMicros = Long.MIN_VALUE;
+  private long goneAfterMicros = Long.MAX_VALUE;
   private long lastWatchId;
   private long nowNanos;
   private boolean room = true;
@@ -106,7 +106,7 @@ final class TrimmingHost implements Findings {
 
   /** Has it keep nothing for a process that has ended. */
   void expectNobodyBack() {
-    goneBeforeMicros = Long.MAX_VALUE;
+    goneAfterMicros = 0;
   }
 
   void addWatch(WatchSpec spec) {
@@ -311,7 +311,7 @@ final class TrimmingHost implements Findings {
   }
 
   private Needs survey(Checker checker) {
-    NeedsSurvey survey = checker.survey(goneBeforeMicros);
+    NeedsSurvey survey = checker.survey(goneAfterMicros);
     Needs needs = survey.step();
     for (; needs == null; needs = survey.step()) {
       step(1);

@@ -96,13 +96,12 @@ public final class JobSnapshots implements Resumption.Keeper {
   }
 
   /** As {@link Peer#survey}. */
-  public CompletableFuture<Peer.@Nullable Survey> survey(
-      Job job, long base, long goneBeforeMicros) {
+  public CompletableFuture<Peer.@Nullable Survey> survey(Job job, long base, long goneAfterMicros) {
     SnapshotResumption found = open.get(job);
     return found == null
         ? CompletableFuture.completedFuture(null)
         : found
-            .survey(base, goneBeforeMicros)
+            .survey(base, goneAfterMicros)
             .orTimeout(Peer.Survey.PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
             .handle((survey, late) -> survey);
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what history a checker still needs. Any thread asks, and the checker's own answers. */
 final class NeedsRequests {
-  private record Request(long base, long goneBeforeMicros, CompletableFuture<Peer.Survey> answer) {}
+  private record Request(long base, long goneAfterMicros, CompletableFuture<Peer.Survey> answer) {}
 
   private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
   private @Nullable Request current;
@@ -29,8 +29,8 @@ final class NeedsRequests {
    * Joins any request that is under way. Completing the result withdraws it. {@code base} is the
    * number of the newest one.
    */
-  CompletableFuture<Peer.Survey> ask(long base, long goneBeforeMicros) {
-    var mine = new Request(base, goneBeforeMicros, new CompletableFuture<>());
+  CompletableFuture<Peer.Survey> ask(long base, long goneAfterMicros) {
+    var mine = new Request(base, goneAfterMicros, new CompletableFuture<>());
     Request joined = request.updateAndGet(old -> old == null || old.answer.isDone() ? mine : old);
     return joined != null && joined.base == base
         ? joined.answer
@@ -70,7 +70,7 @@ final class NeedsRequests {
       refuse();
     } else if (asked != null && asked.base == surveyed.newest().number()) {
       current = asked;
-      survey = checker.survey(asked.goneBeforeMicros);
+      survey = checker.survey(asked.goneAfterMicros);
       watchIds = outbox.watchIds();
     }
   }

@@ -81,8 +81,8 @@ final class SnapshotResumption implements Resumption {
     return donor;
   }
 
-  CompletableFuture<Peer.Survey> survey(long base, long goneBeforeMicros) {
-    CompletableFuture<Peer.Survey> answer = needsRequests.ask(base, goneBeforeMicros);
+  CompletableFuture<Peer.Survey> survey(long base, long goneAfterMicros) {
+    CompletableFuture<Peer.Survey> answer = needsRequests.ask(base, goneAfterMicros);
     wake.run();
     return answer;
   }

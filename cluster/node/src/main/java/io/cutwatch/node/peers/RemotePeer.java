@@ -62,8 +62,8 @@ public final class RemotePeer implements Peer {
   }
 
   @Override
-  public @Nullable Survey survey(Job job, long base, long goneBeforeMicros) {
-    String target = job.target("/peer/survey", "base", base, "gone_before", goneBeforeMicros);
+  public @Nullable Survey survey(Job job, long base, long goneAfterMicros) {
+    String target = job.target("/peer/survey", "base", base, "gone_after", goneAfterMicros);
     byte[] packed = get(byte[].class, target, Survey.PATIENCE.plus(SILENCE));
     return packed.length == 0 ? null : Codec.decode(packed, Survey.class);
   }

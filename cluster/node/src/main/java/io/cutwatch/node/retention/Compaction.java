@@ -45,11 +45,12 @@ final class Compaction {
   private final Run run;
   private final StoredBase parent;
   private final StoredBase newest;
-  private final long goneBeforeMicros;
+  private final long goneAfterMicros;
   private final LongSupplier wallMicros;
   private long cutMicros;
 
-  Compaction(Retainer.Parts parts, Run run, Retention retention, long nowMicros) {
+  Compaction(
+      Retainer.Parts parts, Run run, Retention retention, long nowMicros, boolean hostsAreHeard) {
     ledger = parts.ledger();
     peers = parts.peers();
     plans = parts.plans();
@@ -59,7 +60,8 @@ final class Compaction {
     cutMicros = nowMicros;
     parent = retention.startFor(run.watches());
     newest = retention.newest();
-    goneBeforeMicros = nowMicros - 1_000 * retention.retainMillis();
+    // A host that is away may have restarted its dead processes long ago.
+    goneAfterMicros = hostsAreHeard ? 1_000 * retention.retainMillis() : Long.MAX_VALUE;
   }
 
   /**
@@ -115,7 +117,7 @@ final class Compaction {
     for (Address node : Stream.concat(level, Stream.of(peers.self())).toList()) {
       Peer.Survey survey;
       try {
-        survey = peers.at(node).survey(job, newest.number(), goneBeforeMicros);
+        survey = peers.at(node).survey(job, newest.number(), goneAfterMicros);
       } catch (UncheckedIOException down) {
         continue;
       }

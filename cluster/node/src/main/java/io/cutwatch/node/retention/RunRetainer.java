@@ -7,9 +7,14 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.store.StoreStatus;
+import io.cutwatch.wire.HostId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
@@ -39,6 +44,7 @@ final class RunRetainer {
   private long trimmedTo;
   private volatile long notBeforeMicros;
   private volatile boolean making;
+  private volatile boolean hostWasAway;
   private volatile Held held = Held.NOTHING;
 
   /** What held back a try at a base, as of this time, after the base with this number. */
@@ -109,7 +115,10 @@ final class RunRetainer {
 
   private void make(Run run, Retention retention, long nowMicros) {
     try {
-      var compaction = new Compaction(parts, run, retention, nowMicros);
+      // One that was away at the last try may still be shipping what it had.
+      boolean away = hasHostAway(run);
+      var compaction = new Compaction(parts, run, retention, nowMicros, !away && !hostWasAway);
+      hostWasAway = away;
       List<Needs.Hold> holds = compaction.make(turn);
       if (holds == null) {
         notBeforeMicros = Math.min(notBeforeMicros, nowMicros + ASK_AGAIN_MICROS);
@@ -127,6 +136,19 @@ final class RunRetainer {
     } finally {
       making = false;
     }
+  }
+
+  private boolean hasHostAway(Run run) {
+    List<StoreStatus.Host> connected =
+        parts.peers().ask(parts.peers().addresses(), Peer::inventory).values().stream()
+            .flatMap(inventory -> inventory.hosts().stream())
+            .toList();
+    Set<HostId> heard = new HashSet<>();
+    for (StoreStatus.Host host : connected) {
+      heard.add(HostId.named(host.host()));
+      host.spoolIds().forEach(spool -> heard.add(new HostId(host.host(), spool)));
+    }
+    return !heard.containsAll(parts.ledger().view().awaitedHosts(run.name()));
   }
 
   /** What keeps history that is older than the last base should have been. */

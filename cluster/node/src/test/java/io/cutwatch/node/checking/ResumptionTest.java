@@ -254,7 +254,7 @@ class ResumptionTest {
 
   private void makeBase(Node node) {
     long parent = run().retention().newest().number();
-    CompletableFuture<Peer.Survey> survey = node.snapshots.survey(JOB, parent, Long.MIN_VALUE);
+    CompletableFuture<Peer.Survey> survey = node.snapshots.survey(JOB, parent, Long.MAX_VALUE);
     time.pass(Duration.ofSeconds(1));
     var maker =
         new BaseMaker(

@@ -47,7 +47,7 @@ class CompactionTest {
       Run run = ledger.view().run("r");
       Scheduler clock = answering(Scheduler.class, micros::get);
       var parts = new Retainer.Parts(ledger, null, peers, null, clock, Runnable::run);
-      var compaction = new Compaction(parts, run, run.retention(), micros.get());
+      var compaction = new Compaction(parts, run, run.retention(), micros.get(), true);
 
       compaction.make(new ReentrantLock());
 

@@ -33,6 +33,10 @@ public final class RunIndex {
 
   private static final int HISTORIES_PER_STRIDE = 640;
   private static final int NO_NUMBER = -1;
+  private static final long NOT_STEPPED = Long.MIN_VALUE;
+
+  /** A checker that stood still for longer has heard nothing meanwhile. */
+  private static final long MAX_STEP_NANOS = 1_000_000_000;
 
   private final HistorySource store;
   private final BlockCache cache;
@@ -67,6 +71,13 @@ public final class RunIndex {
   private boolean lostAHost;
   private StoredLengths stored = StoredLengths.NO_MORE;
   private int endedCount;
+
+  /**
+   * For how long it has been stepped, also before its snapshot. No two machines' clocks are in it.
+   */
+  private long ageNanos;
+
+  private long lastStepNanos = NOT_STEPPED;
   private long reviewedVersion = -1;
   private long version;
   private long wholeThrough;
@@ -128,6 +139,9 @@ public final class RunIndex {
 
   /** Call before each step of the watches. */
   public void review(long nowNanos) {
+    ageNanos +=
+        lastStepNanos == NOT_STEPPED ? 0 : Math.min(MAX_STEP_NANOS, nowNanos - lastStepNanos);
+    lastStepNanos = nowNanos;
     if (!fresh.isEmpty()) {
       fresh.values().forEach(each -> numbers.put(each.history(), each.number()));
       fresh.clear();
@@ -397,6 +411,10 @@ public final class RunIndex {
     };
   }
 
+  long ageNanos() {
+    return ageNanos;
+  }
+
   BlockCache cache() {
     return cache;
   }
@@ -406,7 +424,7 @@ public final class RunIndex {
     out.put(timelines.stream().mapToLong(Timeline::history).toArray(), timelines.size());
     timelines.forEach(timeline -> timeline.save(out));
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
-    out.put(firstHole).put(firstRaises.size());
+    out.put(ageNanos).put(firstHole).put(firstRaises.size());
     firstRaises.forEach(first -> out.put(first.timeline.number()).put(first.flag).put(first.time));
   }
 
@@ -419,6 +437,7 @@ public final class RunIndex {
     for (int number : in.nextInts()) {
       opened(numbered(number));
     }
+    ageNanos = in.nextLong();
     firstHole = in.nextLong();
 
     for (int left = in.nextInt(); left > 0; left--) {

@@ -46,6 +46,9 @@ public final class Timeline extends IndexedRecords {
   /** While the history has ended: its process closed it. */
   private boolean closed;
 
+  /** While the history has ended: the index's age when that was read. */
+  private long endedAtNanos;
+
   private long unstamped;
 
   /** While the history has ended: when its process was found dead. */
@@ -85,6 +88,7 @@ public final class Timeline extends IndexedRecords {
         if (record.argument() != MARK_ALIVE) {
           setEnded(true);
           deadBy = record.deadBy();
+          endedAtNanos = run.ageNanos();
           closed = record.argument() == MARK_CLOSED;
         }
       }
@@ -195,6 +199,11 @@ public final class Timeline extends IndexedRecords {
     return ended;
   }
 
+  /** For one that {@link #hasEnded}: how long the checker has known that. */
+  public long endedForMicros() {
+    return (run.ageNanos() - endedAtNanos) / 1_000;
+  }
+
   /** The history has ended, and is whole as its host last listed it. */
   public boolean isFinal() {
     return hasEndedAsListed() && !run.frontier().isBehind(number);
@@ -287,7 +296,13 @@ public final class Timeline extends IndexedRecords {
   @Override
   void save(Saver out) {
     super.save(out);
-    out.put(process).put(scripted).put(ended).put(closed).put(unstamped).put(deadBy);
+    out.put(process)
+        .put(scripted)
+        .put(ended)
+        .put(closed)
+        .put(endedAtNanos)
+        .put(unstamped)
+        .put(deadBy);
     out.put(changes, changes.length).put(omitted, omitted.length);
     breaks.save(out);
     run.frontier().save(out, number);
@@ -300,6 +315,7 @@ public final class Timeline extends IndexedRecords {
     scripted = in.nextBoolean();
     setEnded(in.nextBoolean());
     closed = in.nextBoolean();
+    endedAtNanos = in.nextLong();
     unstamped = in.nextLong();
     deadBy = in.nextLong();
     changes = in.nextLongs();

@@ -34,7 +34,7 @@ public final class NeedsSurvey {
 
   private final RunIndex run;
   private final Base newest;
-  private final long goneBeforeMicros;
+  private final long goneAfterMicros;
   private final Queue<WatchChecker> unasked;
   private final Map<Long, Long> through = new HashMap<>();
   private final Map<String, WatchCoverage> coverages = new LinkedHashMap<>();
@@ -55,13 +55,14 @@ public final class NeedsSurvey {
    * Begins a survey.
    *
    * @param newest the checker's newest base
-   * @param goneBeforeMicros a process that ended before this is not expected back
+   * @param goneAfterMicros a process that has been known to be dead for so long is not expected
+   *     back
    */
   public NeedsSurvey(
-      RunIndex run, Base newest, Collection<WatchChecker> watches, long goneBeforeMicros) {
+      RunIndex run, Base newest, Collection<WatchChecker> watches, long goneAfterMicros) {
     this.newest = newest;
     this.run = run;
-    this.goneBeforeMicros = goneBeforeMicros;
+    this.goneAfterMicros = goneAfterMicros;
     unasked = new ArrayDeque<>(watches);
     run.opened().forEach(timeline -> through.put(timeline.history(), timeline.known()));
   }
@@ -87,7 +88,7 @@ public final class NeedsSurvey {
   private @Nullable TrimBounds ask(WatchChecker watch) {
     var bounds =
         new TrimBounds(
-            run, watch.origin(), watch.assignment().spec().name(), goneBeforeMicros, pivots);
+            run, watch.origin(), watch.assignment().spec().name(), goneAfterMicros, pivots);
     Base base = watch.origin().base();
     boolean ready = bases.contains(base) || hasRead(base);
     WatchCoverage coverage =

@@ -29,17 +29,17 @@ final class TrimBounds {
   private final RunIndex run;
   private final Origin origin;
   private final String watch;
-  private final long goneBeforeMicros;
+  private final long goneAfterMicros;
   private final long[] through;
   private Needs.@Nullable Hold oldest;
 
-  /** A process that ended before {@code goneBeforeMicros} is not expected back. */
-  TrimBounds(RunIndex run, Origin origin, String watch, long goneBeforeMicros, Pivots pivots) {
+  /** A process that has been known to be dead for {@code goneAfterMicros} is not expected back. */
+  TrimBounds(RunIndex run, Origin origin, String watch, long goneAfterMicros, Pivots pivots) {
     this.pivots = pivots;
     this.run = run;
     this.origin = origin;
     this.watch = watch;
-    this.goneBeforeMicros = goneBeforeMicros;
+    this.goneAfterMicros = goneAfterMicros;
     through = run.all().stream().mapToLong(Timeline::known).toArray();
   }
 
@@ -61,7 +61,9 @@ final class TrimBounds {
 
   /** Whether nothing is kept for its sake. Should it return, it is one of the {@link Strangers}. */
   boolean isGone(Timeline process) {
-    return process.isSpent() || (process.hasEnded() && process.latestWall() < goneBeforeMicros);
+    return process.isSpent()
+        || (process.hasEnded()
+            && (process.endedForMicros() >= goneAfterMicros || origin.wasGone(process)));
   }
 
   /** The watch needs the records after this time, since they may match an interval on another. */

@@ -102,7 +102,7 @@ class FreeingTest implements Findings {
   }
 
   private void makeBase() {
-    NeedsSurvey survey = checker.survey(Long.MIN_VALUE);
+    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();

@@ -60,7 +60,7 @@ class LateWatchTest implements Findings {
       nowNanos += 100_000_000;
       quiet = checker.step(nowNanos) ? 0 : quiet + 1;
     }
-    NeedsSurvey survey = checker.survey(Long.MIN_VALUE);
+    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();

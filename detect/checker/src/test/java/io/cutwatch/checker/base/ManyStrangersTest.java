@@ -38,7 +38,7 @@ class ManyStrangersTest implements Findings {
     checker.factsChanged(new RunFacts(1, null, false, List.of(), List.of(), List.of()));
     checker.addWatch(new WatchSpec("w", "lock@$x AND lock@$y", null));
     runJobs(true);
-    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
+    NeedsSurvey survey = checker.survey(0);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();

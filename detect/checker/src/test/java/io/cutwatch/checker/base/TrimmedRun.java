@@ -43,7 +43,7 @@ final class TrimmedRun implements Findings {
   }
 
   void checkAndTrim(byte[] a, byte[] b) {
-    NeedsSurvey survey = check(a, b).survey(Long.MIN_VALUE);
+    NeedsSurvey survey = check(a, b).survey(Long.MAX_VALUE);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();

@@ -40,7 +40,7 @@ class SurveyEffortTest {
     checking.shipAll();
     checking.catchUp();
 
-    NeedsSurvey survey = checking.checker.survey(Long.MIN_VALUE);
+    NeedsSurvey survey = checking.checker.survey(Long.MAX_VALUE);
     var slices = new LongSummaryStatistics();
     for (Needs needs = null; needs == null; checking.step()) {
       long before = checking.checker.effort();

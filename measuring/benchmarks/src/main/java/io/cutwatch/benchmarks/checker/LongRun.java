@@ -195,7 +195,7 @@ public final class LongRun implements Findings {
    */
   private void trim() throws IOException {
     long began = cpuNanos();
-    NeedsSurvey survey = checker.survey(Long.MIN_VALUE);
+    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
     Needs needs = null;
     while (needs == null) {
       long before = cpuNanos();
