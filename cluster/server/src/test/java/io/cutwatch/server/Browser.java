@@ -118,6 +118,10 @@ final class Browser implements AutoCloseable {
     driver.findElement(By.cssSelector(selector)).click();
   }
 
+  void doubleClick(String selector) {
+    new Actions(driver).doubleClick(driver.findElement(By.cssSelector(selector))).perform();
+  }
+
   void clickLink(String text) {
     driver.findElement(By.partialLinkText(text)).click();
   }

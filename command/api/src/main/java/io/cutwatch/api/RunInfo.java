@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A run, in a list of runs.
  *
  * @param roster null until it is given
+ * @param detections all that were ever made, which is the latest sequence number
+ * @param removedDetections those of them whose watch has been removed, which no report has
  * @param historyBytes of one copy. Null while only the stores know: until every history is listed
  *     and checked, and in a run with a retention or a gap
  * @param awaitedHosts those whose lists of histories it needs and lacks so far
@@ -17,6 +19,7 @@ public record RunInfo(
     @Nullable List<String> roster,
     int watches,
     long detections,
+    long removedDetections,
     long startedMicros,
     @Nullable Long finishedMicros,
     @Nullable Long historyBytes,
@@ -36,6 +39,7 @@ public record RunInfo(
         processes,
         watches,
         detections,
+        removedDetections,
         startedMicros,
         finishedMicros,
         bytes,

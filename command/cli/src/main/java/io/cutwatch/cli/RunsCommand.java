@@ -68,7 +68,7 @@ final class RunsCommand implements Callable<Integer> {
           run.historyBytes() == null ? "" : Units.bytes(run.historyBytes()),
           run.roster() == null ? "not given" : Units.count(run.roster().size(), "process"),
           Units.number(run.watches()),
-          Units.number(run.detections()));
+          Units.number(run.detections() - run.removedDetections()));
     }
     return table;
   }

@@ -3,6 +3,7 @@ package io.cutwatch.node.requests;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
 import java.util.List;
@@ -25,6 +26,7 @@ final class RunList {
         run.facts().roster(),
         run.watches().size(),
         run.detections(),
+        run.detections() - run.watches().stream().mapToLong(RunWatch::detections).sum(),
         run.startedMicros(),
         run.finishedMicros(),
         listedBytes(run),

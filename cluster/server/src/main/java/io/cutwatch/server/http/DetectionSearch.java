@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,10 @@ final class DetectionSearch {
    * One that fits.
    *
    * @param armed it was found since its watch was added or last re-armed
+   * @param removed its watch has been removed, and with it the knowledge of its variables
    */
-  record Match(long place, boolean armed, Headline headline) {}
+  record Match(
+      long place, boolean armed, boolean removed, List<String> keyVariables, Headline headline) {}
 
   /**
    * What a step found, the newest first.
@@ -78,12 +81,23 @@ final class DetectionSearch {
         Detection detection = found.detection();
         read += detection.cut().size();
         if (hasKey(found.watchId(), detection) && hasProcess(detection)) {
-          Headline headline = Headline.of(new Reported(found.sequence(), detection));
-          matches.add(new Match(place, isArmed(found.watchId()), headline));
+          matches.add(match(place, found.watchId(), new Reported(found.sequence(), detection)));
         }
       }
     }
     return new Step(matches, Math.max(after, place));
+  }
+
+  private Match match(long place, long arming, Reported found) {
+    Optional<List<Operand>> keys = keysByArming.computeIfAbsent(arming, this::keysOf);
+    List<String> variables =
+        keys.orElse(List.of()).stream()
+            .flatMap(
+                key ->
+                    key instanceof Variable variable ? Stream.of(variable.name()) : Stream.empty())
+            .distinct()
+            .toList();
+    return new Match(place, isArmed(arming), keys.isEmpty(), variables, Headline.of(found));
   }
 
   /** Up to so many, of which the last has this place. A page of wide cuts holds fewer. */

@@ -1,6 +1,6 @@
 // One page of the detections that fit the filter, the newest first.
 
-import { html, isHeld, table, update } from "./dom.js";
+import { badge, html, isHeld, table, update } from "./dom.js";
 import { linkWith } from "./place.js";
 import { PAGE, search } from "./search.js";
 import { count, number, time } from "./units.js";
@@ -11,19 +11,16 @@ let shown = {};
 // A long search goes on beside the page's refreshes, until the user asks for something else.
 let running;
 
-export async function showDetections(report, here) {
+export async function showDetections(report, edition, here) {
   const watch = report.watches.find((each) => each.name === here.watch);
   showWatchChoice(report, here);
   if (here.watch !== undefined && !watch) {
-    shown = {};
-    running = undefined;
-    update("paging");
-    update("found", html("p", { class: "empty" }, "The run has no such watch."));
+    withdrawDetections("The run has no such watch.");
     return;
   }
   const total = watch ? watch.detection_count : report.last_sequence;
   const filter = { run: report.run, watch: watch?.name, key: here.key, process: here.with };
-  const subject = JSON.stringify([filter, here.through]);
+  const subject = JSON.stringify([filter, edition, here.through]);
   if (running?.subject === subject) {
     return;
   }
@@ -31,7 +28,7 @@ export async function showDetections(report, here) {
   // Rows must not move under a pointer that is about to click one.
   const isStill = () => shown.subject === subject && shown.hasRows && isHeld("found");
   const top = Math.min(total, isStill() ? shown.top : here.through ?? total);
-  await search(filter, watch?.condition, top, () => mine === running, (found) => {
+  await search(filter, edition, top, () => mine === running, (found) => {
     if (!isStill() || top <= shown.top) {
       shown = { subject, top, hasRows: found.matches.length > 0 };
       show(found, total, here);
@@ -39,6 +36,13 @@ export async function showDetections(report, here) {
   }).finally(() => {
     running = mine === running ? undefined : running;
   });
+}
+
+export function withdrawDetections(why) {
+  shown = {};
+  running = undefined;
+  update("paging");
+  update("found", html("p", { class: "empty" }, why));
 }
 
 function showWatchChoice(report, here) {
@@ -68,16 +72,17 @@ function show({ matches, top, rest }, total, here) {
     turn("Older", rest > 0 && !isSearching, rest),
     !isFiltered && turn("Oldest", rest > 0, PAGE),
   ]);
-  const nothing = total === 0 ? "Nothing has been detected." : "No detection fits the filter.";
+  const none = here.watch === undefined ? "Nothing has been detected." : "This watch has no detection.";
+  const nothing = total === 0 ? none : "No detection fits the filter.";
   update("found", matches.length > 0
-    ? table([["#", "watch", "where", "at"], ...matches.map((match) => row(match.headline, here))])
+    ? table([["#", "watch", "where", "at"], ...matches.map((match) => row(match, here))])
     : html("p", { class: "empty" }, isSearching ? "Searching…" : nothing));
 }
 
-function row(headline, here) {
+function row({ headline, removed, key_variables }, here) {
   const { sequence, processes, width } = headline;
   const keys = Object.entries(headline.bindings)
-    .filter(([, value]) => !processes.includes(value))
+    .filter(([name]) => removed || key_variables.includes(name))
     .map(([name, value]) => `$${name} = ${value}`);
   const others = width > processes.length ? ` and ${number(width - processes.length)} more` : "";
   return [
@@ -86,7 +91,7 @@ function row(headline, here) {
       href: linkWith({ detection: sequence, process: [], view: undefined }),
       "aria-current": sequence === here.detection,
     }, number(sequence)),
-    headline.watch,
+    removed ? html("span", {}, headline.watch, " ", badge("quiet", "removed")) : headline.watch,
     html("div", { class: "where" },
       keys.length > 0 && html("code", {}, `${keys.join(", ")} `),
       processes.map((process, i) => [i > 0 && ", ", html("bdi", {}, process)]),

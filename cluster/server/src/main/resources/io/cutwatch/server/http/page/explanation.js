@@ -5,6 +5,7 @@ import { diagram } from "./diagram.js";
 import { html, table, update } from "./dom.js";
 import { overview } from "./overview.js";
 import { linkWith } from "./place.js";
+import { removedDetections } from "./watches.js";
 
 let shownKey;
 
@@ -15,15 +16,22 @@ export function forgetExplanation() {
   shownKey = undefined;
 }
 
+export function withdrawExplanation(why) {
+  forgetExplanation();
+  update("explanation", html("p", { class: "empty" }, why));
+  document.getElementById("explanation").setAttribute("aria-busy", false);
+}
+
 // It is fetched once, and then holds still while the user reads.
-export async function showExplanation(report, here) {
+export async function showExplanation(report, edition, here) {
   const watch = report.watches.find((each) => each.name === here.watch);
-  const detected = watch ? watch.detection_count > 0 : report.last_sequence > 0;
+  const detected = (watch ? [watch] : report.watches).some((each) => each.detection_count > 0);
   const key = JSON.stringify([
     report.run,
+    edition,
     here.detection
       ?? [here.watch, watch?.condition, watch?.since_micros, here.view, detected,
-        report.finished, report.settled],
+        report.finished, report.settled, report.finished && watch?.gaps],
     here.process,
   ]);
   const isOutdated = shownMissAt !== undefined && shownMissAt !== watch?.detection_count;
@@ -34,7 +42,7 @@ export async function showExplanation(report, here) {
   shownKey = key;
   const card = document.getElementById("explanation");
   card.setAttribute("aria-busy", true);
-  const content = await explain(report.run, watch, detected, here, card.clientWidth - 32).catch((error) => [
+  const content = await explain(report, watch, detected, here, card.clientWidth - 32).catch((error) => [
     html("p", { class: "error", role: "alert" }, error.message),
     html("button", { "data-action": "refresh" }, "Try again"),
   ]);
@@ -53,12 +61,13 @@ function centre(line) {
   frame?.scrollTo({ left: line.x1.baseVal.value - frame.clientWidth / 2 });
 }
 
-async function explain(run, watch, detected, here, room) {
+async function explain(report, watch, detected, here, room) {
+  const { run } = report;
   if (here.detection === undefined && here.watch !== undefined && !watch) {
     return html("p", { class: "empty" },
       "This run has no watch ", html("bdi", {}, here.watch), ". It may have been removed.");
   }
-  const detection = here.detection ?? (detected ? await usualDetection(run, watch, here) : undefined);
+  const detection = here.detection ?? (detected ? await usualDetection(report, watch, here) : undefined);
   if (detection === undefined && !watch) {
     return html("p", { class: "empty" }, "Choose a watch to see how close it has come to holding.");
   }
@@ -74,6 +83,7 @@ async function explain(run, watch, detected, here, room) {
           class: "button",
           href: linkWith({ view: detection === undefined ? "first" : "miss", detection: undefined, process: [] }),
         }, detection === undefined ? "First detection" : "Near miss"),
+        !report.settled && html("span", { class: "muted" }, `as of ${new Date().toISOString().slice(11, 19)}Z`),
         html("button", { "data-action": "refresh" }, "Refresh"),
         excerpt && html("a", {
           class: "button",
@@ -86,12 +96,15 @@ async function explain(run, watch, detected, here, room) {
 }
 
 // The first one. A re-armed watch shows its newest since then, and until there is one a near miss.
-async function usualDetection(run, watch, { view }) {
+async function usualDetection(report, watch, { view }) {
+  const { run } = report;
   if (watch && view === "miss") {
     return undefined;
   }
   if (watch?.since_micros === undefined || view === "first") {
-    return (await get("headlines", { run, watch: watch?.name, limit: 1 }))[0].sequence;
+    // The run's first may be of a watch that is gone.
+    const of = watch ?? (removedDetections(report) > 0 ? report.watches.find((each) => each.detection_count > 0) : undefined);
+    return (await get("headlines", { run, watch: of?.name, limit: 1 }))[0].sequence;
   }
   const [newest] = (await get("search", { run, watch: watch.name, limit: 1 })).matches;
   shownMissAt = newest.armed ? undefined : watch.detection_count;

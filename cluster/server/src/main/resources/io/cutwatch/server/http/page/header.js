@@ -8,7 +8,6 @@ export function showHeader(concerns, { access, status, run, isSilent }) {
   const [worst] = concerns;
   const nodes = status?.nodes ?? [];
   document.querySelector("header").className = worst.level;
-  document.body.classList.toggle("silent", isSilent);
   document.title = [worst.level !== "good" && worst.title, run?.name, "Cutwatch"].filter(Boolean).join(" · ");
   update("this-run",
     run && [html("bdi", {}, run.name), badge("quiet", run.finished ? "finished" : "live")],

@@ -14,6 +14,12 @@ const concern = (level, title, advice) => ({ level, title, advice });
 const names = (all) =>
   all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
 
+export const NO_ROSTER = "roster not known";
+
+// ALL is decided only once the roster is known, even while it holds for every process so far.
+export const awaitsRoster = ({ condition, gaps }) =>
+  /(^|\s)all(\s+[^\s@[]|")/i.test(condition) && gaps.some((gap) => gap.reason === NO_ROSTER);
+
 export const isBlind = ([worst]) => !["good", "warn"].includes(worst.level);
 
 // Never empty. `status` is undefined unless it is fresh, and `run` and `report` if there is no run.
@@ -24,7 +30,8 @@ export function concernsOf({ silentSince, refusal, status, run, report }) {
   }
   const all = [
     refusal && concern("bad", "This node cannot show the run", refusal),
-    status && run && report && [ofHosts(status, run), ofCheckers(status, report), ofGaps(report)],
+    status && run && report &&
+      [ofHosts(status, run), ofCheckers(status, report), ofGaps(report), ofRoster(status, report)],
     status && ofNodes(status.nodes),
     !status || (run && !report)
       ? concern("unknown", "Asking the node", "")
@@ -74,6 +81,18 @@ function ofCheckers({ nodes, runs }, report) {
 function ofGaps({ watches, settled }) {
   const gap = watches.flatMap((watch) => watch.gaps).find((each) => each.lost || settled);
   return gap && concern("warn", `There is a gap: ${gap.reason}`, gap.advice);
+}
+
+function ofRoster({ runs }, report) {
+  const undecided = report.watches.filter(awaitsRoster).map((watch) => watch.name);
+  const live = runs.find((run) => run.name === report.run);
+  const strangers = [...new Set([report.off_roster, live?.off_roster].flat().filter(Boolean))];
+  return [
+    undecided.length > 0 && concern("warn", `${names(undecided)} cannot be decided without the roster`,
+      "It may hold already. `cutwatch start` or `cutwatch finish` takes the roster."),
+    strangers.length > 0 && concern("warn", `Not on the roster: ${names(strangers)}`,
+      "ALL leaves such a process out. Check its name, and the roster."),
+  ];
 }
 
 function ofNodes(nodes) {

@@ -2,13 +2,13 @@
 
 import { get, post, SilentError } from "./api.js";
 import { showCluster } from "./cluster.js";
-import { showDetections } from "./detections.js";
+import { showDetections, withdrawDetections } from "./detections.js";
 import { update } from "./dom.js";
-import { forgetExplanation, showExplanation } from "./explanation.js";
+import { forgetExplanation, showExplanation, withdrawExplanation } from "./explanation.js";
 import { showHeader } from "./header.js";
 import { concernsOf, isBlind } from "./health.js";
 import { linkTo, linkWith, place } from "./place.js";
-import { GAPS_FETCHED, showRuns, showWatches } from "./watches.js";
+import { GAPS_FETCHED, removedDetections, showRuns, showWatches } from "./watches.js";
 
 const RUN_REFRESH_MS = 1000;
 const STATUS_REFRESH_MS = 2000;
@@ -24,6 +24,8 @@ const failures = new Map();
 const askedAt = new Map();
 let answeredAt = Date.now();
 let latestRefresh = 0;
+let drawnPlace;
+let isRearming = false;
 
 async function attempt(task, ...args) {
   try {
@@ -51,6 +53,12 @@ function showKnown() {
     run,
     report,
   });
+  const isStale = isSilent || failures.has(refreshRun);
+  if (isStale && drawnPlace !== undefined && drawnPlace !== location.hash) {
+    drawnPlace = undefined;
+    [withdrawExplanation, withdrawDetections].forEach((withdraw) => withdraw("This node cannot show it now."));
+  }
+  document.body.classList.toggle("stale", isStale);
   document.body.classList.toggle("has-run", report !== undefined);
   document.body.classList.toggle("may-change", known.access?.read_only === false);
   showHeader(concerns, { ...known, run, isSilent });
@@ -63,6 +71,7 @@ function showKnown() {
 async function refreshRun() {
   const refresh = ++latestRefresh;
   const here = place();
+  const { hash } = location;
   const runs = await get("runs", { rosters: false });
   if (refresh !== latestRefresh) {
     return;
@@ -81,8 +90,11 @@ async function refreshRun() {
     known.report = report;
     answeredAt = Date.now();
     showKnown();
-    showExplanation(report, here);
-    attempt(showDetections, report, here);
+    // A name may come to stand for another run, or for a watch that was removed and added again.
+    const edition = [runs.find((run) => run.name === here.run)?.started_micros, removedDetections(report)];
+    drawnPlace = hash;
+    showExplanation(report, edition, here);
+    attempt(showDetections, report, edition, here);
   }
 }
 
@@ -121,6 +133,10 @@ async function addWatch(event) {
 
 async function act({ action, watch }) {
   if (action === "rearm") {
+    if (isRearming) {
+      return;
+    }
+    isRearming = true;
     const { run } = place();
     try {
       await post("rearm", { run, watch });
@@ -129,6 +145,7 @@ async function act({ action, watch }) {
     } catch (error) {
       update("add-error", error.message);
     }
+    isRearming = false;
   }
   forgetExplanation();
   await attempt(refreshRun);
@@ -157,7 +174,8 @@ filter.addEventListener("change", applyFilter);
 filter.addEventListener("submit", applyFilter);
 document.addEventListener("click", (event) => {
   const button = event.target.closest("button[data-action]");
-  if (button) {
+  // The second click of a double one may come after the first has been answered.
+  if (button && event.detail <= 1) {
     act({ ...button.dataset });
   }
 });

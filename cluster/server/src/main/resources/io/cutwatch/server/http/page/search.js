@@ -4,7 +4,7 @@ import { get } from "./api.js";
 
 export const PAGE = 10;
 
-// Detections never change, so what has been searched is not searched again. The places from
+// Within an edition detections never change, so nothing is searched twice. The places from
 // `rest` (exclusive) to `top` are done, and `matches` has the newest of them that fit.
 let known = {};
 

@@ -1,6 +1,7 @@
 // The runs, and one run's watches with their verdicts.
 
 import { advice, badge, html, steady, update } from "./dom.js";
+import { awaitsRoster, NO_ROSTER } from "./health.js";
 import { linkTo } from "./place.js";
 import { bytes, count, date, time } from "./units.js";
 
@@ -8,7 +9,9 @@ import { bytes, count, date, time } from "./units.js";
 export const GAPS_FETCHED = 20;
 
 const MAX_GAPS = 3;
-const USUAL_WHILE_LIVE = ["run not finished", "roster not known"];
+
+export const removedDetections = (report) =>
+  report.watches.reduce((rest, watch) => rest - watch.detection_count, report.last_sequence);
 
 export function showRuns(runs, here) {
   const row = (run) =>
@@ -17,7 +20,7 @@ export function showRuns(runs, here) {
         html("bdi", { class: "name" }, run.name),
         run.finished ? badge("quiet", "finished") : badge("live", "live")),
       html("div", { class: "muted" },
-        `${date(run.started_micros)} · ${count(run.detections, "detection")}`));
+        `${date(run.started_micros)} · ${count(run.detections - run.removed_detections, "detection")}`));
   update("runs", runs.length > 0
     ? steady("runs", runs.toReversed()).map(row)
     : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."));
@@ -32,9 +35,12 @@ export function showWatches(report, status, isBlind, here) {
   update("watches", rows.length > 0 ? rows : html("p", { class: "empty" }, "No watch yet."));
 }
 
+const isUsualWhileLive = ({ reason }, watch) =>
+  reason === "run not finished" || (reason === NO_ROSTER && !awaitsRoster(watch));
+
 function watchRow(report, watch, progress, isBlind, here) {
   const chosen = watch.name === here.watch;
-  const gaps = watch.gaps.filter((gap) => report.finished || !USUAL_WHILE_LIVE.includes(gap.reason));
+  const gaps = watch.gaps.filter((gap) => report.finished || !isUsualWhileLive(gap, watch));
   const atLeast = watch.gaps.length === GAPS_FETCHED ? "at least " : "";
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),

@@ -1,0 +1,167 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Abandon;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Probe;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The page shows nothing that is wrong or stale as if it were current. */
+@Timeout(180)
+class CurrentPageTest {
+  private static final WatchSpec HELD = new WatchSpec("held", "lock[$k]@a", null);
+
+  private static Browser browser;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path root, @TempDir Path temporary) throws InterruptedException {
+    browser = new Browser(temporary);
+    cluster = new TestCluster(root, 1, null);
+    cluster.startShipper();
+  }
+
+  @AfterEach
+  void theBrowserSawNoError() {
+    assertThat(browser.errors()).isEmpty();
+    browser.pointAt("h1");
+  }
+
+  @AfterAll
+  static void stop() {
+    if (browser != null) {
+      browser.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void anAllWatchWithNoRosterDoesNotPassForOneThatHasNotHeld() {
+    start("all", new WatchSpec("stuck", "ALL lock[0]@*", null));
+    hold("all", "a", 1);
+    open("run=all&watch=stuck");
+    browser.await("#health", "stuck cannot be decided without the roster");
+    browser.await("#watches", "roster not known");
+    assertThat(browser.text("#watches .badge")).isEqualTo("incomplete");
+  }
+
+  @Test
+  void aWatchThatIsAddedAgainShowsItsOwnDetectionsAndMarksTheOld() {
+    start("again", HELD);
+    hold("again", "a", 2);
+    open("run=again&watch=held");
+    awaitRows("2|1");
+    browser.evaluate(
+        "Object.defineProperty(document, 'hidden', {value: true, configurable: true}).hidden");
+    cluster.client.removeWatch("again", "held");
+    cluster.client.addWatches("again", List.of(HELD));
+    eventually("it is found again", () -> cluster.client.report("again", 0).lastSequence() == 4);
+    browser.evaluate("delete document.hidden");
+
+    awaitRows("4|3");
+    browser.await("#explanation", "Detection 3 of held");
+    browser.await("#runs [aria-current=true]", "2 detections");
+    open("run=again");
+    awaitRows("4|3|2|1");
+    assertThat(browser.text("#found .badge")).isEqualTo("removed|removed");
+  }
+
+  @Test
+  void aKeyThatIsAlsoTheNameOfAProcessIsShown() {
+    start("keys", new WatchSpec("both", "lock[$k]@$x AND lock[$k]@$y", null));
+    hold("keys", "0", 2);
+    hold("keys", "1", 2);
+    open("run=keys");
+    awaitRows("2|1");
+    assertThat(browser.text("#found code")).contains("$k = 0", "$k = 1").doesNotContain("$x");
+  }
+
+  @Test
+  void aDoubleClickRearmsOnce() {
+    start("twice", HELD);
+    open("run=twice&watch=held");
+    browser.await("#watches", "Re-arm from now");
+    browser.evaluate(
+        """
+        (window.rearms = 0, window.fetch = ((plain) => (url, options) =>
+          (window.rearms += url.includes('rearm'), plain(url, options)))(window.fetch), true)""");
+    browser.doubleClick("button[data-action=rearm]");
+    browser.await("#watches", "since");
+    assertThat(browser.evaluate("window.rearms")).isEqualTo(1L);
+  }
+
+  @Test
+  void aStrangerAQuietWatchAndAnAbandonedProcessAreToldOfTruly() {
+    var quiet = new WatchSpec("quiet", "lock[9]@a AND lock[9]@b", null);
+    cluster.client.startRun(
+        "small", new RunStart(List.of("a", "b"), List.of(), List.of(HELD, quiet)));
+    hold("small", "a", 1);
+    hold("small", "stranger", 1);
+    open("run=small&watch=quiet");
+    browser.await("#found", "This watch has no detection");
+    browser.await("main", "Not on the roster: stranger");
+
+    cluster.client.finishRun("small", RunFinish.of(null));
+    cluster.finalReport("small");
+    browser.await("#explanation", "process has not appeared");
+    cluster.client.abandon("small", new Abandon(Abandon.Kind.PROCESS, "b"));
+    browser.await("#explanation", "abandoned");
+  }
+
+  @Test
+  void withNoMajorityAnotherWatchDoesNotShowTheLastOnesProof(@TempDir Path root) throws Exception {
+    try (var pair = new TestCluster(root, 2, null)) {
+      pair.startShipper();
+      var other = new WatchSpec("other", "lock[9]@a", null);
+      pair.client.startRun("r", RunStart.watching(List.of(HELD, other)));
+      try (Probe a = pair.probe("r", "a")) {
+        a.keyedFlag("lock").set(0, true);
+      }
+      browser.open(pair.addresses.get(0), "run=r&watch=held");
+      browser.await("#explanation", "Detection 1 of held");
+      awaitRows("1");
+      pair.stop(1);
+      browser.await("body.stale #explanation", "Detection 1 of held");
+
+      browser.open(pair.addresses.get(0), "run=r&watch=other");
+
+      browser.await("#explanation", "cannot show it now");
+      browser.await("#found", "cannot show it now");
+      open("");
+    }
+  }
+
+  private static void awaitRows(String sequences) {
+    eventually(
+        "the rows are " + sequences, () -> browser.text("#found .whole-row").equals(sequences));
+  }
+
+  private static void open(String place) {
+    browser.open(cluster.addresses.get(0), place);
+  }
+
+  private static void start(String run, WatchSpec watch) {
+    cluster.client.startRun(run, RunStart.watching(List.of(watch)));
+  }
+
+  private static void hold(String run, String process, int keys) {
+    try (Probe probe = cluster.probe(run, process)) {
+      for (int key = 0; key < keys; key++) {
+        probe.keyedFlag("lock").set(key, true);
+      }
+    }
+  }
+}
