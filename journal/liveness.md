@@ -26,8 +26,8 @@ The lock stays the first test, so a living process still costs the shipper one s
 
 ## What is left
 
-A free lock is still believed where there is no claim to check: for a probe older than 0.3.0, on a system without `/proc`, after a warning that the claim could not
-be made, or when the shipper that the probe saw is replaced by one in another container.
+A free lock is still believed where there is no claim to check: for a probe older than 0.3.0, on a system without `/proc`, or after a warning that the claim could not
+be made. A claim that the reader cannot judge [leaves the history unsealed](bugs/known-w1-java-reader-sealed-alive.md).
 
 ## Python's forks and finalizers
 
@@ -37,3 +37,4 @@ Raising the parent's true flags again in the child was rejected: every pool work
 
 A finalizer that ran inside a call waited for that call's lock. Queueing nested calls cures that for changes, but a nested stamp cannot be right while a change
 waits, and a finalizer can still wait for another thread that waits for the probe. So the collector is paused during a call, and the queue serves signal handlers.
+Both have since given way to [calls that commit in one step](bugs/python-signal-handler-hangs-threads.md).

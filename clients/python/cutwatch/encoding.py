@@ -1,7 +1,8 @@
 """Numbers, text and the hash, as the formats define them."""
 
 import struct
-import unicodedata
+
+from .unicode13 import nfc
 
 ID_BYTES = 6
 MAX_TEXT_BYTES = 1024
@@ -41,7 +42,7 @@ def key(value: str) -> bytes:
 
 def storable(value: str) -> str:
     """The text in NFC. If it is too long or not valid Unicode, it is cut and ends in a digest."""
-    normal = unicodedata.normalize("NFC", value)
+    normal = nfc(value)
     utf8 = normal.encode(errors="replace")
     if len(utf8) <= MAX_TEXT_BYTES and utf8.decode() == normal:
         return utf8.decode()  # Never a subclass of str, whose hash could run Python code.

@@ -6,7 +6,6 @@ import pwd
 import re
 import secrets
 import time
-import unicodedata
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
@@ -21,6 +20,7 @@ from .recorder import Recorder
 from .spool_file import SpoolFile
 from .spool_layout import Predecessor
 from .stamps import UNREADABLE
+from .unicode13 import nfc
 from .writer_lock import WriterLock
 
 DEFAULT_STAMPS = "direct"
@@ -45,7 +45,7 @@ def open_probe(
     With no run, the probe does nothing. Raises ValueError for a bad name or setting, and OSError
     if the spool cannot be created.
     """
-    run = os.environ.get("CUTWATCH_RUN") if run is None else run
+    run = _run_from_environment() if run is None else run
     if not run:
         return Probe(None, enabled=False)
     run, process = _checked_name("run", run), _checked_name("process", process)
@@ -238,6 +238,15 @@ def _has_finished(directory: Path, run: str) -> bool:
     return finished
 
 
+def _run_from_environment() -> str:
+    """As UTF-8 if it can be, whatever the locale."""
+    name = os.environ.get("CUTWATCH_RUN", "")
+    try:
+        return os.fsencode(name).decode()
+    except UnicodeError:
+        return name
+
+
 def _limit_from_environment() -> int:
     text = os.environ.get("CUTWATCH_SPOOL_LIMIT")
     if not text:
@@ -249,7 +258,7 @@ def _limit_from_environment() -> int:
 
 
 def _checked_name(what: str, name: str) -> str:
-    normal = unicodedata.normalize("NFC", name)
+    normal = nfc(name)
     if not normal or encoding.storable(normal) != normal:
         raise ValueError(f"a {what}'s name must be 1 to {encoding.MAX_TEXT_BYTES} bytes of valid Unicode")
     return normal

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import mapping, spool_layout
 from .atomic import Step
+from .copy_on_write import DiskWatch
 from .history import State
 from .spool_layout import (
     ARCHIVABLE,
@@ -50,6 +51,7 @@ class SpoolFile:
         self._lost_stamp_mark = str(path.with_name("lost-stamp"))
         with path.open("r+b") as file:
             self._map = mapping.shared_bytes(file.fileno(), os.fstat(file.fileno()).st_size)
+            self._disk = DiskWatch(path, file.fileno())
         # An item of this view is read and written by one instruction, so it is never torn.
         self._words = self._map.cast("Q")
         self._fence = _fence()
@@ -104,6 +106,8 @@ class SpoolFile:
         end = self._length() + size
         if not overdrawing and end - self._load(RELEASED) > self._limit + state.allowance:
             return False
+        if not overdrawing and self._disk.is_nearly_full():
+            return False
         end += _GAP_BYTES if overdrawing else _RESERVED_BYTES
         if end <= self._slots_end(state):
             return True
@@ -111,7 +115,7 @@ class SpoolFile:
         return end <= self._slots_end(state)
 
     def has_recovered(self, state: State) -> bool:
-        if self._length() - self._load(RELEASED) > self._limit // 2:
+        if self._length() - self._load(RELEASED) > self._limit // 2 or self._disk.is_nearly_full():
             return False
         if self._slots_end(state) - self._length() > SLOTS // 2 * BLOCK:
             return True

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import boot
+from . import boot, copy_on_write
 from .clocks import MAX_ENTRIES
 
 BLOCK = 8192
@@ -43,6 +43,7 @@ def write_durably(path: Path, content: bytes) -> None:
     descriptor, draft = tempfile.mkstemp(".draft", dir=path.parent)
     try:
         with os.fdopen(descriptor, "wb") as file:
+            copy_on_write.turn_off(descriptor)
             file.write(content)
             file.flush()
             os.fsync(descriptor)

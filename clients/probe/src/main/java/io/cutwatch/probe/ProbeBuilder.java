@@ -2,6 +2,7 @@ package io.cutwatch.probe;
 
 import io.cutwatch.probe.internal.IdleProbe;
 import io.cutwatch.probe.internal.Texts;
+import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +33,7 @@ public final class ProbeBuilder {
   ProbeBuilder(String process, Map<String, String> environment) {
     this.process = process;
     this.environment = environment;
-    this.run = variable(RUN_VARIABLE);
+    this.run = Host.asUtf8(RUN_VARIABLE, variable(RUN_VARIABLE));
   }
 
   /** The run's name ({@value #RUN_VARIABLE}). If it is empty, the probe does nothing. */

@@ -1,6 +1,5 @@
 package io.cutwatch.probe;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.probe.spool.Spool;
@@ -63,7 +62,9 @@ enum Application {
     command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);
     command.environment().put(ProbeBuilder.SPOOL_VARIABLE, root.toString());
     Process child = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    assertThat(child.inputReader().readLine()).isEqualTo("ready");
+    if (!"ready".equals(child.inputReader().readLine())) {
+      throw new IOException("it did not start: " + words);
+    }
     return child;
   }
 }

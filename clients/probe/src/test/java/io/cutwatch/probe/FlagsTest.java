@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FlagsTest {
   private final ScriptedProbe script = ScriptedProbe.open("run", "a", 0xa1, StampKind.DIRECT);
@@ -110,6 +111,23 @@ class FlagsTest {
     script.endGap();
     assertThat(history().count("skip")).isOne();
     assertThat(history().count("resume")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Once a key has not fitted its table, a probe never again knows all its true keys",
+      withExceptions = AssertionError.class)
+  void aGapEndsOnceTooManyKeysHaveAllBeenLowered() {
+    KeyedFlag lock = probe.keyedFlag("lock");
+    for (boolean value : new boolean[] {true, false}) {
+      for (int key = 0; key < 40_000; key++) {
+        lock.set(key, value);
+      }
+    }
+    script.beginGap();
+    script.endGap();
+
+    assertThat(history().count("resume")).isOne();
   }
 
   @Test

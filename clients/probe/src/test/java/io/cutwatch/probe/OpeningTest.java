@@ -16,11 +16,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OpeningTest {
   @TempDir Path root;
 
-  /** Listing a directory allocates over a hundred bytes for each file. */
   @Test
   void anInterruptedThreadCanOpenAProbeAndStaysInterrupted() {
     Thread.currentThread().interrupt();
@@ -31,6 +32,16 @@ class OpeningTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aRunsNameIsReadAsUtf8InAnyLocale(Application language) throws Exception {
+    String setUp = "export LC_ALL=POSIX CUTWATCH_RUN=$(printf 'pr\\303\\274fung'); exec \"$@\"";
+    language.start(root, "sh", "-c", setUp, "sh").destroyForcibly().waitFor();
+
+    assertThat(new Spool(root).runs()).extracting(SpoolRun::name).containsExactly("prüfung");
+  }
+
+  /** Listing a directory allocates over a hundred bytes for each file. */
   @Test
   void openingDoesNoWorkForTheOtherFilesOfItsRun() throws IOException {
     int others = 3000;

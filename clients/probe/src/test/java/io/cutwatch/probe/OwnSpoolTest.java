@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applications that read every file of their own spool, which drops a process's POSIX locks. */
 class OwnSpoolTest {
@@ -73,6 +75,20 @@ class OwnSpoolTest {
     new Spool(root).announceShipper();
     start(Application.JAVA);
 
+    assertPlainFilesOnly();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a socket can show a Java process's life to another container",
+      withExceptions = AssertionError.class)
+  void aSpoolWithNoShipperHasPlainFilesOnly() throws IOException {
+    start(Application.JAVA);
+
+    assertPlainFilesOnly();
+  }
+
+  private void assertPlainFilesOnly() throws IOException {
     try (Stream<Path> all = Files.walk(root)) {
       assertThat(all).allMatch(path -> Files.isRegularFile(path) || Files.isDirectory(path));
     }
@@ -111,6 +127,21 @@ class OwnSpoolTest {
 
       start(successor);
       assertThat(shipment.others()).singleElement().matches(other -> other.count("damage") == 1);
+    }
+  }
+
+  @Test
+  @Tag("root")
+  void aRestartWithAReadOnlyTmpFindsItsPredecessorDead() throws Exception {
+    start(Application.JAVA).destroyForcibly().waitFor();
+    try (Shipment shipment = new Shipment(root, "a")) {
+      moveToAnotherContainer(Path.of(shipment.entry.file() + ".owner"));
+      String readOnly =
+          "mount --rbind /tmp /tmp && mount --bind $0 $0 && mount -o remount,bind,ro /tmp && exec \"$@\"";
+      children.add(
+          Application.JAVA.start(root, "unshare", "-m", "sh", "-c", readOnly, root.toString()));
+
+      assertThat(shipment.shipAll().count("restart")).isOne();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutwatch.probe.internal.Unicode13;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolReader.State;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -184,6 +186,32 @@ class PythonProbeTest {
     try (Shipment a = new Shipment(root, "a");
         Shipment b = new Shipment(root, "b")) {
       assertThat(a.shipAll().trueFlags).hasSize(1).isEqualTo(b.shipAll().trueFlags);
+    }
+  }
+
+  @Test
+  void bothLanguagesNormaliseEveryCharacterAlike() throws IOException {
+    assumeTrue(Runtime.version().feature() < 19, "this JVM's own tables are not Unicode 13's");
+    StringBuilder text = new StringBuilder();
+    for (int character = 0; character < 0x30000; character++) {
+      String alone = Character.toString(character);
+      if (Character.getType(character) != Character.SURROGATE) {
+        text.append('a').append(alone).append('\u0323');
+        text.append(Normalizer.normalize(alone, Normalizer.Form.NFD)).append(' ');
+      }
+    }
+    String expected = Normalizer.normalize(text, Normalizer.Form.NFC);
+    Path file = Files.writeString(root.resolve("text"), text);
+    start("", "");
+    tell("import pathlib; file = pathlib.Path('" + file + "')");
+    tell("file.write_bytes(cutwatch.unicode13.nfc(file.read_bytes().decode()).encode())");
+
+    assertThat(Files.readString(file).equals(expected)).as("Python's").isTrue();
+    assertThat(Unicode13.nfc(text.toString()).equals(expected)).as("Java's").isTrue();
+
+    tell("probe.keyed_flag('k').set('a\\u1ac1\\u0323', True)");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().trueFlags).containsExactly("k[a\u1ac1\u0323]");
     }
   }
 

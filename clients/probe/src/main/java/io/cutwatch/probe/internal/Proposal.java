@@ -34,8 +34,10 @@ public final class Proposal {
   /** The call must have the probe to itself. */
   boolean refused;
 
-  /** 0 before the first, 1 after it, and 2 once the call has given way to others. */
-  int attempts;
+  boolean attempted;
+
+  /** How often the call has given way to others. */
+  int losses;
 
   /** It has the turn, and its owner has not carried it out. */
   boolean pending;

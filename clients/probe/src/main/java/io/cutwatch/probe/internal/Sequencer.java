@@ -2,6 +2,7 @@ package io.cutwatch.probe.internal;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -32,22 +33,24 @@ final class Sequencer {
   private static final int PROPOSALS = 256;
 
   /** A running owner finishes within these, and helping it would only steal its cache lines. */
-  private static final int LOOKS_BEFORE_HELPING = 16;
+  private static final int LOOKS_BEFORE_HELPING = 5;
 
   private static final int SPINS_BETWEEN_LOOKS = 8;
 
   /** A few microseconds, in which one thread makes many calls with all the cache lines its own. */
   private static final int SPINS_GIVING_WAY = 100;
 
+  private static final int MOST_DOUBLINGS = 4;
+
+  /** Until it has given way so often, a call does not wait for a turn that is taken. */
+  private static final int LOSSES_BEFORE_WAITING = 3;
+
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  /** Two words that share their cache lines with nothing. */
+  /** A word that shares its cache line with nothing. */
   private static final int TURN = 8;
 
-  /** Not 0 while a call that has given way is still losing. It is only a hint. */
-  private static final int URGENT = 3 * TURN;
-
-  private final AtomicLongArray padded = new AtomicLongArray(4 * TURN);
+  private final AtomicLongArray padded = new AtomicLongArray(2 * TURN);
   private final AtomicReferenceArray<Proposal> proposals;
   private final SharedSink sink;
   private final LockedWriter writer;
@@ -85,7 +88,8 @@ final class Sequencer {
       } else if (proposal.users.compareAndSet(0, 1)) {
         if (!proposal.pending) {
           proposal.refused = false;
-          proposal.attempts = 0;
+          proposal.attempted = false;
+          proposal.losses = 0;
           return proposal;
         }
         finishLeftOver(proposal);
@@ -106,9 +110,6 @@ final class Sequencer {
   }
 
   void release(Proposal proposal) {
-    if (proposal.attempts > 1 && padded.get(URGENT) != 0) {
-      padded.set(URGENT, 0);
-    }
     proposal.users.decrementAndGet();
   }
 
@@ -120,7 +121,13 @@ final class Sequencer {
     if (proposal.refused) {
       return false;
     }
-    takeTurns(proposal);
+    if (proposal.attempted) {
+      giveWay(proposal);
+    }
+    proposal.attempted = true;
+    while (proposal.losses < LOSSES_BEFORE_WAITING && (turn() & HOLDER_MASK) != FREE) {
+      giveWay(proposal);
+    }
     proposal.turn = freeTurn();
     if (proposal.turn == NEVER_FREE) {
       return false;
@@ -166,21 +173,10 @@ final class Sequencer {
     padded.set(TURN, following(turn()));
   }
 
-  /**
-   * A call gives way once, for a fixed time: after its first loss, or to an urgent call. If it
-   * loses after that, it is urgent itself. So a winner cannot starve the others.
-   */
-  private void takeTurns(Proposal proposal) {
-    if (proposal.attempts > 1) {
-      if (padded.get(URGENT) == 0) {
-        padded.set(URGENT, 1);
-      }
-    } else if (proposal.attempts == 1 || padded.get(URGENT) != 0) {
-      spin(SPINS_GIVING_WAY);
-      proposal.attempts = 2;
-    } else {
-      proposal.attempts = 1;
-    }
+  /** Each time for longer, so that the winner has the cache lines to itself however many lose. */
+  private static void giveWay(Proposal proposal) {
+    int spins = SPINS_GIVING_WAY << Math.min(proposal.losses++, MOST_DOUBLINGS);
+    spin(spins / 2 + ThreadLocalRandom.current().nextInt(spins));
   }
 
   private long freeTurn() {
@@ -192,7 +188,7 @@ final class Sequencer {
         }
         Backoff.pause(looks);
       } else if (looks < LOOKS_BEFORE_HELPING) {
-        spin(SPINS_BETWEEN_LOOKS);
+        spin(SPINS_BETWEEN_LOOKS << looks);
       } else {
         help(seen);
       }

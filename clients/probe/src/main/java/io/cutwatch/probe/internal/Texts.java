@@ -18,7 +18,7 @@ public final class Texts {
 
   /** Returns a run's or a process's name in NFC, or refuses it. */
   public static String checkedName(String what, String name) {
-    String normal = Normalizer.normalize(name, Normalizer.Form.NFC);
+    String normal = nfc(name);
     if (normal.isEmpty() || !isStorable(normal)) {
       throw new IllegalArgumentException(
           "a " + what + "'s name must be 1 to " + MAX_TEXT_BYTES + " bytes of valid Unicode");
@@ -37,7 +37,7 @@ public final class Texts {
     if (text.length() <= MAX_TEXT_BYTES && isAscii(text)) {
       return text;
     }
-    String normal = Normalizer.normalize(text, Normalizer.Form.NFC);
+    String normal = nfc(text);
     return isStorable(normal) ? normal : abridged(normal);
   }
 
@@ -69,6 +69,11 @@ public final class Texts {
       return NOT_DECIMAL;
     }
     return first == 1 ? -value : value;
+  }
+
+  /** Text that is normal by a later Unicode is so by an earlier one too. */
+  private static String nfc(String text) {
+    return Normalizer.isNormalized(text, Normalizer.Form.NFC) ? text : Unicode13.nfc(text);
   }
 
   private static boolean isStorable(String text) {

@@ -1,8 +1,14 @@
 package io.cutwatch.probe.spool;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.DataInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -51,6 +57,27 @@ public final class Host {
   static long randomLong() throws IOException {
     try (DataInputStream random = new DataInputStream(new FileInputStream("/dev/urandom"))) {
       return random.readLong();
+    }
+  }
+
+  /**
+   * A variable of the environment, read as UTF-8 if it can be. The JVM goes by the locale, and with
+   * none it garbles all but ASCII.
+   */
+  public static String asUtf8(String variable, String value) {
+    if (US_ASCII.newEncoder().canEncode(value) || !value.equals(System.getenv(variable))) {
+      return value;
+    }
+    try (InputStream in = new FileInputStream("/proc/self/environ")) {
+      for (String entry : new String(in.readAllBytes(), ISO_8859_1).split("\0", -1)) {
+        if (entry.startsWith(variable + '=')) {
+          ByteBuffer bytes = ISO_8859_1.encode(entry.substring(variable.length() + 1));
+          return UTF_8.newDecoder().decode(bytes).toString();
+        }
+      }
+      return value;
+    } catch (IOException notLinuxOrNotUtf8) {
+      return value;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** File chores. Whatever is created here can be read by its owner alone. */
 final class PrivateFiles {
@@ -46,12 +47,18 @@ final class PrivateFiles {
 
   /** Makes a file appear whole or not at all. It is on disk when this returns. */
   static void writeDurably(Path file, byte[] content) throws IOException {
+    writeDurably(file, content, draft -> {});
+  }
+
+  /** The same, with something to do to the file while it is still empty. */
+  static void writeDurably(Path file, byte[] content, Consumer<Path> prepare) throws IOException {
     Path directory = file.resolveSibling(".");
     Path draft = file.resolveSibling(Long.toHexString(Host.randomLong()) + ".draft");
     if (!create(draft)) {
       throw new FileAlreadyExistsException(draft.toString());
     }
     try {
+      prepare.accept(draft);
       try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
         ByteBuffer rest = ByteBuffer.wrap(content);
         while (rest.hasRemaining()) {

@@ -193,6 +193,7 @@ final class ProbeOpener {
     } else {
       throw new IOException("the disk has no room to continue " + entry.file());
     }
+    sink.watchDiskIfNeeded();
     Housekeeper.adopt(sink);
     Housekeeper.wake();
     Rehearsal.once(kind); // Last, since loading a class can undo what has been compiled.

@@ -83,7 +83,7 @@ final class SharedSpool implements SharedSink {
   public boolean place(Proposal proposal) {
     long length = proposal.commit >>> 1;
     proposal.address = (int) (length + shift);
-    return length + proposal.length() <= end;
+    return length + proposal.length() <= end && !file.diskStalls();
   }
 
   @Override

@@ -108,7 +108,7 @@ class SpoolFile {
     content.putLong(OWN_BOOT_ID_AT, Host.hasOwnBootId() ? 1 : 0);
     putText(content, BOOT_AT, Host.boot());
     putText(content, PROCESS_AT, process);
-    PrivateFiles.writeDurably(entry.file(), content.array());
+    PrivateFiles.writeDurably(entry.file(), content.array(), CopyOnWrite::turnOff);
     return open(entry);
   }
 

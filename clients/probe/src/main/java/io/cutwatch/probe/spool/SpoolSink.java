@@ -61,6 +61,11 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
   private boolean warned;
 
+  /** The file, if it is on a disk that {@link CopyOnWrite} is about. */
+  private @Nullable File watched;
+
+  private volatile boolean diskStalls;
+
   private final File lostStampMark;
   private volatile boolean closed;
 
@@ -92,7 +97,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   @Override
   public boolean hasRoom(int bytes) {
     long end = tail.length() + bytes;
-    return end <= roomEnd || findRoom(end);
+    return (!diskStalls || overdrawing) && (end <= roomEnd || findRoom(end));
   }
 
   @Override
@@ -215,8 +220,28 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     return Math.min(tail.blockEnd(), knownRoomEnd());
   }
 
+  /** It comes before the housekeeper adopts this sink. */
+  void watchDiskIfNeeded() {
+    watched = CopyOnWrite.isOnBtrfs(entry.file()) ? entry.file().toFile() : null;
+  }
+
+  boolean diskStalls() {
+    return diskStalls;
+  }
+
   /** The housekeeper's work here. Returns whether it should come back without being woken. */
   boolean tend() {
+    if (watched != null) {
+      diskStalls = CopyOnWrite.isNearlyFull(watched);
+      if (diskStalls) {
+        tail.refuseShortRecords(); // Should a commit undo this just now, the next turn repeats it.
+        return true;
+      }
+    }
+    return spillAndResume() || watched != null;
+  }
+
+  private boolean spillAndResume() {
     if (spillWanted) {
       spillWanted = false;
       spillAll();
@@ -264,7 +289,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   }
 
   private long knownRoomEnd() {
-    return tail.isRecording() && !closed ? roomEnd : 0;
+    return tail.isRecording() && !closed && !diskStalls ? roomEnd : 0;
   }
 
   private boolean hasHalfTheSlots() {
