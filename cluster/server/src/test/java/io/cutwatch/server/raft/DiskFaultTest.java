@@ -1,8 +1,16 @@
 package io.cutwatch.server.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
 import io.cutwatch.ledger.Command;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +68,30 @@ class DiskFaultTest extends ClusterFixture {
     cluster.assertComplete(0);
     disks.free(cluster.directory(0));
     cluster.seated(0);
+  }
+
+  /** An observer does not sync what it downloads, and a snapshot only links to a table's files. */
+  @Test
+  void aSnapshotOfADownloadedTableSurvivesALossOfPower() throws IOException {
+    Path disk = root.resolve("disk");
+    disks = new LoopDisks(root.resolve("pool"));
+    disks.add(disk);
+    var snapshots = new RaftSnapshots(Files.createDirectory(disk.resolve("sm")));
+    var position = new Position(1, 0);
+    try (var submitter = new Submitter((request, entry) -> new CompletableFuture<>(), () -> {});
+        var table = new DiskTable(root.resolve("table"));
+        var replica = new Replica(disk.resolve("scratch"), submitter)) {
+      Path saved = root.resolve("saved");
+      table.putAll(List.of(Map.entry(new byte[] {1}, new byte[] {2})));
+      table.save(saved);
+      CheckedFile.write(saved.resolve(Replica.CATALOG), replica.state().saveCatalog());
+      TestCluster.copy(saved, disk.resolve("download"));
+      replica.restore(position.index(), disk.resolve("download"));
+      assertThat(snapshots.take(position, replica, null)).isTrue();
+      disks.cutPower();
+    }
+    disks.remount();
+    assertThatNoException().isThrownBy(() -> snapshots.verify(position));
   }
 
   private boolean hasStoppedVoting(int node) {
