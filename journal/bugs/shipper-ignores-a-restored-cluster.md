@@ -14,4 +14,4 @@ For that, a host also has the ledger check the ids of its archived histories bef
 
 **Cost.** A deleted run's spools stay until a majority answers. A host sends 7 bytes for each archived history at the finish.
 
-**Tests.** `NamesakeRunsTest.aRunningShipperFollowsARestoredClusterWhereADeletedNameIsFreeAgain`, `historyThatWasLetGoAfterTheBackupIsAGap` and `historyThatWasArchivedAfterTheBackupIsAGap`.
+**Tests.** `NamesakeRunsTest.aRunningShipperShipsTheNewRunsOfARestoredCluster`, `aRunningShipperFollowsARestoredClusterWhereADeletedNameIsFreeAgain`, `historyThatWasLetGoAfterTheBackupIsAGap` and `historyThatWasArchivedAfterTheBackupIsAGap`.

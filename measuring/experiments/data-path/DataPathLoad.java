@@ -174,7 +174,7 @@ public final class DataPathLoad {
   private static void ship(Path root, List<Address> stores, int hosts) throws Exception {
     Credential credential = credential(root);
     for (int i = 0; i < hosts; i++) {
-      Shipper.start(new ShipperConfig("h" + i, root.resolve("spool-" + i), stores, credential, null));
+      Shipper.start(new ShipperConfig("h" + i, root.resolve("spool-" + i), stores, credential, RUN));
     }
     Files.createFile(root.resolve("dialling"));
     System.in.readAllBytes();

@@ -77,13 +77,29 @@ class NamesakeRunsTest extends HostFixture {
   }
 
   @Test
+  void aRunningShipperShipsTheNewRunsOfARestoredCluster() throws Exception {
+    ship("h", "spool");
+    backUp();
+    useForAWhile();
+    start("last");
+    live("last", "spool", "a", false);
+    awaitHistories("last", 1);
+    cluster.stop(0);
+    restore();
+
+    start(RUN);
+    live(RUN, "spool", "a", true);
+    live(RUN, "spool", "b", true);
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
+  }
+
+  @Test
   void aRunningShipperFollowsARestoredClusterWhereADeletedNameIsFreeAgain() throws Exception {
     ship("h", "spool");
     backUp();
-    for (int day = 0; day < 30; day++) {
-      cluster.client.startRun("day-" + day, RunStart.watching(List.of()));
-      cluster.client.deleteRun("day-" + day);
-    }
+    useForAWhile();
     start(RUN);
     liveHarmlessly(RUN, "spool");
     awaitHistories(RUN, 2);
@@ -145,6 +161,14 @@ class NamesakeRunsTest extends HostFixture {
     finalWatch(RUN);
     awaitNoSpools();
     replaceCluster();
+  }
+
+  /** So that a restored cluster stays far below the version of the shipper's view. */
+  private void useForAWhile() {
+    for (int day = 0; day < 30; day++) {
+      cluster.client.startRun("day-" + day, RunStart.watching(List.of()));
+      cluster.client.deleteRun("day-" + day);
+    }
   }
 
   private void backUp() throws IOException, InterruptedException {
