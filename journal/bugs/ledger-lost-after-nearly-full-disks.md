@@ -8,7 +8,7 @@ Found by the tester of `storage`, a model.
 
 **Fix.** Each snapshot has a checksummed file `voters`, and Ratis's file is written from it before each start. An older snapshot gets that file at its first start, from the log or Ratis's file.
 
-**Not mended.** A ledger in which 0.3.0 has already lost every copy of the list stays damaged. `ledger/peers` may be stale, so the voters are not rebuilt from it.
+Where 0.3.0 has already lost every copy of the list, `is-current` lets the node take it from `ledger/peers`. That file may be stale, so this needs a user's word.
 
 **Cost.** One more file in a snapshot.
 

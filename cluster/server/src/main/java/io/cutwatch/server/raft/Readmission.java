@@ -83,7 +83,7 @@ final class Readmission {
       if (!knownPeers.learn(identity.group(), Voters.NONE)) {
         return lost("belongs to another cluster");
       }
-      content = disk.inspect(replica);
+      content = disk.inspect(replica, knownPeers.voters());
     } catch (DamagedFileException | NoSuchFileException e) {
       return lost("is damaged (" + e.getMessage() + ")");
     } catch (IOException | RuntimeException e) {

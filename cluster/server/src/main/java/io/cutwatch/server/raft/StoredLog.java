@@ -39,9 +39,11 @@ final class StoredLog {
   /**
    * Changes nothing.
    *
+   * @param vouched the voters to go by if their list is lost, or none
    * @throws DamagedFileException unless the log goes on from the snapshot, up to a torn end
    */
-  StoredLog(Path directory, RaftSnapshots snapshots, Position snapshot) throws IOException {
+  StoredLog(Path directory, RaftSnapshots snapshots, Position snapshot, Voters vouched)
+      throws IOException {
     this.directory = directory;
     this.snapshots = snapshots;
     this.snapshot = snapshot;
@@ -55,9 +57,16 @@ final class StoredLog {
     if (configurationAtSnapshot.isEmpty() && snapshot.index() >= 0) {
       configurationAtSnapshot = configurationBesideSnapshot();
     }
+    if (configurationAtSnapshot.isEmpty()
+        && configurations.isEmpty()
+        && snapshot.index() >= 0
+        && !vouched.current().isEmpty()) {
+      configurationAtSnapshot = Optional.of(vouched.toEntry(snapshot));
+    }
     configurationAtSnapshot.ifPresent(entry -> configurations.put(entry.getIndex(), entry));
     if (last().index() >= 0 && configurations.isEmpty()) {
-      throw new DamagedFileException(directory + ": the list of voters is lost");
+      throw new DamagedFileException(
+          directory + ": the list of voters is lost, see docs/ledger.md");
     }
   }
 

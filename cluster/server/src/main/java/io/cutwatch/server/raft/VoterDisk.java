@@ -105,13 +105,16 @@ final class VoterDisk implements AutoCloseable {
   /**
    * Reads and checks everything, and loads the snapshot. Damage is a {@link DamagedFileException}
    * or a {@link NoSuchFileException}; any other error may pass.
+   *
+   * @param remembered the voters as last heard of, which count only at a user's word
    */
-  Content inspect(Replica replica) throws IOException {
+  Content inspect(Replica replica, Voters remembered) throws IOException {
     Stored stored = stored();
     Identity identity = stored.identity();
     String id = identity.seat().id();
     RaftSnapshots snapshots = snapshots(identity.group());
-    var log = new StoredLog(log(identity), snapshots, snapshots.load(replica));
+    Voters vouched = Files.exists(vouchingFile()) ? remembered : Voters.NONE;
+    var log = new StoredLog(log(identity), snapshots, snapshots.load(replica), vouched);
     Optional<Ballot> written = Ballot.read(log(identity));
     // A term that Ratis failed to store is one in which it gave no vote, but entries may have it.
     Ballot ballot =

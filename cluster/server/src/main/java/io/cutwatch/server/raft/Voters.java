@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.RaftConfiguration;
 
 /**
@@ -19,6 +21,17 @@ record Voters(List<Seat> current, List<Seat> previous) {
     return new Voters(
         configuration.getCurrentPeers().stream().map(Seat::of).toList(),
         configuration.getPreviousPeers().stream().map(Seat::of).toList());
+  }
+
+  LogEntryProto toEntry(Position position) {
+    var configuration = RaftConfigurationProto.newBuilder();
+    current.forEach(seat -> configuration.addPeers(seat.toPeer().getRaftPeerProto()));
+    previous.forEach(seat -> configuration.addOldPeers(seat.toPeer().getRaftPeerProto()));
+    return LogEntryProto.newBuilder()
+        .setTerm(position.term())
+        .setIndex(position.index())
+        .setConfigurationEntry(configuration)
+        .build();
   }
 
   List<Seat> all() {

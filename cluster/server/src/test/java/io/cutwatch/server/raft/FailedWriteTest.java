@@ -46,6 +46,26 @@ class FailedWriteTest extends ClusterFixture {
     cluster.assertComplete(0);
   }
 
+  /** As releases up to 0.3.0 could leave it. What the node remembers may be out of date. */
+  @Test
+  void aListOfVotersThatIsLostAlreadyIsRebuiltOnlyAtAUsersWord() throws IOException {
+    cluster.found(1);
+    cluster.record(0, 10);
+    cluster.outgrowTheLog(0);
+    cluster.stop(0);
+    for (Path list : cluster.files(0, "voters")) {
+      Files.delete(list);
+    }
+    replaceByEmptyFile(cluster.files(0, "raft-meta.conf").get(0));
+    cluster.start(0, false);
+    cluster.assertStalled(0);
+    Files.createFile(cluster.directory(0).resolve("voter/is-current"));
+    cluster.assertComplete(0);
+    cluster.stop(0);
+    cluster.start(0, false);
+    cluster.assertComplete(0);
+  }
+
   @Test
   void candidatesThatCouldNotStoreTheirVotesStandAgain() throws IOException {
     cluster.found(3);
