@@ -86,14 +86,14 @@ class Recorder:
         flag = name, key
 
         def is_change(state: State) -> bool:
-            return not value if flag in self._true else value or not state.knows_all_true
+            return not value if flag in self._true else value or (key is not None and not state.knows_all_true)
 
         def draft(writer: Writer) -> None:
             if not is_change(writer.state):
                 return
             if not value:
                 writer.later(self._true.pop, flag, None)
-            elif len(self._true) < _MAX_TRUE_FLAGS:
+            elif key is None or len(self._true) < _MAX_TRUE_FLAGS:
                 writer.later(self._true.setdefault, flag)
             else:
                 writer.state.knows_all_true = False

@@ -55,6 +55,17 @@ class ProbeTest(unittest.TestCase):
         for path in [self.root, *self.root.rglob("*")]:
             self.assertEqual(path.stat().st_mode & 0o077, 0, path)
 
+    def test_a_repeat_of_a_plain_flag_is_no_event_however_many_keys_are_true(self) -> None:
+        probe = self.open("a")
+        held, leader = probe.keyed_flag("held"), probe.flag("leader")
+        for key in range(17_000):
+            held.set(key, True)
+        for value in True, False:
+            leader.set(value)
+            stamp = probe.stamp()
+            leader.set(value)
+            self.assertEqual(probe.stamp(), stamp)
+
     def test_a_restart_continues_but_a_living_namesake_does_not(self) -> None:
         self.open("a").close()
         self.open("a")

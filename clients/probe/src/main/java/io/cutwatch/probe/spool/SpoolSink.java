@@ -66,6 +66,9 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   private volatile boolean diskStalls;
 
+  /** Commits wait for the close, as a shipper takes growth before a seal for a sign of life. */
+  private boolean ending;
+
   private final File lostStampMark;
   private volatile boolean closed;
 
@@ -146,8 +149,24 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   @Override
   public void commit() {
-    tail.commit();
-    tail.allowShortRecordsUpTo(knownRoomEnd());
+    if (!ending) {
+      tail.commit();
+      tail.allowShortRecordsUpTo(knownRoomEnd());
+    }
+  }
+
+  @Override
+  public boolean beginEnding() {
+    ending = true;
+    return super.beginEnding();
+  }
+
+  @Override
+  public void setUnrecorded(boolean unrecorded) {
+    if (!unrecorded) {
+      tail.commit(); // The GAP must be there first.
+    }
+    super.setUnrecorded(unrecorded);
   }
 
   @Override
@@ -202,6 +221,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   @Override
   public synchronized void close() {
+    tail.commit();
     closed = true;
     for (int failures = 0; shared != null && shared.pinnedSlots() != 0; failures++) {
       Backoff.pause(failures); // A successor would not know of the pins.

@@ -127,9 +127,19 @@ public final class Gaps {
     for (int i = 0; i < Math.min(count, MAX_STRETCHES) && breaks.holeStart(i) < beforeTime; i++) {
       long resumed = breaks.nextSplit(breaks.holeStart(i == MAX_STRETCHES - 1 ? count - 1 : i));
       long to = resumed == Breaks.NEVER ? HistoryFormat.NO_WALL : timeline.wallAt(resumed);
-      String reason = timeline.isScripted() ? "the log lacks events" : "spool space ran out";
+      String reason =
+          timeline.isScripted() ? "the log lacks events" : reasonFor(breaks.holeCause(i));
       add(timeline, reason, true, timeline.wallAt(breaks.holeStart(i)), to);
     }
+  }
+
+  private static String reasonFor(long cause) {
+    if (cause == HistoryFormat.GAP_NO_SPACE) {
+      return "spool space ran out";
+    }
+    return cause == HistoryFormat.GAP_STAMP_LOST
+        ? "a message left without its stamp"
+        : "a call of the probe could not be recorded";
   }
 
   private void addTail(Timeline timeline, boolean finished) {
