@@ -17,6 +17,8 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,43 @@ class PythonProbeTest {
         assertThat(shipment.reader.state()).isEqualTo(State.ENDED);
         assertThat(peerShipment.shipAll().heard).containsEntry(shipment.entry.id(), history.time);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void threadsAndSignalHandlersShareOneOrderWhileAnUnevenShipperReads(StampKind kind)
+      throws Exception {
+    start(kind.toString(), "");
+    tell("import itertools, signal, threading; sys.setswitchinterval(1e-5)");
+    tell(
+        "peer, lock, keys = cutwatch.open_probe('b'), probe.keyed_flag('lock'), itertools.count()");
+    tell("hold = lambda key: (lock.set(key, True, 'n' * 200), lock.set(key, False))");
+    tell("talk = lambda: (peer.accept(probe.stamp()), probe.accept(peer.stamp()))");
+    tell("work = lambda: [(hold(next(keys)), talk()) for _ in range(2000)]");
+    tell("signal.signal(signal.SIGALRM, lambda *_: hold(next(keys)))");
+    tell("threads = [threading.Thread(target=work) for _ in range(3)]");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      FutureTask<String> working =
+          new FutureTask<>(
+              () ->
+                  tell(
+                      "signal.setitimer(0, 0.01, 0.01); [t.start() for t in threads]; work();"
+                          + " signal.setitimer(0, 0); [t.join() for t in threads]"));
+      new Thread(working).start();
+      Random random = new Random(1);
+      while (!working.isDone()) {
+        shipment.ship(random.nextInt(1000));
+        Thread.sleep(1);
+      }
+      working.get();
+      tell("busy.set(True, str(next(keys)))");
+
+      DecodedHistory history = shipment.shipAll();
+      long held = history.count("raise lock");
+      assertThat(history.records).contains("note " + held);
+      assertThat(history.position).isEqualTo(2 * held + 1);
+      assertThat(history.trueFlags).containsExactly("busy");
     }
   }
 
