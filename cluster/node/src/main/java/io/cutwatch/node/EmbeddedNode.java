@@ -32,6 +32,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EmbeddedNode extends LocalDebugger {
   private static final String HOST = "embedded";
+  private static final Duration DISK_PATIENCE = Duration.ofSeconds(10);
 
   /** The embedded node has no HTTP address, but status shows one for each node. */
   private static final Address SELF = new Address(HOST, 0);
@@ -57,6 +59,7 @@ public final class EmbeddedNode extends LocalDebugger {
   private final Ledger ledger;
   private final Histories histories;
   private volatile @Nullable Throwable shipperFailure;
+  private @Nullable Long unwritableSinceNanos;
 
   private EmbeddedNode(Resources resources, Ledger ledger, Histories histories, Parts parts) {
     super(parts, UUID::randomUUID);
@@ -227,8 +230,21 @@ public final class EmbeddedNode extends LocalDebugger {
     }
     if (histories instanceof StoredHistories store) {
       store.failIfStopped();
+      failIfUnwritable(store.status().problem());
     }
     super.failIfHopeless(run);
+  }
+
+  /** A cluster's store waits for an operator to make room. Here nobody will. */
+  private synchronized void failIfUnwritable(@Nullable String problem) {
+    long nowNanos = System.nanoTime();
+    if (problem == null) {
+      unwritableSinceNanos = null;
+    } else if (unwritableSinceNanos == null) {
+      unwritableSinceNanos = nowNanos;
+    } else if (nowNanos - unwritableSinceNanos > DISK_PATIENCE.toNanos()) {
+      throw new DebuggerException("the store " + problem + "; give TMPDIR more room");
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cutwatch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutwatch.api.FullReport;
@@ -14,6 +15,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
@@ -54,6 +56,27 @@ class EmbeddedNodeTest {
       assertThat(node.report("r", 0).watches())
           .extracting(WatchReport::verdict)
           .containsExactly(Verdict.DETECTED, Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aStoreThatCannotWriteEndsTheWaitWithItsCause(@TempDir Path root) throws IOException {
+    Path spool = root.resolve("spool");
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", RunStart.watching(List.of(QUIET)));
+      Directories.deleteTree(root.resolve("node/store"));
+      Probe.builder("a").run("r").spool(spool).open().close();
+      node.finishRun("r", RunFinish.of(List.of("a")));
+      assertThatThrownBy(() -> node.awaitVerdicts("r", Patience.PATIENCE))
+          .hasMessageContaining("cannot write its log");
+    }
+  }
+
+  @Test
+  void aRunWithNoWatchHasNoCleanVerdictWhileItRuns(@TempDir Path root) {
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), root.resolve("spool"), "r")) {
+      node.startRun("r", RunStart.watching(List.of()));
+      assertThat(node.report("r", 0).verdict()).isEqualTo(Verdict.INCOMPLETE);
     }
   }
 

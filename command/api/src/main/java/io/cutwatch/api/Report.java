@@ -34,6 +34,6 @@ public record Report(
     return watches.stream()
         .map(WatchReport::verdict)
         .max(Comparator.naturalOrder())
-        .orElse(Verdict.NEVER_HELD);
+        .orElse(finished ? Verdict.NEVER_HELD : Verdict.INCOMPLETE);
   }
 }

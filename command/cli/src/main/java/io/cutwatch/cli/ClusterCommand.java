@@ -7,9 +7,11 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.launch.LocalCluster;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.report.Units;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +67,11 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      Optional<LocalCluster> existing = LocalCluster.find(directory.path);
-      LocalCluster cluster = existing.isPresent() ? restart(existing.get()) : found();
+      LocalCluster cluster;
+      try (DirectoryLock unused = LocalCluster.lock(directory.path)) {
+        Optional<LocalCluster> existing = LocalCluster.find(directory.path);
+        cluster = existing.isPresent() ? restart(existing.get()) : found();
+      }
       if (json) {
         List<NodeInfo> infos = new ArrayList<>();
         for (Address address : cluster.addresses()) {
@@ -118,11 +123,14 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      Optional<LocalCluster> cluster = LocalCluster.find(directory.path);
-      Terminal.tell(
-          cluster.isEmpty()
-              ? "there is no cluster in " + directory.path
-              : "stopped " + Units.count(cluster.get().stop(), "node"));
+      try (DirectoryLock unused =
+          Files.isDirectory(directory.path) ? LocalCluster.lock(directory.path) : null) {
+        Optional<LocalCluster> cluster = LocalCluster.find(directory.path);
+        Terminal.tell(
+            cluster.isEmpty()
+                ? "there is no cluster in " + directory.path
+                : "stopped " + Units.count(cluster.get().stop(), "node"));
+      }
       return ExitStatus.OK;
     }
   }

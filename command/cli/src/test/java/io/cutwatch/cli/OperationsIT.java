@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import io.cutwatch.api.Json;
+import io.cutwatch.launch.Launcher;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
@@ -98,6 +99,7 @@ class OperationsIT {
     assertThat(on("delete", "--older-than", "1ms", "--dry-run").expect(0).out()).contains("old\n");
     on("delete", "old", "--older-than", "1ms").expect(2);
     on("delete", "old", "--dry-run").expect(2);
+    assertThat(on("delete", "--older-than", "1M").expect(2).err()).contains("months");
     assertThat(on("delete", "--older-than", "1ms").expect(0).out()).contains("old\n");
     assertThat(on("runs", "--json").json().findValuesAsText("name"))
         .contains("unfinished")
@@ -231,6 +233,20 @@ class OperationsIT {
     try (Running notify = notifier("--run", run, "--state", state, "cat")) {
       return notify.outcome().expect(0).out().lines().toList();
     }
+  }
+
+  @Test
+  void twoUpsAtOnceGiveOneClusterThatDownStops() throws Exception {
+    Path raced = directory.resolve("raced");
+    String[] up = Outcome.words("cluster", "up", "--nodes", 1, "--dir", raced);
+    Outcome down;
+    try (var one = new Running(Launcher.detachedCommand(up), directory);
+        var other = new Running(Launcher.detachedCommand(up), directory)) {
+      assertThat(one.outcome().expect(0).out()).isEqualTo(other.outcome().expect(0).out());
+    } finally {
+      down = Outcome.of("cluster", "down", "--dir", raced);
+    }
+    assertThat(down.err()).contains("stopped 1 node");
   }
 
   @Test

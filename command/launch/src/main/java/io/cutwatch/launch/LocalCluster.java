@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Directories;
+import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -53,6 +54,18 @@ public final class LocalCluster {
   public static LocalCluster startDetached(Path directory, List<Address> addresses)
       throws IOException, InterruptedException {
     return found(directory, addresses, true);
+  }
+
+  /** Waits until no other command is starting or stopping the cluster in this directory. */
+  public static DirectoryLock lock(Path directory) throws IOException, InterruptedException {
+    createPrivate(directory);
+    while (true) {
+      Optional<DirectoryLock> lock = DirectoryLock.tryTake(directory, "lock");
+      if (lock.isPresent()) {
+        return lock.get();
+      }
+      Thread.sleep(POLL_MS);
+    }
   }
 
   /** The cluster that was founded in the directory, running or not. */

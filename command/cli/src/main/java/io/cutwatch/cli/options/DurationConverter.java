@@ -19,6 +19,10 @@ public final class DurationConverter implements ITypeConverter<Duration> {
     if (days.matches()) {
       return Duration.ofDays(Long.parseLong(days.group(1)));
     }
+    // With --older-than or --retain, a month that is taken for a minute loses data.
+    if (text.endsWith("M")) {
+      throw new TypeConversionException("write minutes as m, and months as days, such as 30d");
+    }
     try {
       return text.equals("0")
           ? Duration.ZERO
