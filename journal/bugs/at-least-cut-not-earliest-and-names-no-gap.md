@@ -15,3 +15,4 @@ for any late sender while the roster is unknown or not all there.
 waiting for it would hold up every detection until the whole roster has started.
 
 **Test.** `TruthfulReportsTest.aCountedCutNamesTheLossOfAProcessThatMayHaveComeFirst` and `aCountedCutWaitsForAHistoryInItsPastToAppear`.
+What is open: `OpenLimitsTest.aCountedCutIsTheSameWhicheverHistoryComesLast`, expected to fail.

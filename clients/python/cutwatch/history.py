@@ -63,6 +63,8 @@ class State:
     spilled: int = 0
 
     unwritten_unstamped: int = 0
+    first_dropped_damage: int | None = 0
+    """Its time in the present gap, or None. It is 0 if a predecessor began the gap."""
     unraised: tuple[tuple[str, str | None], ...] | None = None
     """From a SKIP until its RESUME: the true flags that are still to be raised again."""
     allowance: int = 0
@@ -156,9 +158,11 @@ class Writer:
 
     def event(self, kind: Record, argument: int = 0, key: bytes = b"", note: str | None = None) -> None:
         before = b"" if note is None else Record.NOTE.head() + encoding.text(note)
-        self._append_timed(before + kind.head(argument), key)
+        written = self._append_timed(before + kind.head(argument), key)
         self.state.tainted |= kind == Record.DAMAGE
         self._tick()
+        if kind == Record.DAMAGE and not written and self.state.first_dropped_damage is None:
+            self.state.first_dropped_damage = self.state.time
 
     def taint(self) -> None:
         self._append(Record.TAINT.head())
@@ -180,13 +184,16 @@ class Writer:
         self.records += Record.GAP.head(cause) + encoding.varint(elapsed)
         self.state.wall += elapsed
         self.state.dropping = True
+        self.state.first_dropped_damage = None
         self.state.unraised = None
         self._tick()
 
     def skip(self) -> None:
         """Stops dropping records, if there is room."""
         state = self.state
-        record = Record.SKIP.head() + encoding.varint(state.time) + encoding.varint(state.position)
+        sound_before = state.time + 1 if state.first_dropped_damage is None else state.first_dropped_damage
+        record = Record.SKIP.head(sound_before if state.tainted else 0)
+        record += encoding.varint(state.time) + encoding.varint(state.position)
         if state.tainted:
             record += Record.TAINT.head()
         if self.has_room(len(record)):

@@ -64,7 +64,7 @@ final class Moment {
     } else if (type == DAMAGE) {
       damagedAt = record.time();
     } else if (type == SKIP) {
-      missing(record.time());
+      missing(cursor, record.time());
     }
     tainted |= type == DAMAGE || type == TAINT;
     // A taint that came during a gap is recorded just after the SKIP.
@@ -81,7 +81,7 @@ final class Moment {
     boolean inGap = cursor.type() == SKIP;
     mostPosition = leastPosition;
     if ((inGap || !cursor.hasRecord()) && cursor.timeBefore() < time) {
-      missing(time);
+      missing(cursor, time);
       // Each event takes one tick, which bounds how many are missing.
       long most = leastPosition + time - cursor.timeBefore();
       if (!cursor.isFinal()) {
@@ -90,9 +90,11 @@ final class Moment {
     }
   }
 
-  /** A missing record may be a DAMAGE. */
-  private void missing(long upTo) {
+  /** A missing record may be a DAMAGE, unless the SKIP after it says otherwise. */
+  private void missing(HistoryCursor cursor, long upTo) {
     missingUpTo = upTo;
-    damagedAt = upTo;
+    boolean sound =
+        cursor.type() == SKIP && !cursor.record.direct() && upTo < cursor.record.argument();
+    damagedAt = sound ? damagedAt : upTo;
   }
 }

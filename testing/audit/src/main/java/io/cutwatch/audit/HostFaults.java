@@ -131,8 +131,8 @@ final class HostFaults {
     stage.life("app-e").garble(DamagedStamps.BURST_MICROS);
     stamps.garble("app-a");
     long inGap = Time.micros();
-    // Every stamp is tainted, so none shows whether the lost records hold more damage.
-    expected.hidden.add(Stretch.of(from, inGap + 8_000_000, EVERYONE));
+    // Whatever follows the damage in the gap may be hidden, whatever the kind of stamp.
+    expected.hidden.add(Stretch.of(inGap - 3_000_000, inGap + 8_000_000, EVERYONE));
     resumeAfterGap(from, inGap);
     stamps.garble("app-e");
     stage.pass(2);

@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged stamp in a run where {@code lost} lacks history. The watch is on a and b. */
 class DamageAndLossTest {
@@ -111,6 +113,59 @@ class DamageAndLossTest {
     requireDetections(kind, 1);
   }
 
+  @Test
+  void withVectorStampsAGapThatDroppedNoDamageHidesNothing() {
+    overlapAcrossAGap(false);
+    requireDetectionsUntrimmed(StampKind.VECTOR, 1);
+    requireDetectionsUntrimmed(StampKind.DIRECT, 0);
+  }
+
+  @Test
+  void norDoesOneWhoseDamageCameAfterAllThatTheStartsHeardOfIt() {
+    overlapAcrossAGap(false);
+    tell("b", "lost", Fault.BAD_STAMP);
+    requireDetectionsUntrimmed(StampKind.VECTOR, 1);
+  }
+
+  @Test
+  void butOneWhoseDamageCameBeforeMayHideAnEnd() {
+    overlapAcrossAGap(true);
+    requireDetectionsUntrimmed(StampKind.VECTOR, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a prelude does not say what a gap held",
+      withExceptions = AssertionError.class)
+  void aGapThatDroppedNoDamageHidesNothingOnceItIsTrimmed() {
+    overlapAcrossAGap(false);
+    int beforeTheLastStart = steps.size() - 3;
+    steps.add(
+        beforeTheLastStart,
+        new Step("lost", new Step.Send("freed"), steps.get(beforeTheLastStart).wallMicros()));
+    faults.put(steps.get(beforeTheLastStart), Set.of(Fault.SPOOL_FREED));
+    Scenario scenario = bothUp();
+    var recording = new Recording(scenario, StampKind.VECTOR, faults::get);
+    assertThat(withARetention(scenario, recording, 0)).hasSize(1);
+  }
+
+  /** All are tainted. Only b, before it starts, hears from the process that is in a gap. */
+  private void overlapAcrossAGap(boolean damageInGap) {
+    tell("b", "a", Fault.BAD_STAMP);
+    tell("a", "lost");
+    tell("a", "b");
+    pulse("a", "up");
+    lose(Fault.SPOOL_FULL);
+    if (damageInGap) {
+      tell("a", "lost", Fault.BAD_STAMP);
+    }
+    for (int i = 0; i < 10; i++) {
+      pulse("lost", "busy");
+    }
+    tell("lost", "b");
+    pulse("b", "up");
+  }
+
   /** A prelude keeps only its latest news of damage, and b follows just the first. */
   @ParameterizedTest
   @EnumSource
@@ -162,11 +217,22 @@ class DamageAndLossTest {
   }
 
   /** The same while the history is only late, once it is abandoned, and with a retention. */
-  private void requireDetections(StampKind kind, int count) {
-    add("lost", new Step.SetFlag(new FlagId("done", null), true), Fault.SPOOL_FREED);
+  private Scenario bothUp() {
     List<Watch.Term> terms =
         Stream.of("a", "b").map(name -> new Watch.Term(false, false, "up", null, name)).toList();
-    var scenario = new Scenario(steps, List.of(new Watch("both", terms, null, null)));
+    return new Scenario(steps, List.of(new Watch("both", terms, null, null)));
+  }
+
+  private void requireDetections(StampKind kind, int count) {
+    Recording recording = requireDetectionsUntrimmed(kind, count);
+    for (int seed = 0; seed < SEEDS; seed++) {
+      assertThat(withARetention(bothUp(), recording, seed)).as("trimmed").hasSize(count);
+    }
+  }
+
+  private Recording requireDetectionsUntrimmed(StampKind kind, int count) {
+    add("lost", new Step.SetFlag(new FlagId("done", null), true), Fault.SPOOL_FREED);
+    Scenario scenario = bothUp();
     var recording = new Recording(scenario, kind, faults::get);
     for (int seed = 0; seed < SEEDS; seed++) {
       List<Detection> found = new ArrayList<>();
@@ -177,8 +243,8 @@ class DamageAndLossTest {
       host.settle();
       assertThat(found.stream().map(Detection::instance).distinct()).as("lost").hasSize(count);
       found.forEach(Runs.verifying(scenario, recording));
-      assertThat(withARetention(scenario, recording, seed)).as("trimmed").hasSize(count);
     }
+    return recording;
   }
 
   private List<Detection> withARetention(Scenario scenario, Recording recording, int seed) {

@@ -158,7 +158,7 @@ class DeathsTest {
       found.values().stream().filter(Verifier::isUnsettled).limit(5).forEach(this::settle);
     }
 
-    /** A trim costs no match, though it may add a gap for a death just after its cut. */
+    /** A trim costs no match, and adds no gap. */
     void runTrimmed(long seed) {
       var host = new TrimmingHost(Seeds.random(seed), scenario, recording, this::detected);
       host.trim(
@@ -170,9 +170,9 @@ class DeathsTest {
       host.finish(facts.get(2));
       for (Watch watch : scenario.watches()) {
         assertThat(missed(watch)).as("missed by %s", watch.name()).isEmpty();
-        if (!hasUnseenDeath(host.conclusions(watch.name()))) {
-          assertThat(dependsOnADeath(watch)).as("whether %s needs a gap", watch.name()).isFalse();
-        }
+        assertThat(hasUnseenDeath(host.conclusions(watch.name())))
+            .as("whether %s has a gap", watch.name())
+            .isEqualTo(dependsOnADeath(watch));
       }
     }
 

@@ -2,6 +2,7 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.FlagId;
@@ -11,6 +12,7 @@ import io.cutwatch.probe.StampKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes a to d each take a lock many times, one after another, and never talk. */
 class TrimGapsTest {
@@ -20,8 +22,9 @@ class TrimGapsTest {
 
   private final Scenario scenario = turns("a", "b", "c", "d");
   private final Recording recording = Recording.of(scenario, StampKind.DIRECT);
+  private final List<Detection> found = new ArrayList<>();
   private final TrimmingHost host =
-      new TrimmingHost(Seeds.random(1), scenario, recording, detection -> {});
+      new TrimmingHost(Seeds.random(1), scenario, recording, found::add);
 
   @Test
   void everyStrangerIsListed() {
@@ -29,6 +32,17 @@ class TrimGapsTest {
     playTurns(0, 2);
     // The last two come at the same base.
     assertThat(finalGaps()).extracting(Gap::process).containsExactlyInAnyOrder("b", "c", "d");
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing is kept for a stranger", withExceptions = AssertionError.class)
+  void aStrangerMatchesAnIntervalThatWasTrimmed() {
+    host.addWatch(CLASH);
+    playTurns(0, 1);
+    host.finish(Runs.facts(recording).get(2));
+    assertThat(found)
+        .extracting(detection -> detection.bindings().values())
+        .anyMatch(names -> names.contains("a"));
   }
 
   @Test

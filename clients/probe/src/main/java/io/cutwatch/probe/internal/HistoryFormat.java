@@ -31,7 +31,7 @@ package io.cutwatch.probe.internal;
  * DAMAGE     0            wall                                            yes
  * TAINT      0                                                            no
  * GAP        GAP_ cause   wall                                            yes
- * SKIP       0            time, position (both absolute)                  no
+ * SKIP       see below    time, position (both absolute)                  no
  * RESUME     0            wall                                            yes
  * RESTART    0            wall                                            yes
  * MARK       see below    wall                                            no
@@ -39,6 +39,8 @@ package io.cutwatch.probe.internal;
  *
  * mark: the argument is a MARK_ kind. A seal adds 4 times the microseconds from its wall, when the
  *       process was last seen alive, until it was found dead.
+ *
+ * skip: no DAMAGE that the gap dropped is earlier than the time in the argument.
  *
  * key:  even k is the decimal text of k / 2; odd k is followed by k / 2 bytes of UTF-8.
  *       Canonical decimals of up to 18 digits always take the even form.

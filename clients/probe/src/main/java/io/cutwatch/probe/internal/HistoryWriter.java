@@ -24,12 +24,19 @@ abstract class HistoryWriter extends Tail {
   /** The number of a peer or flag whose record has not been written. */
   static final int UNNUMBERED = -1;
 
+  private static final long NO_DAMAGE = Long.MAX_VALUE;
+
   /** Over two thousand years, and it fits in a record's head. */
   private static final long MAX_UNSEEN_MICROS = 1L << 56;
 
   private final LongSupplier wallMicros;
   private final Encoder record = new Encoder();
   private long unwrittenUnstamped;
+
+  /**
+   * The time of the first DAMAGE that the present gap dropped. 0 if a predecessor began the gap.
+   */
+  private long firstDroppedDamage;
 
   HistoryWriter(HistorySink sink, WriterState state, LongSupplier wallMicros) {
     super(sink, state);
@@ -124,7 +131,7 @@ abstract class HistoryWriter extends Tail {
     if (hasKey(type)) {
       record.key(number, text);
     }
-    endEvent(now);
+    endEvent(type, now);
   }
 
   void writeEvent(int type) {
@@ -132,7 +139,7 @@ abstract class HistoryWriter extends Tail {
     beginEvent(type, 0, null, now);
     tainted |= type == DAMAGE;
     ended &= type != RESTART;
-    endEvent(now);
+    endEvent(type, now);
   }
 
   void taint() {
@@ -170,6 +177,7 @@ abstract class HistoryWriter extends Tail {
     write(record.bytes(), record.length());
     wall = now;
     dropping = true;
+    firstDroppedDamage = NO_DAMAGE;
     ended = false;
     tick();
     sink.whenRoomReturns(this::resume);
@@ -177,7 +185,8 @@ abstract class HistoryWriter extends Tail {
 
   /** Stops dropping records, if there is room. */
   void skip() {
-    record.clear().head(SKIP, 0).varint(time).varint(position);
+    long soundBefore = tainted ? Math.min(firstDroppedDamage, time + 1) : 0;
+    record.clear().head(SKIP, soundBefore).varint(time).varint(position);
     if (tainted) {
       record.head(TAINT, 0); // The gap may have swallowed it.
     }
@@ -203,9 +212,11 @@ abstract class HistoryWriter extends Tail {
     record.clear().event(type, argument, note, now - wall);
   }
 
-  private void endEvent(long now) {
+  private void endEvent(int type, long now) {
     if (append()) {
       wall = now;
+    } else if (type == DAMAGE) {
+      firstDroppedDamage = Math.min(firstDroppedDamage, time + 1);
     }
     tick();
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * past. Every damaged receive behind the starts is at or behind a <em>suspect</em>: a damaged
  * receive that the records show, or the latest point of some missing records. An end that follows
  * every suspect cannot have caused a start. Missing records are no suspect if an untainted point
- * has heard of them, since their damage would have tainted it.
+ * has heard of them, since their damage would have tainted it. Nor are they, with vector stamps, if
+ * their SKIP says that they held no damage.
  */
 public final class HiddenCauses {
   private record Suspect(Timeline timeline, long time, boolean missing) {}
@@ -79,7 +80,8 @@ public final class HiddenCauses {
     if (damaged > 0) {
       suspects.add(new Suspect(timeline, damaged, false));
     }
-    long dropped = timeline.breaks().lastMissing(read);
+    long dropped =
+        timeline.breaks().lastMissingDamage(read, run.base().cutoff(timeline.history()).time());
     if (dropped > damaged) {
       suspects.add(new Suspect(timeline, dropped, true));
     }

@@ -19,6 +19,9 @@ public final class Breaks {
   /** For each hole, its time and its GAP's argument. */
   private final Marks causes;
 
+  /** For each hole: the GAP's time, and the first time at which it may hide damage. */
+  private final Marks soundBefore;
+
   /** The damaged stamps: time and wall time. */
   private final Marks damages;
 
@@ -36,6 +39,7 @@ public final class Breaks {
     splits = new Marks(scratch);
     holes = new Marks(scratch);
     causes = new Marks(scratch);
+    soundBefore = new Marks(scratch);
     damages = new Marks(scratch);
     deaths = new Marks(scratch);
     restarts = new Marks(scratch);
@@ -54,15 +58,17 @@ public final class Breaks {
     splits.add(time, type);
     if (type == HistoryFormat.GAP) {
       holes.add(time, NEVER);
+      soundBefore.add(time, 0);
       causes.add(time, argument);
       firstHole = Math.min(firstHole, time);
     }
   }
 
   /** A SKIP that follows no GAP, as in a base's prelude, loses nothing. */
-  void skippedTo(long time) {
+  void skippedTo(long time, long firstDamage) {
     if (firstHole != NEVER && holes.value(holeCount() - 1) == NEVER) {
       holes.setLastValue(time);
+      soundBefore.setLastValue(firstDamage);
     }
   }
 
@@ -136,6 +142,22 @@ public final class Breaks {
     return Math.min(time, holes.value(holes.countBy(time - 1) - 1));
   }
 
+  /**
+   * As {@link #lastMissing}, of the records that may be, or may follow, a damaged stamp that was
+   * dropped.
+   *
+   * @param trimmedThrough a base does not keep who heard how much of a hole that ends by this time
+   */
+  public long lastMissingDamage(long time, long trimmedThrough) {
+    for (long hole = time <= firstHole ? -1 : holes.countBy(time - 1) - 1; hole >= 0; hole--) {
+      long last = Math.min(time, holes.value(hole));
+      if (last >= soundBefore.value(hole) || holes.value(hole) <= trimmedThrough) {
+        return last;
+      }
+    }
+    return 0;
+  }
+
   /** The time of the first GAP. */
   public long firstHole() {
     return firstHole;
@@ -183,12 +205,14 @@ public final class Breaks {
   }
 
   void save(Saver out) {
-    List.of(splits, holes, causes, damages, deaths, restarts).forEach(marks -> marks.save(out));
+    List.of(splits, holes, causes, damages, deaths, restarts, soundBefore)
+        .forEach(marks -> marks.save(out));
     out.put(taintedAfter).put(firstHole).put(forked);
   }
 
   void load(Loader in) {
-    List.of(splits, holes, causes, damages, deaths, restarts).forEach(marks -> marks.load(in));
+    List.of(splits, holes, causes, damages, deaths, restarts, soundBefore)
+        .forEach(marks -> marks.load(in));
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
     forked = in.nextBoolean();

@@ -82,7 +82,8 @@ public final class Timeline extends IndexedRecords {
       case GAP, RESUME, RESTART -> split(type, record);
       case SKIP -> {
         recentEvents().addSkip(record);
-        breaks.skippedTo(record.time());
+        // Dropped receives of direct stamps may lead to the damage of others.
+        breaks.skippedTo(record.time(), isDirect() ? 0 : record.argument());
       }
       case MARK -> {
         if (record.argument() != MARK_ALIVE) {

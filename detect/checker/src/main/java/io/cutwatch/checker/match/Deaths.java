@@ -129,12 +129,17 @@ final class Deaths {
     return lifetime.mayBeLater() == Answer.LATE ? Answer.LATE : Answer.LOST;
   }
 
-  /** A base keeps no receives. If it has the death and the starts, they were judged before it. */
+  /**
+   * A base keeps no receives. So its cut stops where any process that it reckons with was last
+   * seen: see {@link TrimBounds#keepSignsOfLife}. If it has the death and the starts, they were
+   * judged before it.
+   */
   private boolean mayHaveHeardInBase(Stretch stretch, List<? extends Intervals> parts) {
     boolean judged =
         stretch.process.isAllTrimmed()
             && parts.stream().allMatch(p -> p.start() <= limits.origin().floor(p.timeline()));
     return !judged
+        && !parts.stream().allMatch(part -> limits.origin().reckonsWith(part.timeline()))
         && parts.stream()
             .mapToLong(part -> run.base().cutoff(part.timeline().history()).wall())
             .anyMatch(wall -> wall >= stretch.neededMicros);

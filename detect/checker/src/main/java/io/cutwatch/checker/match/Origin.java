@@ -122,6 +122,11 @@ final class Origin {
     return end < base.hiddenThrough() && parts.stream().anyMatch(other -> other.start() > end);
   }
 
+  /** Whether the base kept all that the process may still need. */
+  boolean reckonsWith(Timeline process) {
+    return coverage.vouched().getOrDefault(process.history(), UNKNOWN) == WatchCoverage.FOR_GOOD;
+  }
+
   /** Whether the base kept nothing for the process, and it has not come back since. */
   boolean wasGone(Timeline process) {
     return coverage.vouched().getOrDefault(process.history(), UNKNOWN) == process.known();

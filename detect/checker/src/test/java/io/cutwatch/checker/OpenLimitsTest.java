@@ -1,0 +1,76 @@
+package io.cutwatch.checker;
+
+import static io.cutwatch.checker.ScriptedRun.send;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Real matches that the records at hand do not show. */
+class OpenLimitsTest {
+  @Test
+  @ExpectedToFail(
+      value = "the lost records may have carried the end to the start",
+      withExceptions = AssertionError.class)
+  void aMatchOfHealthyProcessesSurvivesTheLossOfASender() {
+    var run = new ScriptedRun("up@a AND up@b");
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    ScriptedProbe lost = run.open("c");
+    a.probe().flag("up").set(true);
+    a.probe().flag("up").set(false);
+    for (int change = 0; change < 5; change++) {
+      lost.probe().flag("busy").set(change % 2 == 0);
+    }
+    send(lost, b);
+    b.probe().flag("up").set(true);
+    run.finish(List.of(new RunFacts.Loss(lost.id(), "c", "abandoned")), a, b);
+    run.ship(a, b);
+    run.settle();
+    assertThat(run.detections).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "up to a second before a death counts as time spent dead",
+      withExceptions = AssertionError.class)
+  void anOverlapJustBeforeAKillIsNotRuledOut() {
+    var run = new ScriptedRun("up@a AND up@b WHILE ALIVE");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    a.probe().flag("up").set(true);
+    b.setWall(20_000);
+    b.probe().flag("up").set(true);
+    a.seal(100_000);
+    run.finish(List.of(), a, b);
+    run.ship(a, b);
+    run.settle();
+    assertThat(run.detections.size() + run.conclusions.get(0).gaps().size()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a process that nobody has heard from is not waited for",
+      withExceptions = AssertionError.class)
+  void aCountedCutIsTheSameWhicheverHistoryComesLast() {
+    assertThat(countedCut(true)).isEqualTo(countedCut(false));
+  }
+
+  private static List<String> countedCut(boolean secondIsLate) {
+    var run = new ScriptedRun("AT LEAST 2 up@*");
+    ScriptedProbe[] all = {run.openLive("a"), run.openLive("b"), run.openLive("c")};
+    for (int i = 0; i < all.length; i++) {
+      all[i].setWall(1 + i);
+      all[i].probe().flag("up").set(true);
+    }
+    if (secondIsLate) {
+      run.sight(10, all[0], all[2]);
+    }
+    run.sight(20, all);
+    return run.detections.get(0).cut().stream().map(CutEntry::process).toList();
+  }
+}

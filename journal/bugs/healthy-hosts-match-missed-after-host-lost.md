@@ -1,0 +1,38 @@
+# Matches of healthy hosts are given up after another host loses records
+
+Found by the audit, and shown again by the tester of `history`, a model. **Mended in part.**
+
+**How it showed.** With `direct` stamps: `a` held `x` and sent nothing. `b` heard from `c` and then held `x`. `c`'s host was lost with its records, and the match became a gap.
+With `vector` stamps, the audit's `damaged-in-gap` missed 90 matches of other hosts while one host's spools were full, once any stamp of the run had been damaged.
+
+## Vector stamps and a spool gap: mended
+
+**Cause.** Once all are tainted, no stamp shows whether records that a gap dropped held more damage. So every end had to follow them.
+
+**Fix.** The probe knows. Its SKIP now gives the first time at which the gap dropped a DAMAGE. Dropped records before that time are no suspect, for the checker or for `verify`.
+Earlier probes wrote 0 there, which promises nothing, and earlier readers ignore it. The audit again excuses only the 3 s before the damage.
+With `direct` stamps the argument is not used, since a dropped receive may lead to another process's damage.
+
+**Cost.** A few bytes in a tainted SKIP. The matches come when the gap's end is shipped.
+
+**Test.** `DamageAndLossTest.withVectorStampsAGapThatDroppedNoDamageHidesNothing`, and the two after it.
+
+## A lost host: open
+
+These two executions leave the same records once `c`'s are lost, since a send writes nothing:
+
+1. `a` raises and lowers `x`. `c` changes some flag five times, and sends to `b`, which raises `x`. The intervals match.
+2. `a` raises and lowers `x`, and sends to `c`. `c` changes the flag twice, and sends to `b` at the same Lamport time. They do not match.
+
+No checker can report the first without a false alarm in the second, so the gap stays. With `vector` stamps the same holds once `c` is tainted: its lost records may hold a damaged stamp from `a`.
+
+Recording the first send after each change of a flag would decide this example, and only while `a` stays silent. It would also make a send write, where it now takes no lock. That was not built.
+
+**Test.** `OpenLimitsTest.aMatchOfHealthyProcessesSurvivesTheLossOfASender`, expected to fail.
+
+## With a retention: open
+
+A prelude has no receives, and its SKIP has no argument. So lost records in trimmed history are taken to precede every later start, and a match that the whole history
+would have proved can be passed over, under a gap. A prelude that kept the argument would also have to keep how far into the gap each process had heard.
+
+**Test.** `DamageAndLossTest.aGapThatDroppedNoDamageHidesNothingOnceItIsTrimmed`, expected to fail.
