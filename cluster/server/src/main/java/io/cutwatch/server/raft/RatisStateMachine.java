@@ -1,6 +1,5 @@
 package io.cutwatch.server.raft;
 
-import io.cutwatch.server.transport.Durability;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final Replica replica;
   private final RaftSnapshots snapshots;
-  private final Durability durability;
+  private final SyncGate gate;
   private final Events events;
   private final Object progress = new Object();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
@@ -60,9 +59,8 @@ final class RatisStateMachine extends BaseStateMachine {
     void leaderChanged();
   }
 
-  RatisStateMachine(
-      Replica replica, RaftSnapshots snapshots, Durability durability, Events events) {
-    this.durability = durability;
+  RatisStateMachine(Replica replica, RaftSnapshots snapshots, SyncGate gate, Events events) {
+    this.gate = gate;
     this.replica = replica;
     this.snapshots = snapshots;
     this.events = events;
@@ -151,7 +149,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void apply(long term, long index, byte[] entry) throws IOException {
-    durability.requireCommitted(term, index);
+    gate.requireCommitted(term, index);
     replica.apply(index, entry);
     bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
     synchronized (progress) {
@@ -209,6 +207,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   void fail(Throwable cause) {
+    gate.fail(cause);
     failure = cause;
   }
 

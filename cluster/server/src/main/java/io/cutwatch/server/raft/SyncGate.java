@@ -19,7 +19,7 @@ final class SyncGate implements Durability {
   private final Position floor;
   private volatile long ballot = -1;
   private volatile long committed = -1;
-  private volatile @Nullable IOException failure;
+  private volatile @Nullable Throwable failure;
   private @Nullable Path openSegment;
   private long appendedTerm = -1;
 
@@ -99,10 +99,15 @@ final class SyncGate implements Durability {
     }
   }
 
+  /** Ratis caches entries that it failed to write, and acknowledges them when they come again. */
+  void fail(Throwable cause) {
+    failure = cause;
+  }
+
   void throwIfFailed() throws IOException {
-    IOException cause = failure;
+    Throwable cause = failure;
     if (cause != null) {
-      throw new IOException(cause.toString(), cause);
+      throw new IOException(cause.getMessage(), cause);
     }
   }
 }

@@ -139,7 +139,6 @@ final class Voter implements AutoCloseable {
     if (message.kind() == Frame.Kind.APPEND) {
       checkAgreement(message, AppendEntriesReplyProto.parseFrom(reply));
     }
-    // Ratis caches entries that it failed to write, and acknowledges them when they come again.
     throwIfFailed();
     return reply;
   }

@@ -49,6 +49,8 @@ public final class RaftCalls implements RaftServerRpc {
   private final AtomicLong votesAsked = new AtomicLong();
   private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
   private volatile long preVotedTerm = -1;
+  private long ledTerm = -1;
+  private long firstCommit;
 
   public RaftCalls(Address own, Dialer dialer, Durability durability, DamageWatch damage) {
     this.durability = durability;
@@ -60,10 +62,24 @@ public final class RaftCalls implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    durability.requireCommitted(request.getLeaderTerm(), request.getLeaderCommit());
+    long term = request.getLeaderTerm();
+    if (request.getLeaderCommit() > firstCommitIn(term, request.getLeaderCommit())) {
+      durability.requireCommitted(term, request.getLeaderCommit());
+    } else {
+      durability.requireTerm(term, false);
+    }
     Duration silence = request.getEntriesCount() == 0 ? PROMPT : SYNC;
     return AppendEntriesReplyProto.parseFrom(
         call(Frame.Kind.APPEND, request.getServerRequest(), request, silence));
+  }
+
+  /** What a leader's first message calls committed is of an earlier term, and durable already. */
+  private synchronized long firstCommitIn(long term, long committed) {
+    if (term > ledTerm) {
+      ledTerm = term;
+      firstCommit = committed;
+    }
+    return term == ledTerm ? firstCommit : -1;
   }
 
   @Override

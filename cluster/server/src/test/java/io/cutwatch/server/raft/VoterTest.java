@@ -47,6 +47,7 @@ class VoterTest extends ClusterFixture {
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private Voter voter;
   private Replica replica;
+  private VoterDisk disk;
 
   @AfterEach
   void stop() throws Exception {
@@ -86,6 +87,7 @@ class VoterTest extends ClusterFixture {
     assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
     assertThat(voter.flushed()).isNegative();
+    assertThat(disk.mark().logged()).isEqualTo(Position.NONE);
   }
 
   /** Or no other member could get a seat until the ledger fell idle. */
@@ -402,8 +404,10 @@ class VoterTest extends ClusterFixture {
 
   private Voter startVoter(Seat seat, List<Seat> founders) throws IOException {
     Path directory = Files.createDirectory(root.resolve(seat.id()));
-    var disk = new VoterDisk(directory.resolve("voter"));
+    disk = new VoterDisk(directory.resolve("voter"));
     disk.erase();
+    disk.begin(new Identity(group, seat, founders));
+    started.push(disk.mark()::end);
     replica = new Replica(directory.resolve("scratch"), submitter);
     started.push(replica::close);
     var events =
