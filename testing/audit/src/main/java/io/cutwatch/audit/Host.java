@@ -46,11 +46,21 @@ final class Host {
     environment.put(ProbeBuilder.SPOOL_LIMIT_VARIABLE, size);
   }
 
-  /** Whatever starts here from now on reads another boot id. */
+  /** Whatever starts here from now on reads another boot id, and another time since the boot. */
   void reboot() throws IOException {
     Path id = Files.writeString(Path.of(shipper.directory() + ".boot"), UUID.randomUUID() + "\n");
     String script = "mount --bind \"$0\" /proc/sys/kernel/random/boot_id && exec \"$@\"";
-    boot = List.of("unshare", "--mount", "sh", "-c", script, id.toString());
+    boot =
+        List.of(
+            "unshare",
+            "--mount",
+            "--time",
+            "--monotonic",
+            "3600",
+            "sh",
+            "-c",
+            script,
+            id.toString());
   }
 
   Process run(Class<?> main, List<String> arguments) throws IOException {
