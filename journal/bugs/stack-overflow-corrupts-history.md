@@ -8,7 +8,8 @@ Found by the tester of `probes`, a model.
 
 **Fix.** A holder that meets an error makes no further call, and only sets a field. Whoever next wants the lock inherits it, goes back to the last commit, and writes a gap whose end states every flag anew.
 A racing call's proposal that an error cut short is used again, where 256 of those had hung the probe.
+A class whose initializer overflows stays broken for the whole JVM, as `ThreadLocalRandom` did in a test, so `open` initializes those that rare calls need.
 
-**Cost.** Each such error is a gap.
+**Cost.** Each such error is a gap. A JVM's first `open` also loads the tables for NFC.
 
 **Test.** `StackOverflowTest`.

@@ -27,17 +27,18 @@ class StackOverflowTest {
   @CsvSource({"DIRECT,false", "DIRECT,true", "VECTOR,false"})
   void theHistoryStaysSoundAndLaterCallsAreRecorded(StampKind kind, boolean racing)
       throws Exception {
-    probe = Shipment.probe(root, "a", kind).open();
-    peer = Shipment.probe(root, "b", kind).open();
-    visiting = probe.keyedFlag("visiting");
-    if (racing) {
-      ((RecordingProbe) probe).startRacing();
-    }
-    FutureTask<Void> work = new FutureTask<>(this::serve, null);
-    Thread server = new Thread(null, work, "server", 200 << 10);
-    server.setDaemon(true);
-    server.start();
-    work.get(2, TimeUnit.MINUTES);
+    Process application =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                StackOverflowTest.class.getName(),
+                root.toString(),
+                kind.name(),
+                Boolean.toString(racing))
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    assertThat(application.waitFor()).isZero();
 
     try (Shipment own = new Shipment(root, "a");
         Shipment peers = new Shipment(root, "b")) {
@@ -47,6 +48,29 @@ class StackOverflowTest {
       assertThat(history.heard).containsEntry(peers.entry.id(), (long) OVERFLOWS);
       assertThat(peers.shipAll().heard).containsEntry(own.entry.id(), history.time);
     }
+  }
+
+  /** In a JVM of its own, where no other test has initialized a class, nor suffers a broken one. */
+  public static void main(String[] arguments) throws Exception {
+    new StackOverflowTest()
+        .play(
+            Path.of(arguments[0]),
+            StampKind.valueOf(arguments[1]),
+            Boolean.parseBoolean(arguments[2]));
+  }
+
+  private void play(Path spool, StampKind kind, boolean racing) throws Exception {
+    probe = Shipment.probe(spool, "a", kind).open();
+    peer = Shipment.probe(spool, "b", kind).open();
+    visiting = probe.keyedFlag("visiting");
+    if (racing) {
+      ((RecordingProbe) probe).startRacing();
+    }
+    FutureTask<Void> work = new FutureTask<>(this::serve, null);
+    Thread server = new Thread(null, work, "server", 200 << 10);
+    server.setDaemon(true);
+    server.start();
+    work.get(2, TimeUnit.MINUTES);
   }
 
   private void serve() {
@@ -81,6 +105,6 @@ class StackOverflowTest {
   }
 
   private static String keyAt(int height) {
-    return Integer.toString(height, Character.MAX_RADIX);
+    return (height % 3 == 0 ? "e\u0301" : "").concat(Integer.toString(height, Character.MAX_RADIX));
   }
 }

@@ -4,9 +4,16 @@ import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import java.io.RandomAccessFile;
+import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Makes the usual calls on two probes in memory, before a JVM's first real one opens. Otherwise the
@@ -41,8 +48,29 @@ public final class Rehearsal {
       answer.set(value);
       sender.accept(receiver.stamp());
     }
-    // With the stack nearly full, a class that fails to load would fail for good.
     sender.mend();
+    receiver.acceptText(sender.stampText());
+    initializeWhatRareCallsNeed();
+  }
+
+  /** A class whose initializer overflows the stack stays broken, for the application too. */
+  private static void initializeWhatRareCallsNeed() {
+    Texts.storable("e\u0301".repeat(HistoryFormat.MAX_TEXT_BYTES));
+    ThreadLocalRandom.current().nextInt(2);
+    new TrueKeys(true).set(0, 0, "", true);
+    try {
+      for (Class<?> type :
+          List.of(
+              Sequencer.class,
+              AtomicLongArray.class,
+              AtomicReferenceArray.class,
+              LockSupport.class,
+              RandomAccessFile.class)) {
+        MethodHandles.lookup().ensureInitialized(type);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static RecordingProbe open(StampKind kind, long id) {
