@@ -62,7 +62,8 @@ def open_probe(
         return Probe(opener.open(), open_in_child=opener.open_child)
 
     for _ in range(_MAX_TRIES - 1):
-        with suppress(FileNotFoundError):  # The directory went meanwhile, as that of a deleted run does.
+        # The directory went meanwhile, as that of a deleted run does, perhaps just after a failed mkdir.
+        with suppress(FileNotFoundError, FileExistsError):
             return attempt(run)
     return attempt(run)
 

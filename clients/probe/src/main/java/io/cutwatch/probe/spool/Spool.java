@@ -10,6 +10,7 @@ import io.cutwatch.probe.internal.Texts;
 import io.cutwatch.probe.internal.Warnings;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -134,7 +135,8 @@ public final class Spool {
     for (int tries = 1; ; tries++) {
       try {
         return run(run).openProbe(process, kind, limitBytes);
-      } catch (NoSuchFileException | FileNotFoundException gone) {
+      } catch (NoSuchFileException | FileNotFoundException | FileAlreadyExistsException gone) {
+        // The last is for a directory that went between a failed mkdir and the look at it.
         if (tries == MAX_TRIES) {
           throw gone;
         }
