@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node takes on its ports, and what it sends to those of others. */
 @Timeout(120)
@@ -45,6 +47,23 @@ class PortsTest {
       socket.setEnabledProtocols(new String[] {protocol});
       socket.startHandshake();
       return socket.getSession().getProtocol();
+    }
+  }
+
+  @Test
+  @Tag("root")
+  @ExpectedToFail(
+      value = "without a credential, a node cannot tell the machine's users apart",
+      withExceptions = AssertionError.class)
+  void anotherUserOfTheMachineCannotDeleteARun() throws Exception {
+    try (var cluster = new TestCluster(root, 1, null)) {
+      cluster.client.startRun("r", RunStart.watching(List.of()));
+      String target = "http://" + cluster.addresses.get(0) + "/api/runs?run=r";
+      new ProcessBuilder(
+              "setpriv", "--reuid=65534", "curl", "-qs", "--noproxy", "*", "-X", "DELETE", target)
+          .start()
+          .waitFor();
+      assertThat(cluster.client.runs()).hasSize(1);
     }
   }
 
