@@ -10,7 +10,7 @@ With `vector` stamps, the audit's `damaged-in-gap` missed 90 matches of other ho
 **Cause.** Once all are tainted, no stamp shows whether records that a gap dropped held more damage. So every end had to follow them.
 
 **Fix.** The probe knows. Its SKIP now gives the first time at which the gap dropped a DAMAGE. Dropped records before that time are no suspect, for the checker or for `verify`.
-Earlier probes wrote 0 there, which promises nothing, and earlier readers ignore it. The audit again excuses only the 3 s before the damage.
+Earlier probes wrote 0 there, which promises nothing, and earlier readers ignore it. The audit again excuses missing matches only from 3 s before the damage, and allows the others to be late.
 With `direct` stamps the argument is not used, since a dropped receive may lead to another process's damage.
 
 **Cost.** A few bytes in a tainted SKIP. The matches come when the gap's end is shipped.

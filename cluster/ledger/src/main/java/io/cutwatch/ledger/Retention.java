@@ -45,6 +45,15 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
     return hasLatecomer(watches) ? oldest() : newest();
   }
 
+  /**
+   * Whether the newest base was made for a late watch, in place of others. No base should follow
+   * until it is trimmed to: the next late watch would drop this one too, and none would ever grow
+   * old.
+   */
+  public boolean awaitsTrim() {
+    return bases.size() == 2 && newest().number() > oldest().number() + 1;
+  }
+
   /** The newest base whose history is all older than the retention, or else the oldest. */
   public StoredBase expiredBy(long nowMicros) {
     return bases.stream()

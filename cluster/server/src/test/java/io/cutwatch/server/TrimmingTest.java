@@ -242,6 +242,28 @@ class TrimmingTest {
         .containsOnly(1L);
   }
 
+  @Test
+  void rearmingMoreOftenThanTheRetentionStopsNoTrimming() {
+    var app = new App("often", Duration.ofSeconds(3));
+    long[] rearmed = {System.nanoTime()};
+    for (int trims = 0; trims < 2; trims++) {
+      long trimmed = app.retention().trimmedBytes();
+      app.runUntil(
+          "history is trimmed",
+          () -> {
+            if (System.nanoTime() - rearmed[0] > Duration.ofSeconds(2).toNanos()) {
+              client.rearmWatch("often", SPLIT.name(), System.currentTimeMillis() * 1_000);
+              rearmed[0] = System.nanoTime();
+            }
+            return app.retention().trimmedBytes() > trimmed;
+          });
+    }
+    app.clash(0);
+    assertThat(app.finish().watches())
+        .extracting(WatchReport::verdict)
+        .containsExactly(DETECTED, NEVER_HELD);
+  }
+
   private boolean isHealthy() {
     return client.status().nodes().stream()
         .allMatch(node -> node.up() && node.problems().isEmpty() && node.missingCopies() == 0);

@@ -3,6 +3,7 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.ScriptedProbe;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -11,6 +12,28 @@ class ManyWaitingKeysTest {
   private static final int KEYS = 3_000;
   private static final int DUE = 50;
   private static final long FOR_MICROS = 1_000_000;
+
+  @Test
+  void thoseOfADeadHolderDoNotWaitAtAll() {
+    String condition = "lock[$k]@$a AND lock[$k]@$b WHILE ALIVE";
+    var run = new ScriptedRun(condition);
+    ScriptedProbe victim = run.openLive("a");
+    ScriptedProbe successor = run.openLive("b");
+    victim.probe().keyedFlag("lock").set(1, true);
+    victim.seal();
+    successor.setWall(FOR_MICROS);
+    successor.probe().keyedFlag("lock").set(1, true);
+    for (int sighting = 1; sighting < 20; sighting++) {
+      run.sight(FOR_MICROS + sighting, victim, successor);
+    }
+    assertThat(run.checker.progress(condition).waitingFor()).isEmpty();
+
+    victim.setWall(FOR_MICROS + 1);
+    victim.restart();
+    victim.probe().keyedFlag("lock").set(1, true);
+    run.sight(2 * FOR_MICROS, victim, successor);
+    assertThat(run.detections).hasSize(1);
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"lock[$k]@$p FOR 1s", "AT LEAST 1 lock[$k]@b FOR 1s"})

@@ -134,6 +134,8 @@ final class HostFaults {
     // Whatever follows the damage in the gap may be hidden, whatever the kind of stamp.
     expected.hidden.add(Stretch.of(inGap - 3_000_000, inGap + 8_000_000, EVERYONE));
     resumeAfterGap(from, inGap);
+    // Every stamp is tainted, so only the end of the gap shows where it held no damage.
+    expected.delayed.add(Stretch.of(from, Time.micros() - 4_000_000, EVERYONE));
     stamps.garble("app-e");
     stage.pass(2);
   }

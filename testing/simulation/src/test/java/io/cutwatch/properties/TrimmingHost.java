@@ -258,7 +258,13 @@ final class TrimmingHost implements Findings {
     boolean late = lastWatchId > coveredWatchId;
     Base newest = bases().newest();
     MemoryBase parent = kept.get(late ? 0 : kept.size() - 1);
-    var maker = new BaseMaker(parent.base(), this::read, confirmed, facts, needs);
+    boolean again = parent.base().number() != newest.number();
+    var maker =
+        new BaseMaker(
+            parent.base(), this::read, again ? newest.offsets() : confirmed, facts, needs);
+    if (again && needs.stream().allMatch(own -> own.spares(newest))) {
+      assertThat(maker.reaches(newest)).as("the newest cut is made again").isTrue();
+    }
     holds = new ArrayList<>(maker.holds());
     needs.forEach(own -> holds.addAll(own.holds()));
     assertThat(maker.reaches(parent.base())).as("the cut has its parent's").isTrue();

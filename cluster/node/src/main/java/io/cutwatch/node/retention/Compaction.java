@@ -37,6 +37,7 @@ final class Compaction {
   private static final long SLIGHT_BYTES = 8L << 20;
 
   private static final int NEW_PER_PRELUDE = 4;
+  private static final int MAX_NAMED = 3;
 
   private final Ledger ledger;
   private final Peers peers;
@@ -138,12 +139,19 @@ final class Compaction {
     Base from = Bases.open(ledger.view(), run.name(), parent);
     // For a late watch the parent is the oldest base, but checkers never go back behind a cut.
     Base last = newest.equals(parent) ? from : Bases.open(ledger.view(), run.name(), newest);
+    if (!needs.stream().allMatch(each -> each.spares(last))) {
+      return holdsOfLateWatches(needs, last);
+    }
+    if (!newest.equals(parent)) {
+      // The same cut keeps its date, so a late watch does not start the retention again.
+      lengths = last.offsets();
+      cutMicros = newest.madeMicros();
+    }
     long newBytes =
         lengths.entrySet().stream()
             .mapToLong(h -> h.getValue() - from.cutoff(h.getKey()).offset())
             .sum();
-    if (!isWorthwhile(newBytes, from.preludeBytes())
-        || !needs.stream().allMatch(each -> each.spares(last))) {
+    if (newest.equals(parent) && !isWorthwhile(newBytes, from.preludeBytes())) {
       return List.of();
     }
     var maker = new BaseMaker(from, stored, lengths, run.facts(), needs);
@@ -154,6 +162,28 @@ final class Compaction {
       draft.commit(parent.number(), lastWatchId, cutMicros, sources);
     }
     return maker.holds();
+  }
+
+  /** Watches that the base was made with need nothing in its cut. */
+  private List<Needs.Hold> holdsOfLateWatches(List<Needs> needs, Base last) {
+    String late =
+        run.watches().stream()
+            .filter(watch -> !newest.covers(watch))
+            .map(RunWatch::name)
+            .limit(MAX_NAMED)
+            .collect(Collectors.joining(", "));
+    return last.cutoffs().stream()
+        .filter(at -> needs.stream().anyMatch(each -> !each.spares(at)))
+        .limit(MAX_NAMED)
+        .map(
+            at ->
+                new Needs.Hold(
+                    "a watch that was added late ("
+                        + late
+                        + ") still needs old history of "
+                        + at.process(),
+                    parent.madeMicros()))
+        .toList();
   }
 
   /** Gives up as soon as another node has made the base. */

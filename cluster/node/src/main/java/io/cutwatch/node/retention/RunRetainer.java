@@ -76,7 +76,8 @@ final class RunRetainer {
     long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
     boolean latecomer = retention.hasLatecomer(run.watches());
     boolean due =
-        nowMicros >= retention.newest().madeMicros() + spacingMicros + waitMicros
+        (nowMicros >= retention.newest().madeMicros() + spacingMicros + waitMicros
+                && !retention.awaitsTrim())
             || (latecomer && retention.bases().size() > 1);
     if (due && !making && nowMicros >= notBeforeMicros) {
       beginBase(run, retention, lead, nowMicros);

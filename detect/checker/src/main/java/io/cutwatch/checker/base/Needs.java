@@ -20,8 +20,11 @@ public record Needs(
     List<Hold> holds) {
   /** Whether the watches need nothing in this base's cut. */
   public boolean spares(Base base) {
-    return base.cutoffs().stream()
-        .allMatch(at -> spare.getOrDefault(at.history(), 0L) >= at.time());
+    return base.cutoffs().stream().allMatch(this::spares);
+  }
+
+  public boolean spares(Cutoff at) {
+    return spare.getOrDefault(at.history(), 0L) >= at.time();
   }
 
   /**

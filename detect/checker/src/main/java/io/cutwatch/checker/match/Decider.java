@@ -158,7 +158,7 @@ final class Decider implements Decisions {
       index.lastMiss().starved(instance, index.newcomer().start());
     }
     // Another cast of the watch can give the same instance.
-    if ((outcome == Outcome.STARVED && needsRise(parts))
+    if (awaitsRise(outcome, instance, parts)
         || watch.isDetected(instance)
         || watch.endedBefore(parts)) {
       pendingInstances.close(known);
@@ -191,8 +191,16 @@ final class Decider implements Decisions {
     }
   }
 
-  private static boolean needsRise(List<TrackedIntervals> parts) {
-    return parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);
+  /** A rise proposes the instance again, so it need not be kept. */
+  private boolean awaitsRise(Outcome outcome, Instance instance, List<TrackedIntervals> parts) {
+    if (outcome == Outcome.UNDECIDED) {
+      Intervals dead = elimination.diedTooSoon();
+      return dead != null
+          && instance.literals().stream()
+              .anyMatch(term -> term.process() == dead.timeline() && !term.negated());
+    }
+    return outcome == Outcome.STARVED
+        && parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);
   }
 
   @Override

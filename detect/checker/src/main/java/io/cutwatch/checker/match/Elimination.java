@@ -58,6 +58,7 @@ final class Elimination {
   private @Nullable Timeline awaited;
   private @Nullable Doubt doubt;
   private Deaths.@Nullable Sighting unseen;
+  private @Nullable Intervals diedTooSoon;
 
   Elimination(WatchContext watch) {
     this.watch = watch;
@@ -170,6 +171,14 @@ final class Elimination {
     return awaited;
   }
 
+  /**
+   * After UNDECIDED: an open head whose process died too soon for these starts, and so for any
+   * later.
+   */
+  @Nullable Intervals diedTooSoon() {
+    return diedTooSoon;
+  }
+
   /** After UNDECIDED, or a doubt: a sighting that the heads need. */
   Deaths.@Nullable Sighting unseen() {
     return unseen;
@@ -265,6 +274,7 @@ final class Elimination {
    */
   private boolean prove(List<? extends Intervals> parts) {
     unseen = null;
+    diedTooSoon = null;
     if (watch.endedBefore(parts)) {
       return false;
     }
@@ -280,6 +290,7 @@ final class Elimination {
         awaited = part.timeline();
         unseen = unseen == null ? watch.deaths().awaited(part, latestStartWall) : unseen;
         boolean dead = lasted == Answer.NO && isOver(part) && !isInPrelude(part);
+        diedTooSoon = dead && part.timeline().hasEnded() ? part : diedTooSoon;
         doubt(part, dead ? null : awaited, false);
         proved = false;
       } else if (lasted == Answer.LOST) {

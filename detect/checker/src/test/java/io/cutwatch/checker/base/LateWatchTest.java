@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run is not trimmed while it has a watch that its newest base was made without. */
 class LateWatchTest implements Findings {
@@ -43,6 +44,24 @@ class LateWatchTest implements Findings {
 
     assertThat(maker.advances()).isTrue();
     assertThat(maker.reaches(newest)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base may not go back behind the newest cut",
+      withExceptions = AssertionError.class)
+  void aBaseCanFollowThoughALateWatchNeedsAnIntervalInTheNewestCut() {
+    List.of(a, b).forEach(probe -> probe.probe().flag("other"));
+    idle.probe().flag("other").set(true);
+    idle.probe().flag("other").set(false);
+    idle.probe().close();
+    checker.addWatch(new WatchSpec("first", CONDITION, null));
+    Base newest = MemoryBase.START.next(goOnAndCut(), Map.of("first", 0L)).base();
+    checker.rebase(new KeptBases(Base.START, newest));
+
+    checker.addWatch(new WatchSpec("late", "other@$x AND other@$y", null));
+
+    assertThat(goOnAndCut().reaches(newest)).isTrue();
   }
 
   private BaseMaker goOnAndCut() {
