@@ -61,6 +61,7 @@ class State:
     tainted: bool = False
     ended: bool = False
     spilled: int = 0
+    length: int = 0
 
     unwritten_unstamped: int = 0
     first_dropped_damage: int | None = 0
@@ -79,6 +80,9 @@ class Sink(Protocol):
     """Where a history's bytes go."""
 
     def is_empty(self) -> bool: ...
+
+    def mark_timing(self, length: int) -> None:
+        """Says that the wall clock is about to be read for a record after this length, which a pause may hold up."""
 
     def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
         """Whether this many more bytes fit and still leave room for a GAP. It may raise state.spilled."""
@@ -126,6 +130,7 @@ class Writer:
     def finish(self) -> tuple[State, list[Step]]:
         if self._before.closed:  # The spool may be a successor's.
             return self.state, self.steps
+        self.state.length += len(self.records)
         changed = self.records or self.state != self._before
         return self.state, self.sink.publishing(self.records, self.state) + self.steps if changed else self.steps
 
@@ -218,6 +223,7 @@ class Writer:
         return written
 
     def _elapsed(self) -> int:
+        self.sink.mark_timing(self.state.length)
         return max(0, self._wall_micros() - self.state.wall)
 
     def _append(self, record: bytes) -> bool:

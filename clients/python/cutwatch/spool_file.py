@@ -27,6 +27,7 @@ from .spool_layout import (
     SPILLED,
     STATE,
     STATES,
+    TIMING,
     UNRECORDED,
 )
 from .writer_lock import WriterLock
@@ -88,7 +89,7 @@ class SpoolFile:
         now, position, wall, counts = STATE.unpack_from(self._map, STATES + STATE.size * (self._load(COMMIT) & 1))
         dropping, tainted, ended = bool(counts & 1), bool(counts & 2), bool(counts & 4)
         peers, flags = counts >> 32, (counts & 0xFFFFFFFF) >> 3
-        return State(now, position, wall, peers, flags, dropping, tainted, ended, self._load(SPILLED))
+        return State(now, position, wall, peers, flags, dropping, tainted, ended, self._load(SPILLED), self._length())
 
     def last_seen(self) -> int:
         """When a shipper last saw a process of this history alive, or 0."""
@@ -101,6 +102,10 @@ class SpoolFile:
                 break
             saved[history - _PRESENT] = latest
         return saved
+
+    def mark_timing(self, length: int) -> None:
+        if self._load(TIMING) <= length:
+            self._words[TIMING // 8] = length + 1
 
     def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
         end = self._length() + size

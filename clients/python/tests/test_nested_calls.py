@@ -4,6 +4,7 @@ import gc
 import itertools
 import os
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
@@ -77,6 +78,26 @@ class NestedCallsTest(unittest.TestCase):
         self.addCleanup(self.probe.close)
         signal.alarm(60)  # Turns a deadlock into a failure.
         self.addCleanup(signal.alarm, 0)
+
+    def test_a_call_that_has_read_the_clock_says_so(self) -> None:
+        flag = self.probe.flag("up")
+        (spool,) = Path(self.root).glob("*/*.spool")
+
+        def is_timing() -> bool:
+            commit, _, timing = struct.unpack_from("<QQQ", spool.read_bytes(), 64)
+            return bool(timing > commit // 2)
+
+        marked = []
+
+        def clock() -> int:
+            marked.append(is_timing())
+            return 0
+
+        for value in True, True, False:
+            with mock.patch("time.time_ns", clock):
+                flag.set(value)
+            self.assertFalse(is_timing())
+        self.assertEqual(marked, [True, True])
 
     def test_a_finalizer_can_lower_a_flag_and_tell_of_it(self) -> None:
         lock = self.probe.keyed_flag("lock")

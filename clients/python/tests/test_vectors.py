@@ -22,6 +22,9 @@ class MemorySink:
     def is_empty(self) -> bool:
         return True
 
+    def mark_timing(self, length: int) -> None:
+        pass
+
     def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
         return True
 

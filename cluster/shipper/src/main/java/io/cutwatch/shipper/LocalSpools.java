@@ -243,6 +243,11 @@ final class LocalSpools implements Spools {
     }
 
     @Override
+    public boolean hasTimedBeyond(long length) {
+      return reader.hasTimedBeyond(length);
+    }
+
+    @Override
     public void sighted(long wallMicros) {
       reader.sighted(wallMicros);
     }

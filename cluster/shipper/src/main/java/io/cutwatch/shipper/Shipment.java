@@ -91,7 +91,14 @@ final class Shipment {
     boolean settled = after == before || found == State.ALIVE;
     state = settled ? found : State.CHANGING;
     foundEnded = found == State.ENDED;
-    advance(after, found == State.ALIVE ? wallMicros : 0);
+    boolean alive = found == State.ALIVE;
+    if (alive && spool.hasTimedBeyond(after)) {
+      // That record may end an interval before now. Only a seal, if it is never published, may use
+      // this sighting.
+      spool.sighted(wallMicros);
+      alive = false;
+    }
+    advance(after, alive ? wallMicros : 0);
   }
 
   private void advance(long newLength, long seenAliveMicros) {

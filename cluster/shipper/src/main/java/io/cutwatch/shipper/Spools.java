@@ -134,6 +134,11 @@ public interface Spools {
 
     boolean isEndedAndReleased();
 
+    /** Only a real process can be paused between timing a record and publishing it. */
+    default boolean hasTimedBeyond(long length) {
+      return false;
+    }
+
     void sighted(long wallMicros);
 
     boolean seal() throws IOException;

@@ -108,6 +108,7 @@ abstract class HistoryWriter extends Tail {
    */
   void writeChange(int type, int flag, long number, @Nullable String text, @Nullable String note) {
     long head = HistoryFormat.head(type, flag);
+    markTiming();
     long elapsed = atLeastZero(wallMicros.getAsLong() - wall);
     if (note == null
         && text == null
@@ -228,6 +229,7 @@ abstract class HistoryWriter extends Tail {
   }
 
   private long now() {
+    markTiming();
     return Math.max(wall, wallMicros.getAsLong());
   }
 

@@ -139,6 +139,17 @@ final class Sequencer {
     return true;
   }
 
+  /** The wall time for the proposal's event. */
+  long readWallClock(Proposal proposal) {
+    // Only a sound read is sure to lead to a record, this call's or another's.
+    boolean recording = writer.isRecording();
+    VarHandle.acquireFence();
+    if (recording && turn() == proposal.turn) {
+      writer.markTiming(proposal.commit >>> 1);
+    }
+    return writer.readWallClock();
+  }
+
   /** Returns whether the call is done. With no record, it only checks that its reads were sound. */
   boolean commit(Proposal proposal) {
     if (proposal.length() == 0) {

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <pre>
  *  64  length * 2 + which state is current
+ *  80  timing: 1 + the length at which the wall clock was last read for a record
  * 128  state 0: time, position, wall, counts          160  state 1
  * counts: peers * 2^32 + flags * 8 + DROPPING, TAINTED and ENDED
  * </pre>
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 @SuppressWarnings("serial")
 public class Tail extends AtomicInteger {
   public static final int COMMIT_AT = 64;
+  public static final int TIMING_AT = 80;
   public static final int POSITION = 8;
   public static final int WALL = 16;
   public static final int COUNTS = 24;
@@ -123,6 +125,23 @@ public class Tail extends AtomicInteger {
   /** Has the thread that is writing call {@link HistorySink#doChores}, once it has unlocked. */
   public void askForChores() {
     hasChores = true;
+  }
+
+  /**
+   * Call before the wall clock is read for the next record. A pause may come before that record is
+   * published, and a shipper must not say meanwhile that what the record ends still holds.
+   */
+  final void markTiming() {
+    WORDS.set(map, TIMING_AT, length + 1);
+    VarHandle.releaseFence();
+  }
+
+  /** The same for a racing call, which may be late, and whose record is to follow this length. */
+  final void markTiming(long before) {
+    long found;
+    do {
+      found = (long) WORDS.getVolatile(map, TIMING_AT);
+    } while (found <= before && !WORDS.compareAndSet(map, TIMING_AT, found, before + 1));
   }
 
   /** Goes on in a larger copy. */

@@ -38,6 +38,7 @@ import java.nio.file.StandardOpenOption;
  *   40  1 while a change is missing and no GAP says so        48  1 once an ending has begun
  *   56  1 if a forked child created it
  *   64  commit: length * 2 + which state is current           72  spilled
+ *   80  timing: 1 + the length at which the wall clock was last read for a record
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  208  hash of a boot id, under which a reader found the process alive
@@ -224,6 +225,12 @@ class SpoolFile {
   /** The same, in one order with this thread's earlier atomic instructions. */
   long latestCommitWord() {
     return (long) WORDS.getVolatile(map, COMMIT_AT);
+  }
+
+  /** Whether the wall clock has been read for a record that is not among so many bytes. */
+  boolean hasTimedBeyond(long length) {
+    // In a gap the records are dropped, and no interval is open.
+    return acquire(Tail.TIMING_AT) > length && !state().dropping();
   }
 
   /** Bytes below this have left the slots; those not yet released are in overflow files. */

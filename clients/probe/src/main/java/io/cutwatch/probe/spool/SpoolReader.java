@@ -158,6 +158,14 @@ public final class SpoolReader implements AutoCloseable {
     return owner == Owner.NONE ? State.DEAD : State.UNKNOWN;
   }
 
+  /**
+   * Whether a record after this length may have an earlier time than the present. Its process may
+   * be paused between reading the clock and publishing.
+   */
+  public boolean hasTimedBeyond(long length) {
+    return file.hasTimedBeyond(length);
+  }
+
   /** Notes that the process was alive at this wall time, for whoever seals the history. */
   public void sighted(long wallMicros) {
     if (wallMicros > file.lastSeenMicros()) {
