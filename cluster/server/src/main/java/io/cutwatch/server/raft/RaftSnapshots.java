@@ -45,6 +45,7 @@ final class RaftSnapshots implements StateMachineStorage {
   private final Path root;
   private volatile @Nullable Long supersededNanos;
   private volatile @Nullable SnapshotInfo latest;
+  private volatile @Nullable SnapshotInfo received;
 
   /** A snapshot's files, with their sizes. */
   record Listing(Position position, Map<String, Long> files) {}
@@ -81,7 +82,6 @@ final class RaftSnapshots implements StateMachineStorage {
       return Position.NONE;
     }
     Position position = all.get(all.size() - 1);
-    // First, since Ratis cannot stop unless it moves on to a snapshot that it has received.
     publish(position);
     sync(directory(position));
     replica.restore(position.index(), directory(position));
@@ -93,6 +93,12 @@ final class RaftSnapshots implements StateMachineStorage {
     Path snapshot = gathered.resolve(directory(position).getFileName());
     verify(snapshot);
     sync(snapshot);
+    received = describe(snapshot, position);
+  }
+
+  /** Cannot fail, since Ratis cannot stop unless it moves on to a snapshot that it has received. */
+  void publishReceived() {
+    latest = received;
   }
 
   /** Makes way for a received snapshot. If Ratis failed to do so, it would delete the others. */
@@ -182,15 +188,20 @@ final class RaftSnapshots implements StateMachineStorage {
   }
 
   private void publish(Position position) throws IOException {
+    latest = describe(directory(position), position);
+    supersededNanos = System.nanoTime();
+  }
+
+  /** The files that are in this directory now, where they are once it is in place. */
+  private SnapshotInfo describe(Path snapshot, Position position) throws IOException {
     List<FileInfo> files = new ArrayList<>();
-    for (Path file : Directories.list(directory(position))) {
+    for (Path file : Directories.list(snapshot)) {
       // Ratis puts a digest beside each file that it receives.
       if (Files.size(file) > 0 && !file.toString().endsWith(".md5")) {
-        files.add(new FileInfo(file, null));
+        files.add(new FileInfo(directory(position).resolve(file.getFileName()), null));
       }
     }
-    latest = new FileListSnapshotInfo(files, position.term(), position.index());
-    supersededNanos = System.nanoTime();
+    return new FileListSnapshotInfo(files, position.term(), position.index());
   }
 
   /** Call now and then. The snapshot before the latest may hold the files of a deleted run. */

@@ -87,6 +87,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() {
+    snapshots.publishReceived();
     attempt(this::loadSnapshot);
   }
 
@@ -144,7 +145,7 @@ final class RatisStateMachine extends BaseStateMachine {
         step.run();
       }
     } catch (IOException | RuntimeException | Error e) {
-      failure = e;
+      fail(e);
     }
   }
 
@@ -188,7 +189,7 @@ final class RatisStateMachine extends BaseStateMachine {
         return RaftLog.INVALID_LOG_INDEX;
       }
     } catch (RuntimeException | Error e) {
-      failure = e;
+      fail(e);
       return RaftLog.INVALID_LOG_INDEX;
     }
     bytesSinceSnapshot.set(0);

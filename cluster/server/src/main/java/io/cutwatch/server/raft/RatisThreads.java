@@ -1,5 +1,8 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.os.Daemons;
+import java.util.Arrays;
+import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,9 +14,27 @@ final class RatisThreads extends ThreadGroup {
   static final ThreadGroup GROUP = new RatisThreads();
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisThreads.class);
+  private static final long CLOSING_MILLIS = 10_000;
 
   private RatisThreads() {
     super("ratis");
+  }
+
+  /**
+   * Closes a server, and interrupts each of its waits that lasts. Ratis waits for its cache's
+   * thread while it holds the lock that this one may need, and for a state machine that has given
+   * up.
+   */
+  static void close(RaftServer.Division division) {
+    Thread closing = Daemons.start("ledger-close", division::close);
+    try {
+      for (closing.join(CLOSING_MILLIS); closing.isAlive(); closing.join(CLOSING_MILLIS)) {
+        LOG.warn("The Raft server does not stop, at {}", Arrays.toString(closing.getStackTrace()));
+        closing.interrupt();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

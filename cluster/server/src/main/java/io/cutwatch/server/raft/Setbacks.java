@@ -7,7 +7,7 @@ import java.time.Duration;
  * disk or a lack of file handles stops a voter too, but leaves its files as good as before.
  */
 final class Setbacks {
-  /** A voter must fail for so long before its files are blamed, and work for so long to recover. */
+  /** A voter must fail for so long before its files are blamed. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private static final int LEAST_FAILURES = 3;
@@ -16,9 +16,12 @@ final class Setbacks {
   private long firstNanos;
   private long latestNanos;
 
-  /** {@code diskWorks} says whether another file could be written just after this failure. */
-  void note(long startedNanos, long failedNanos, boolean diskWorks) {
-    if (!diskWorks || failedNanos - startedNanos > PATIENCE.toNanos()) {
+  /**
+   * {@code excused} if the voter had committed something new, or no other file could be written
+   * just after this failure either.
+   */
+  void note(long startedNanos, long failedNanos, boolean excused) {
+    if (excused || failedNanos - startedNanos > PATIENCE.toNanos()) {
       failures = 0;
       return;
     }

@@ -119,10 +119,12 @@ final class Supervisor implements Runnable {
     try (disk) {
       while (!stop.isRaised()) {
         long startedNanos = System.nanoTime();
+        long loggedBefore = Long.MAX_VALUE;
         try {
           Ticket ticket = candidacy.await(setbacks.blameFiles());
           setbacks = ticket.fresh() ? new Setbacks() : setbacks;
           startedNanos = System.nanoTime();
+          loggedBefore = disk.mark().logged().index();
           serve(ticket);
         } catch (IOException | RuntimeException e) {
           if (stop.isRaised()) {
@@ -131,7 +133,8 @@ final class Supervisor implements Runnable {
           String cause = e.toString();
           candidacy.stepBack(cause);
           long failedNanos = System.nanoTime();
-          setbacks.note(startedNanos, failedNanos, disk.works());
+          boolean hadWorked = disk.mark().committed() > loggedBefore;
+          setbacks.note(startedNanos, failedNanos, hadWorked || !disk.works());
           if (!cause.equals(lastCause)
               || failedNanos - startedNanos > Setbacks.PATIENCE.toNanos()) {
             LOG.warn("The ledger stops voting for now: {}", cause);

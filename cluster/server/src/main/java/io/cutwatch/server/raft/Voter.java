@@ -411,6 +411,8 @@ final class Voter implements AutoCloseable {
   @Override
   public void close() throws IOException {
     scrubber.close();
+    RatisThreads.close(division);
+    machine.fail(new IOException("the voter is closed"));
     server.close();
   }
 }

@@ -23,13 +23,13 @@ class SetbacksTest {
   @Test
   void aLongSpellOfWorkClearsThem() {
     failEachSecond(0, 40, true);
-    setbacks.note(SECONDS.toNanos(40), SECONDS.toNanos(80), true);
+    setbacks.note(SECONDS.toNanos(40), SECONDS.toNanos(80), false);
     assertThat(setbacks.blameFiles()).isFalse();
   }
 
   private void failEachSecond(long from, long to, boolean diskWorks) {
     for (long second = from; second < to; second++) {
-      setbacks.note(SECONDS.toNanos(second), SECONDS.toNanos(second), diskWorks);
+      setbacks.note(SECONDS.toNanos(second), SECONDS.toNanos(second), !diskWorks);
     }
   }
 }

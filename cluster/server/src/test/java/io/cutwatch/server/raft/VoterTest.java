@@ -352,6 +352,25 @@ class VoterTest extends ClusterFixture {
     return chunks.get(chunks.size() - 1);
   }
 
+  /** Or the node would never vote again. */
+  @Test
+  void itClosesThoughAThreadOfRatisNeverEnds() throws Exception {
+    Appends leader = startFollower();
+    append(leader.batch(0, 2, ByteString.EMPTY));
+    var closing =
+        new FutureTask<>(
+            () -> {
+              voter.close();
+              return true;
+            });
+    synchronized (replica) {
+      voter.answer(leader.heartbeat(2, 1));
+      Daemons.start("closing", closing);
+      cluster.until(closing::isDone);
+    }
+    assertThat(closing.get()).isTrue();
+  }
+
   /** Lets the replica take the message only once Ratis is waiting for its state machine to stop. */
   private void closeWhileTheReplicaIsHeld(Frame message) throws Exception {
     var closing =
