@@ -147,7 +147,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
-            <argLine>${test.jvm.flags}</argLine>
+            <!-- By default each of many forks could fill a quarter of the machine with garbage. -->
+            <argLine>-Xmx4g ${test.jvm.flags}</argLine>
             <excludedGroups>${test.excluded}</excludedGroups>
             <environmentVariables>
               <CUTWATCH_JAVA_OPTS>${test.jvm.flags}</CUTWATCH_JAVA_OPTS>
