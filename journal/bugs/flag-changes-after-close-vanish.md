@@ -11,6 +11,6 @@ The mark is the one that a forked child with no spool leaves, so that child's lo
 
 Going on with a RESTART was rejected: it lowers every flag, so `NOT` terms would match falsely.
 
-**Cost.** A GAP may follow a closing mark. A program that changes flags after its close now ends `incomplete`.
+**Cost.** A GAP may follow a closing mark. The spool has version 2, so that an older shipper cannot miss the mark. A program that changes flags after its close now ends `incomplete`.
 
 **Tests.** `UnrecordedChangesTest`, and `PythonProbeTest.aChangeAfterTheCloseLosesTheClockAndGivesAGapEvenFromTheArchive`.

@@ -8,6 +8,6 @@ Found by the tester of `probes`, a model.
 
 **Fix.** A child's OPEN says that it is one. It then has no interval until a RESUME, which the probe writes after the parent's stamp. The checker and `verify` follow that.
 
-**Cost.** One more bit in OPEN, which older nodes ignore.
+**Cost.** One more bit in OPEN, in version 2 of the history.
 
 **Tests.** `ForkedChildTest` and `VerifierTest.aForkedChildsFirstIntervalStartsAtItsBirth`.

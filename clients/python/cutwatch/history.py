@@ -9,7 +9,7 @@ from typing import NamedTuple, Protocol
 from . import encoding
 from .atomic import Step
 
-VERSION = 1
+VERSION = 2
 MARK_CLOSED = 1
 MARK_SEALED = 2
 OPEN_FORKED = 4

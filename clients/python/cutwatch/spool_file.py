@@ -60,6 +60,7 @@ class SpoolFile:
 
     def mark_opened(self) -> None:
         """Tells the shipper that a successor would know to look in the archive, and children that this one runs."""
+        self._map[spool_layout.VERSION_AT] = spool_layout.VERSION
         self._words[ARCHIVABLE // 8] = 1
         self._store_now(ENDING, 0)
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from . import boot, copy_on_write
 from .clocks import MAX_ENTRIES
 
+VERSION, VERSION_AT = 2, 8
 BLOCK = 8192
 SLOTS = 32
 
@@ -20,7 +21,6 @@ ENTRIES = SLOTS_AT + SLOTS * BLOCK
 STATE = struct.Struct("<qqqQ")
 
 _MAGIC = b"cutspool"
-_VERSION = 1
 _ARCHIVE = "ended"
 _IDENTITY = struct.Struct("<8sIIQQ")
 _WORD = struct.Struct("<Q")
@@ -63,7 +63,7 @@ def sync_directory(path: Path) -> None:
 
 def create(path: Path, history: int, process: str, direct: bool, forked: bool) -> None:
     content = bytearray(size(direct))
-    _IDENTITY.pack_into(content, 0, _MAGIC, _VERSION, direct, history, time.time_ns() // 1_000_000)
+    _IDENTITY.pack_into(content, 0, _MAGIC, VERSION, direct, history, time.time_ns() // 1_000_000)
     _WORD.pack_into(content, FORKED, forked)
     _BOOT_FACTS.pack_into(content, _BOOT_FACTS_AT, 0, boot.start_millis(), boot.has_own_id())
     for at, text in (_BOOT, boot.boot_id()), (_PROCESS, process):
@@ -78,7 +78,7 @@ def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:
     if header is None:
         return None
     magic, version, kind, history, opened = _IDENTITY.unpack_from(header)
-    if (magic, version, kind, _text(header, _PROCESS)) != (_MAGIC, _VERSION, direct, process):
+    if (magic, kind, _text(header, _PROCESS)) != (_MAGIC, direct, process) or not 1 <= version <= VERSION:
         return None
     if not boot.is_this_one(_text(header, _BOOT), *_BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)):
         return None

@@ -210,7 +210,7 @@ public final class HistoryDecoder {
 
   private void open() {
     long version = varint();
-    if (!cutShort() && version != VERSION) {
+    if (!cutShort() && (version < 1 || version > VERSION)) {
       throw new CorruptHistoryException("history format " + version + " is not supported");
     }
     id = id48();

@@ -99,6 +99,14 @@ class HistoryDecoderTest {
   }
 
   @Test
+  void readsVersionOne() {
+    byte[] history = everyKindOfRecord(StampKind.DIRECT);
+    byte[] released = history.clone();
+    released[1] = 1;
+    assertThat(decode(released, 1)).isEqualTo(decode(history, 1));
+  }
+
+  @Test
   void refusesAnotherVersion() {
     byte[] history = everyKindOfRecord(StampKind.DIRECT);
     history[1] = HistoryFormat.VERSION + 1;

@@ -250,6 +250,22 @@ class SpoolTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSpoolOfVersionOneIsShippedAndBecomesVersionTwoAtARestart(Application restart)
+      throws Exception {
+    Shipment.probe(root, "a", DIRECT).open().close();
+    SpoolEntry old = Shipment.histories(root).get(0);
+    overwrite(old, VERSION_AT, 1);
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().records).containsExactly("open a", "closed");
+
+      restart.start(root).destroyForcibly().waitFor();
+      assertThat(shipment.shipAll().count("restart")).isOne();
+    }
+    assertThat(Files.readAllBytes(old.file())[VERSION_AT]).isEqualTo((byte) 2);
+  }
+
   @Test
   void aSpoolOfAnotherVersionIsRefusedAndLeftAlone() throws IOException {
     Shipment.probe(root, "a", DIRECT).open().close();

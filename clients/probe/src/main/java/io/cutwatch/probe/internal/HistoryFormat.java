@@ -1,7 +1,7 @@
 package io.cutwatch.probe.internal;
 
 /**
- * The records of a history, version 1.
+ * The records of a history, version 2. Version 1 reads the same, and only lacks some arguments.
  *
  * <p>A history is one process's bytes, through every restart that inherits its clock. A reader
  * keeps three numbers: {@code time} (Lamport time) and {@code position} (events so far), both from
@@ -50,7 +50,7 @@ package io.cutwatch.probe.internal;
  * several. A RAISE or LOWER that repeats a flag's value changes nothing.
  */
 public final class HistoryFormat {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   public static final int OPEN = 0;
   public static final int PEER = 1;

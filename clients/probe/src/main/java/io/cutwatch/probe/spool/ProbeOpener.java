@@ -183,7 +183,7 @@ final class ProbeOpener {
     if (run.turnsProbeAway()) {
       return tooLate();
     }
-    file.markArchivable();
+    file.markOpened();
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {

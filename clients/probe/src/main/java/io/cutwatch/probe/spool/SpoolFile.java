@@ -57,7 +57,9 @@ class SpoolFile {
   static final int HEADER_BYTES = 4096;
 
   private static final long MAGIC = 0x6c6f6f7073747563L;
-  private static final int VERSION = 1;
+
+  /** Version 1 reads the same, and has 0 in the later fields. */
+  private static final int VERSION = 2;
 
   private static final int VERSION_AT = 8;
   private static final int KIND_AT = 12;
@@ -137,9 +139,9 @@ class SpoolFile {
       if (size < SLOTS_AT || file.map.getLong(0) != MAGIC) {
         throw new IOException(path + " is not a spool file");
       }
-      if (file.map.getInt(VERSION_AT) != VERSION) {
+      if (file.map.getInt(VERSION_AT) < 1 || file.map.getInt(VERSION_AT) > VERSION) {
         throw new IOException(
-            path + " has spool version " + file.map.getInt(VERSION_AT) + ", not " + VERSION);
+            path + " has spool version " + file.map.getInt(VERSION_AT) + ", not 1 to " + VERSION);
       }
       if ((size != size(file.kind()) && path.equals(entry.file()))
           || file.map.getLong(ID_AT) != entry.id()
@@ -168,7 +170,9 @@ class SpoolFile {
     return map.getLong(ARCHIVABLE_AT) == 1;
   }
 
-  void markArchivable() {
+  /** From now on the file may have this version's marks, which an older reader must not miss. */
+  void markOpened() {
+    map.putInt(VERSION_AT, VERSION);
     release(ARCHIVABLE_AT, 1);
   }
 

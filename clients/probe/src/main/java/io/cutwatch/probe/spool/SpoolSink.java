@@ -270,7 +270,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     if (resumer == null) {
       return false;
     }
-    if (!warned) {
+    if (!warned && state().dropping()) { // A gap of another cause has ended by now.
       warned = true;
       Warnings.warn("the spool of " + process() + " is full, so its history has a gap");
     }
