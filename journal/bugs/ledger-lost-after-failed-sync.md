@@ -16,6 +16,9 @@ state that the failure left in the file system. A reading of Ratis 3.2.2 found m
 | takes a failed read for a torn end, and cuts or deletes the segment | `Segment` reads the log and mends the end; Ratis must throw |
 | ignores a failed purge or truncation, and then cannot load the log | `mend` drops what the snapshot covers, and renames a short segment |
 
+Once those pages have left the cache, ext4 fails every read of them, as a test showed on a machine that was short of memory. The readable start of the open segment then counts,
+but only if it reaches the [mark in memory](detection-vanishes-after-in-place-rollback.md), which proves that nothing promised is missing.
+
 **Cost.** A start needs up to 16 MiB of room. Each term and each segment costs a sync of the directory, and each commit a `stat`.
 
 **Tests.** `DiskFaultTest` (real ext4: failed syncs, and power loss), `DamagedLedgerTest.theOpenSegmentIsWrittenAnewBeforeAStart`.

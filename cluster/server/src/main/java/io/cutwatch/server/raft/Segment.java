@@ -3,7 +3,9 @@ package io.cutwatch.server.raft;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.cutwatch.os.Directories;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param end the index of the last sound entry; {@code start - 1} if there is none
  * @param length the bytes up to there
  * @param exact nothing follows them
+ * @param unreadable an error of the disk hides the rest of this open segment
  * @param terms the term of each entry whose term is not that of the one before, by index
  */
 record Segment(
@@ -36,11 +39,16 @@ record Segment(
     long end,
     int length,
     boolean exact,
+    boolean unreadable,
     Map<Long, Long> terms,
     List<LogEntryProto> configurations) {
   private static final Pattern NAME =
       Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
   private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+  private static final int BLOCK_BYTES = 4096;
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Bytes(byte[] bytes, boolean cut) {}
 
   /** The files of a log, oldest first. */
   static List<Path> list(Path directory) throws IOException {
@@ -72,10 +80,38 @@ record Segment(
 
   /** Throws only if the file cannot be read. */
   static Segment read(Path file) throws IOException {
-    return parse(file, Files.readAllBytes(file));
+    return parse(file, load(file));
   }
 
-  private static Segment parse(Path file, byte[] bytes) throws IOException {
+  /** What a failed sync did not write may be unreadable, once it has left the cache. */
+  private static Bytes load(Path file) throws IOException {
+    try {
+      return new Bytes(Files.readAllBytes(file), false);
+    } catch (IOException e) {
+      if (!isOpen(file)) {
+        throw e;
+      }
+      return new Bytes(readableStart(file), true);
+    }
+  }
+
+  private static byte[] readableStart(Path file) throws IOException {
+    var start = new ByteArrayOutputStream();
+    byte[] block = new byte[BLOCK_BYTES];
+    try (InputStream in = Files.newInputStream(file)) {
+      try {
+        for (int count = in.read(block); count > 0; count = in.read(block)) {
+          start.write(block, 0, count);
+        }
+      } catch (IOException e) {
+        return start.toByteArray();
+      }
+    }
+    return start.toByteArray();
+  }
+
+  private static Segment parse(Path file, Bytes read) throws IOException {
+    byte[] bytes = read.bytes();
     long start = namedStart(file);
     long namedEnd = namedEnd(file);
     var terms = new TreeMap<Long, Long>();
@@ -100,7 +136,8 @@ record Segment(
         }
       }
     }
-    return new Segment(file, start, end, length, length == bytes.length, terms, configurations);
+    return new Segment(
+        file, start, end, length, length == bytes.length, read.cut(), terms, configurations);
   }
 
   /** Null at the end of the file, and at padding, a torn entry or damage. */
@@ -132,11 +169,11 @@ record Segment(
    * cache but never writes it; after a kill, it may not have written it yet.
    */
   void writeAnew() throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    if (!parse(file, bytes).equals(this)) {
+    Bytes read = load(file);
+    if (!parse(file, read).equals(this)) {
       throw new IOException(file + " has changed since it was read");
     }
-    Directories.replace(file, Arrays.copyOf(bytes, length));
+    Directories.replace(file, Arrays.copyOf(read.bytes(), length));
   }
 
   /** Gives it the name of a closed segment with just these entries. */

@@ -35,6 +35,7 @@ final class StoredLog {
   private final NavigableMap<Long, Long> terms = new TreeMap<>();
   private final NavigableMap<Long, LogEntryProto> configurations = new TreeMap<>();
   private Optional<LogEntryProto> configurationAtSnapshot;
+  private boolean unreadable;
 
   /**
    * Changes nothing.
@@ -48,7 +49,9 @@ final class StoredLog {
     this.snapshots = snapshots;
     this.snapshot = snapshot;
     for (Path file : Segment.list(directory)) {
-      add(Segment.read(file));
+      Segment segment = Segment.read(file);
+      unreadable |= segment.unreadable();
+      add(segment);
     }
     if (end() < snapshot.index()) {
       spareAll();
@@ -139,6 +142,11 @@ final class StoredLog {
       }
     }
     Directories.sync(directory);
+  }
+
+  /** An error of the disk hides whatever follows the {@link #last} entry. */
+  boolean hasUnreadableEnd() {
+    return unreadable;
   }
 
   Position last() {

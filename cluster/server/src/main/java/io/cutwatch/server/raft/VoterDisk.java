@@ -123,6 +123,9 @@ final class VoterDisk implements AutoCloseable {
             .orElse(new Ballot(log.last().term(), id));
     mark.recall(id);
     Proof proof = mark.isReachedBy(ballot.rank(), log.last()) ? Proof.CURRENT : Proof.NONE;
+    if (log.hasUnreadableEnd() && proof != Proof.CURRENT) {
+      throw new IOException(log(identity) + ": the end of the log cannot be read");
+    }
     boolean copied = !admitted && !anchor.matches(stored.anchor(), stored.origin());
     return new Content(
         identity, ballot, log, copied || written.isEmpty() ? Proof.COPY : proof, written.isEmpty());

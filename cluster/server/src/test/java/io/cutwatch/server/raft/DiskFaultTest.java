@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters on real file systems that lose power, fail to sync, and fill up. */
@@ -44,14 +45,17 @@ class DiskFaultTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void anEntryWhoseSyncFailedIsOnDiskOnceItCounts(int count) throws IOException {
+  @CsvSource({"1, false", "3, false", "1, true", "3, true"})
+  void anEntryWhoseSyncFailedIsOnDiskOnceItCounts(int count, boolean evicted) throws IOException {
     found(count);
     disks.exhaustPool();
     var bulk = new Command.RecordDetections.Encoded("", new byte[1 << 20]);
     CompletableFuture<Void> entry =
         cluster.node(0).submit(new Command.RecordDetections(TestCluster.RUN, -1, List.of(bulk)));
     cluster.until(() -> IntStream.of(nodes).anyMatch(this::hasStoppedVoting));
+    if (evicted) {
+      disks.evictCache();
+    }
     disks.replenishPool();
     cluster.done(entry);
     cluster.record(0, 20);

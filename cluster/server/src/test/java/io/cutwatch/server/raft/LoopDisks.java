@@ -65,6 +65,13 @@ final class LoopDisks implements AutoCloseable {
     resizePool("$(df -k --output=used . | tail -1 | tr -d ' ')k");
   }
 
+  /** As a lack of memory would. What a failed sync did not write is then unreadable. */
+  void evictCache() throws IOException {
+    for (Path mount : mounts) {
+      run(mount, "find . -name 'log_*' -exec dd if={} iflag=nocache count=0 ';'; true");
+    }
+  }
+
   void replenishPool() throws IOException {
     resizePool(AMPLE);
   }
