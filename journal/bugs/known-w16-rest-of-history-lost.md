@@ -8,7 +8,10 @@ Known limits, reproduced by the tester of `probes`, a model.
 
 **Fix.** [Python calls commit in one step](python-signal-handler-hangs-threads.md). An interrupted raise has not happened, and an interrupted lowering is made again before the exception goes on.
 
-**Still open:** the third. A probe may use 4 MiB, and keys that are never lowered would outgrow any table. A sum of the keys that did not fit cannot tell when all are down again, since a lowering may be a repeat.
-What is left to try is a RESUME that names the flags which stay unknown, which every matcher would have to honour.
+A probe that has forgotten keys now writes a RESUME that says so. The checker then matches all that is known, which is everything but `NOT` terms with a key, and leaves the gap open.
 
-**Tests.** `test_a_history_goes_on_whole_after_a_keyboard_interrupt_anywhere`, `test_a_lowering_is_recorded_though_an_interrupt_cuts_it_short`; expected to fail: `FlagsTest.aGapEndsOnceTooManyKeysHaveAllBeenLowered`.
+**Still open:** those terms, and the forgotten keys. A probe may use 4 MiB, and keys that are never lowered would outgrow any table. A sum of the keys that did not fit cannot tell when all are down again, since a lowering may be a repeat.
+
+**Cost.** RESUME has an argument, in version 2 of the history.
+
+**Tests.** `MissingKeysTest`, `PythonProbeTest.aGapEndsInPartOnceTooManyKeysHaveBeenTrue`, `test_a_history_goes_on_whole_after_a_keyboard_interrupt_anywhere`, `test_a_lowering_is_recorded_though_an_interrupt_cuts_it_short`; expected to fail: `FlagsTest.aGapEndsOnceTooManyKeysHaveAllBeenLowered`.

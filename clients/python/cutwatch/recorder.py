@@ -15,6 +15,7 @@ FlagId = tuple[str, str | None]
 _RESTART_BYTES = 40
 _MAX_TRUE_FLAGS = 1 << 14
 _RAISES_IN_A_DRAFT = 64
+_RESUME_KEYS_MISSING = 1
 
 
 class Recorder:
@@ -205,12 +206,11 @@ class Recorder:
         batch, rest = state.unraised[-_RAISES_IN_A_DRAFT:], state.unraised[:-_RAISES_IN_A_DRAFT]
         state.unraised = rest or None
         writer.overdrawing = True
-        if batch or state.knows_all_true:
-            with self._events(writer):
-                for name, key in reversed(batch):
-                    _change(writer, self._numbers[name], key, True, None)
-                if not rest and state.knows_all_true:
-                    writer.event(Record.RESUME)
+        with self._events(writer):
+            for name, key in reversed(batch):
+                _change(writer, self._numbers[name], key, True, None)
+            if not rest:
+                writer.event(Record.RESUME, 0 if state.knows_all_true else _RESUME_KEYS_MISSING)
         state.allowance += len(writer.records)
         return True
 

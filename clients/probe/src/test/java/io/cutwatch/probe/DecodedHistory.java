@@ -85,7 +85,7 @@ final class DecodedHistory {
       case HistoryFormat.TAINT -> "taint";
       case HistoryFormat.GAP -> event("gap");
       case HistoryFormat.SKIP -> skip();
-      case HistoryFormat.RESUME -> event("resume");
+      case HistoryFormat.RESUME -> event(argument == 0 ? "resume" : "keys missing");
       case HistoryFormat.RESTART -> restart();
       case HistoryFormat.MARK -> mark(argument);
       default -> "unstamped " + argument;

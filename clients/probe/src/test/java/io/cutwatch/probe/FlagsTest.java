@@ -111,6 +111,7 @@ class FlagsTest {
     script.endGap();
     assertThat(history().count("skip")).isOne();
     assertThat(history().count("resume")).isZero();
+    assertThat(history().last(1)).containsExactly("keys missing");
   }
 
   @Test

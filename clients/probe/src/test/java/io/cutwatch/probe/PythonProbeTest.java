@@ -451,6 +451,18 @@ class PythonProbeTest {
     }
   }
 
+  @Test
+  void aGapEndsInPartOnceTooManyKeysHaveBeenTrue() throws Exception {
+    start("", "16k");
+    tell("[probe.keyed_flag('held').set(key, True) for key in range(17_000)]");
+    try (Shipment shipment = new Shipment(root, "a")) {
+      shipment.shipAll();
+      tell("busy.set(True)");
+
+      assertThat(shipment.shipAll().last(2)).containsExactly("keys missing", "raise busy");
+    }
+  }
+
   private static String inChild(String call) {
     return "import os; os.wait() if os.fork() else (" + call + ", os._exit(0))";
   }

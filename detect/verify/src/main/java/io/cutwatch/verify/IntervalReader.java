@@ -14,6 +14,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.probe.internal.HistoryFormat.RESUME_KEYS_MISSING;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 import static java.util.Objects.requireNonNull;
@@ -168,7 +169,10 @@ final class IntervalReader {
         }
         endLife(cursor);
       }
-      case RESUME -> parts.values().forEach(part -> part.state.resume(position));
+      case RESUME -> {
+        boolean keysMissing = cursor.record.argument() == RESUME_KEYS_MISSING;
+        parts.values().forEach(part -> part.state.resume(keysMissing, position));
+      }
       default -> {
         // No other record changes what is known of a flag.
       }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Follows one local part through a history: whether it is known to hold, and in which interval. */
 final class PartState {
@@ -15,6 +16,7 @@ final class PartState {
   private final Map<FlagId, Boolean> values = new HashMap<>();
 
   private boolean othersAreFalse = true;
+  private boolean lacksKeys;
   private boolean holds;
   private long intervals;
   private long startedAt;
@@ -33,6 +35,7 @@ final class PartState {
   void forget(boolean allAreFalse, long position) {
     values.clear();
     othersAreFalse = allAreFalse;
+    lacksKeys = false;
     holds = false;
     evaluate(position);
   }
@@ -43,23 +46,25 @@ final class PartState {
     intervals = 0;
   }
 
-  /** Every true flag has been raised again since the gap. */
-  void resume(long position) {
+  /** Every true flag has been raised again since the gap, but perhaps for some keys. */
+  void resume(boolean keysMissing, long position) {
+    lacksKeys = keysMissing;
     othersAreFalse = true;
     evaluate(position);
   }
 
   private void evaluate(long position) {
     boolean held = holds;
-    Boolean unchanged = othersAreFalse ? Boolean.FALSE : null;
-    holds =
-        part.stream()
-            .allMatch(
-                need -> Objects.equals(values.getOrDefault(need.flag(), unchanged), need.value()));
+    holds = part.stream().allMatch(need -> Objects.equals(valueOf(need.flag()), need.value()));
     if (holds && !held) {
       intervals++;
       startedAt = position;
     }
+  }
+
+  private @Nullable Boolean valueOf(FlagId flag) {
+    boolean knownFalse = othersAreFalse && !(lacksKeys && flag.key() != null);
+    return values.getOrDefault(flag, knownFalse ? Boolean.FALSE : null);
   }
 
   boolean holds() {

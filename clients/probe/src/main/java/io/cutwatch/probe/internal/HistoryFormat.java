@@ -32,7 +32,7 @@ package io.cutwatch.probe.internal;
  * TAINT      0                                                            no
  * GAP        GAP_ cause   wall                                            yes
  * SKIP       see below    time, position (both absolute)                  no
- * RESUME     0            wall                                            yes
+ * RESUME     RESUME_ bit  wall                                            yes
  * RESTART    0            wall                                            yes
  * MARK       see below    wall                                            no
  * UNSTAMPED  count                                                        no
@@ -100,6 +100,9 @@ public final class HistoryFormat {
 
   /** A message left with no stamp, for lack of room in its buffer. */
   public static final int GAP_STAMP_LOST = 2;
+
+  /** The probe has forgotten some true keys, so no key is known to be false. */
+  public static final int RESUME_KEYS_MISSING = 1;
 
   public static final int MARK_ALIVE = 0;
   public static final int MARK_CLOSED = 1;

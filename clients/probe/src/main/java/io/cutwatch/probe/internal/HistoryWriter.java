@@ -135,9 +135,9 @@ abstract class HistoryWriter extends Tail {
     endEvent(type, now);
   }
 
-  void writeEvent(int type) {
+  void writeEvent(int type, int argument) {
     long now = now();
-    beginEvent(type, 0, null, now);
+    beginEvent(type, argument, null, now);
     tainted |= type == DAMAGE;
     ended &= type != RESTART;
     endEvent(type, now);

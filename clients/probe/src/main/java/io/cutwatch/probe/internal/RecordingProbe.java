@@ -113,7 +113,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     if (!ended) {
       beforeEvent();
     }
-    writeEvent(RESTART);
+    writeEvent(RESTART, 0);
     publishClock();
     declared.forEach(this::declare);
   }
@@ -282,8 +282,12 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Records an event that has no argument. The caller holds the lock. */
   final void event(int type) {
+    event(type, 0);
+  }
+
+  private void event(int type, int argument) {
     beforeEvent();
-    writeEvent(type);
+    writeEvent(type, argument);
     publishClock();
   }
 
@@ -386,9 +390,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     trueKeys.forEach(
         (flag, number, text) ->
             change(HistoryFormat.RAISE_KEY, declared.get(flag).number, number, text, null));
-    if (trueKeys.isComplete()) {
-      event(RESUME);
-    }
+    event(RESUME, trueKeys.isComplete() ? 0 : HistoryFormat.RESUME_KEYS_MISSING);
   }
 
   private DeclaredFlag declared(String name) {

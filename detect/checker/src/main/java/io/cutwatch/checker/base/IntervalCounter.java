@@ -37,6 +37,7 @@ final class IntervalCounter {
   private final Map<FlagKind, Set<String>> up = new HashMap<>();
   private final ByKind<Flag> flags = new ByKind<>(this::flagOf);
   private boolean inGap;
+  private boolean lacksKeys;
 
   IntervalCounter(Collection<PartShape> shapes, Totals totals) {
     allShapes = shapes;
@@ -53,6 +54,9 @@ final class IntervalCounter {
     if (type == HistoryFormat.GAP
         || type == HistoryFormat.RESUME
         || type == HistoryFormat.RESTART) {
+      lacksKeys =
+          type == HistoryFormat.RESUME
+              && replay.record.argument() == HistoryFormat.RESUME_KEYS_MISSING;
       split(type);
     } else if (replay.isChange()) {
       Flag flag = flags.of(replay);
@@ -183,7 +187,8 @@ final class IntervalCounter {
 
   private boolean holds(PartShape shape, List<String> binding) {
     for (Slot slot : shape.slots()) {
-      if (keysUp(slot.flag()).contains(slot.keyIn(binding)) == slot.negated()) {
+      boolean hidden = lacksKeys && slot.negated() && slot.flag().keyed();
+      if (hidden || keysUp(slot.flag()).contains(slot.keyIn(binding)) == slot.negated()) {
         return false;
       }
     }

@@ -10,7 +10,9 @@ import java.util.List;
 public final class Breaks {
   public static final long NEVER = Long.MAX_VALUE;
 
-  /** The events that end every interval: time, and GAP, RESUME or RESTART. */
+  private static final int RESUME_IN_PART = -1;
+
+  /** The events that end every interval: time, and GAP, RESUME, RESUME_IN_PART or RESTART. */
   private final Marks splits;
 
   /** The stretches with no records: the GAP's time, and the last time that is missing. */
@@ -55,7 +57,8 @@ public final class Breaks {
   }
 
   void split(long time, int type, long argument) {
-    splits.add(time, type);
+    boolean inPart = type == HistoryFormat.RESUME && argument == HistoryFormat.RESUME_KEYS_MISSING;
+    splits.add(time, inPart ? RESUME_IN_PART : type);
     if (type == HistoryFormat.GAP) {
       holes.add(time, NEVER);
       soundBefore.add(time, 0);
@@ -189,6 +192,11 @@ public final class Breaks {
   /** Whether the flags are unknown just after this time. */
   public boolean isInGap(long time) {
     return lastSplitIs(HistoryFormat.GAP, time) || (forked && lastSplit(time) == 0);
+  }
+
+  /** Whether, just after this time, a key that seems false may be true. */
+  public boolean lacksKeys(long time) {
+    return lastSplitIs(RESUME_IN_PART, time);
   }
 
   public boolean isRestart(long time) {

@@ -126,6 +126,9 @@ public final class Gaps {
     long count = breaks.holeCount();
     for (int i = 0; i < Math.min(count, MAX_STRETCHES) && breaks.holeStart(i) < beforeTime; i++) {
       long resumed = breaks.nextSplit(breaks.holeStart(i == MAX_STRETCHES - 1 ? count - 1 : i));
+      if (breaks.lacksKeys(resumed)) {
+        resumed = breaks.nextSplit(resumed);
+      }
       long to = resumed == Breaks.NEVER ? HistoryFormat.NO_WALL : timeline.wallAt(resumed);
       String reason =
           timeline.isScripted() ? "the log lacks events" : reasonFor(breaks.holeCause(i));

@@ -33,6 +33,11 @@ record Literal(Timeline process, boolean negated, int flag, String flagName, Str
     return 31 * (31 * process.number() + flag) + key.hashCode();
   }
 
+  /** Whether it cannot be known to hold just after this time, as its key may be true unseen. */
+  boolean isHiddenAt(long time) {
+    return negated && FlagNames.isKeyed(flag) && process.breaks().lacksKeys(time);
+  }
+
   static List<String> spell(List<Literal> literals) {
     return literals.stream().map(literal -> literal.term().toString()).toList();
   }

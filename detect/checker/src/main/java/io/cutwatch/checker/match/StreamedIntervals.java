@@ -119,7 +119,8 @@ final class StreamedIntervals implements Intervals {
   private boolean apply() {
     int flag = cursor.flag();
     if (flag == FlagNames.NONE && cursor.splits()) {
-      inGap = cursor.opensGap();
+      long time = cursor.time();
+      inGap = cursor.opensGap() || Arrays.stream(literals).anyMatch(term -> term.isHiddenAt(time));
       if (cursor.clearsFlags()) {
         Arrays.fill(raised, false);
       }

@@ -95,7 +95,7 @@ final class TrackedIntervals implements Intervals {
     start = breaks.lastSplit(time);
     end = breaks.nextSplit(time);
     long earliest = time;
-    if (breaks.isInGap(time)) {
+    if (breaks.isInGap(time) || hasHiddenTerm(time)) {
       earliest = end <= through ? end : Breaks.NEVER;
       lack = Lack.KNOWLEDGE;
     }
@@ -119,6 +119,10 @@ final class TrackedIntervals implements Intervals {
       }
     }
     return earliest;
+  }
+
+  private boolean hasHiddenTerm(long time) {
+    return breaks.lacksKeys(time) && literals.stream().anyMatch(term -> term.isHiddenAt(time));
   }
 
   Lack lack() {
