@@ -129,7 +129,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
       while (sequencer.prepare(next)) {
         if (isTrue() != value) {
           next.increment(this);
-          next.event(value ? RAISE : LOWER, number, note, probe.readWallClock());
+          next.event(value ? RAISE : LOWER, number, note, sequencer.readWallClock(next));
         }
         if (sequencer.commit(next)) {
           return true;
@@ -185,7 +185,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
       return sequencer.commit(next);
     }
     int type = value ? RAISE_KEY : LOWER_KEY;
-    next.event(type, number, note, probe.readWallClock()).key(key, text);
+    next.event(type, number, note, sequencer.readWallClock(next)).key(key, text);
     boolean done = sequencer.commit(next);
     int unlinked = done ? cell : added;
     if (unlinked != NONE) {

@@ -16,7 +16,7 @@ class TimingMarkTest {
   @TempDir Path root;
 
   @ParameterizedTest
-  @CsvSource({"DIRECT, false", "VECTOR, false"})
+  @CsvSource({"DIRECT, false", "DIRECT, true", "VECTOR, false"})
   void aCallThatReadsTheClockSaysSoUntilItsRecordIsPublished(StampKind kind, boolean race)
       throws IOException {
     SpoolEntry entry = SpoolEntry.of(new Spool(root).run("r"), "a", 1);
