@@ -87,6 +87,13 @@ class VerifierPropertiesTest {
               0));
     }
     return new Detection(
-        answer.watch().name(), "0", instance.bindings().get(0), entries, null, null, List.of());
+        answer.watch().name(),
+        "0",
+        instance.bindings().get(0),
+        entries,
+        null,
+        null,
+        answer.watch().whileAlive() ? true : null,
+        List.of());
   }
 }
