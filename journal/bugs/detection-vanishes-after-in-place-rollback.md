@@ -14,6 +14,7 @@ majority without it, or for an answer from every voter. `is-current` is the way 
 - Always waiting for all voters is as safe, but then each restart of a process stops a cluster that has one node down. A seal of a clean stop proves nothing, since it is set back with the disk.
 - Letting voters in, best log first, was not enough. In 2 runs of 16, the best voter let the old disk in and then stopped, and the other two elected a leader. Such a voter now supports no log worse than the best that it saw.
 - After a wrong `is-current`, both sides used the same term, so Raft took different entries for equal and nobody noticed. A disk that is vouched for now skips a million terms.
+- The mark first took each commit that a leader announced for a fact. Among three voters it announces them in advance, so a sound disk was set aside as contradicted. Only applied entries count now.
 
 **Not mended.** A machine whose memory is set back too, or a disk that returns, set back, to a machine that it had left. Nothing in reach of the node then differs from an honest restart.
 

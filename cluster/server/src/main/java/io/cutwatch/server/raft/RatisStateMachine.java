@@ -150,7 +150,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void apply(long term, long index, byte[] entry) throws IOException {
-    gate.requireCommitted(term, index);
+    gate.requireApplied(term, index);
     replica.apply(index, entry);
     bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
     synchronized (progress) {

@@ -64,8 +64,14 @@ final class SyncGate implements Durability {
         () -> {
           syncNewSegment(false);
           committed = Math.max(committed, index);
-          mark.logged(new Position(term, index), index);
+          mark.logged(new Position(term, index), -1);
         });
+  }
+
+  /** Only this shows a commit: a leader also announces those that its message will complete. */
+  void requireApplied(long term, long index) throws IOException {
+    requireCommitted(term, index);
+    mark.logged(new Position(term, index), index);
   }
 
   @Override

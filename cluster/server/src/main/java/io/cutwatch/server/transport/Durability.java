@@ -13,7 +13,9 @@ public interface Durability {
   /** Ratis has written a leader's batch that ends with this entry. */
   void requireAppended(long term, long index) throws IOException;
 
-  /** Ratis has written the log up to this index, and counts that as committed in this term. */
+  /**
+   * Ratis has written the log up to this index, and is about to call that committed in this term.
+   */
   void requireCommitted(long term, long index) throws IOException;
 
   /** A candidate whose log ends with this entry lacks nothing that this disk may have forgotten. */

@@ -73,6 +73,24 @@ class RollbackTest extends ClusterFixture {
     assertThat(setAside(0).resolve(voter.relativize(segment))).hasBinaryContent(committed);
   }
 
+  /** It told its followers that the entry would commit on arrival, but it never arrived. */
+  @Test
+  void aLeaderWhoseLastEntryWasNeverCommittedIsNotContradicted() throws IOException {
+    Path log = Files.createDirectory(root.resolve("log"));
+    new Ballot(1, "self").write(log);
+    var mark = new MemoryMark(root);
+    mark.begin(Seat.fresh(cluster.address(0)).id(), 0, Position.NONE);
+    try {
+      var gate = new SyncGate(log, mark, Position.NONE);
+      gate.requireApplied(1, 4);
+      gate.requireCommitted(1, 5);
+      assertThat(mark.logged()).isEqualTo(new Position(1, 5));
+      assertThat(mark.committed()).isEqualTo(4);
+    } finally {
+      mark.end();
+    }
+  }
+
   @Test
   void rebootedVotersGoOnOnceTheLostOneAnswersWithAnEmptyDisk() throws IOException {
     foundAndReboot();
