@@ -11,7 +11,7 @@ and for streams and batches still detected when the token is taken one message t
 
 | Where | The obvious way | Its fault | Chosen |
 | --- | --- | --- | --- |
-| Kafka consumer | accept the batch in `onConsume` | the first record's handling follows the last one's sending | a list that accepts a record as it is read. `poll` accepts the first, since a batch that is not empty is already news |
+| Kafka consumer | accept the batch in `onConsume` | the first record's handling follows the last one's sending | a record that accepts its stamp [as it is read](bugs/W7-kafka-batch-copied.md). `poll` accepts the first, since a batch that is not empty is already news |
 | servlet response | set the header before the chain, or after it | too early; or the response is already committed | renew it before every call that may commit |
 | servlet, once `isCommitted()` | stop renewing | after `sendError` on both containers, and `sendRedirect` or a full Content-Length on Tomcat, the headers have not left | renew whenever the application returns to the container |
 | gRPC blocking stub | accept in `onMessage` and `onClose` | the stub runs both ahead of the application | accept when the stub's queue is read |
@@ -49,9 +49,9 @@ application has asked for more. Only the last option was built.
 
 | Option | Fault |
 | --- | --- |
-| Have the probe accept just before the thread's next change or stamp | a check in every call of the probe, and an interceptor can still tell another thread through memory |
+| **Have the probe accept before a change or stamp that the interceptor makes** ([chosen since](bugs/W7-grpc-logging-interceptor.md)) | a check in every call of the probe, and an interceptor can still tell another thread through memory |
 | Accept on arrival whenever there is an interceptor | one that only adds a header would hide overlaps |
-| **Accept on arrival for the callbacks that an interceptor's listener overrides** | one that only counts is taken to have heard. No overlap in real time is hidden |
+| Accept on arrival for the callbacks that an interceptor's listener overrides | used until 0.3.0. One that only counts is taken to have heard, which hides overlaps |
 
 The old test of an interceptor that sees the end expected a detection. That was this false alarm, pinned.
 
@@ -62,7 +62,7 @@ inside such a window, and an end that another thread delivers then is accepted a
 
 ## Responses that are committed but have not left
 
-Jetty takes a header after `sendError`. Tomcat's `ResponseFacade` drops it, though the response behind
+Jetty 12 takes a header after `sendError`. Tomcat's `ResponseFacade` drops it, though the response behind
 it would take it. Holding `sendError` and `sendRedirect` back until the filter returns needs no
 reflection, but Jetty sends a redirect at once, so that would change the program and hide a real
 overlap. A `Valve` would need a second kind of registration. So the filter reads the facade's field.

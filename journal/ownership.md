@@ -21,18 +21,21 @@ With one stamp for each partition, an expelled member that wakes would overwrite
 second. A counter in the offset can fence that, but costs a write at each assignment, and a member that is paused before that write takes the newest
 number. So the value is a list: a writer removes only the stamps that it accepted, which its own covers. The list is as long as the number of owners that overlapped.
 
+A release waits only briefly for its write, and a successor waits for a late one: see [the broker that was away](bugs/W6-broker-away-at-handover.md).
+
 ## Curator
 
 | Option | Why not |
 | --- | --- |
 | The holder's own node | Its deletion is the handover, and the data is the participant's id |
 | The recipe's parent, or a child of it | The parent is a container, deleted when empty. Every child is sorted as a contender |
-| **A node in a tree of its own, with the same list, under compare-and-set** | Chosen. The list also lets a writer hear of every reader, and a lease of all that it waited for |
+| A node in a tree of its own, with the same list, under compare-and-set | Used until 0.3.0. A write needs a read, so a release [had to wait](bugs/T8-latch-close-waits.md) |
+| **The same, with each stamp as the name of a child** | Chosen. A write can be queued ahead of the recipe's delete. The list also lets a writer hear of every reader, and a lease of all that it waited for |
 
 A holder whose session has changed writes nothing. Its successor did not wait for it, so a stamp would hide an overlap that could have happened.
 
 A listener on a plain `LeaderLatch` does not work. Listeners are called in no order, `hasLeadership` turns true before any of them, and `close` deletes
-the node before it calls one. So the adapter is a subclass. It reads on ZooKeeper's event thread, which also replaces expired sessions, so a
-`RetryForever` there would never end: calls run on another thread, for at most 10 s.
+the node before it calls one. So the adapter is a subclass. It hears of its election on ZooKeeper's event thread, which also replaces expired sessions, so a
+`RetryForever` there would never end: it reads on another thread, and holds the leadership back until then.
 
 5.4.0 is the oldest version tested. The latch relies on keeping its node across a reconnection, as that version does.

@@ -85,6 +85,15 @@ public interface Probe extends AutoCloseable {
   Channel channel();
 
   /**
+   * For adapters that hold stamps back until the application acts. Each thread runs the action
+   * before it sets a flag or takes a stamp, until the result is run. The action may accept stamps,
+   * and must do nothing else with the probe.
+   */
+  default Runnable beforeEachUse(Runnable action) {
+    return () -> {};
+  }
+
+  /**
    * Ends the history. Close after the last change and the last receive. A later change is a gap,
    * and the stamps that follow either become gaps at their receivers. A process that exits without
    * closing loses nothing.

@@ -53,10 +53,10 @@ final class StampedResponses<R> {
       return;
     }
     if (stamp != null) {
-      accept(ListenerMethod.HEADERS, stamp);
+      accept(stamp);
       headersCoverMessage = unary;
     }
-    context.run(() -> application.onHeaders(received));
+    deliver(ListenerMethod.HEADERS, () -> application.onHeaders(received));
   }
 
   /** Returns false if this was only a stamp, so that the application is still owed a message. */
@@ -75,10 +75,10 @@ final class StampedResponses<R> {
     }
     if (stamp != null || !headersCoverMessage) {
       countedUnstamped |= stamp == null;
-      accept(ListenerMethod.MESSAGE, stamp);
+      accept(stamp);
     }
     R response = (R) message;
-    context.run(() -> application.onMessage(response));
+    deliver(ListenerMethod.MESSAGE, () -> application.onMessage(response));
     return true;
   }
 
@@ -99,25 +99,44 @@ final class StampedResponses<R> {
     byte[] stamp = Headers.takeStamp(trailers);
     boolean endedHere = cancelled || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
     if (stamp != null || !(endedHere || countedUnstamped)) {
-      accept(ListenerMethod.CLOSE, stamp);
+      accept(stamp);
     }
-    if (blocking != null && blocking.intercepted().contains(ListenerMethod.CLOSE)) {
-      blocking.queue().acceptAll(); // The stream may go on, if the interceptor retries.
-    } else if (blocking != null) {
+    if (blocking != null) {
       blocking.queue().streamEnded(status.isOk());
     }
-    context.run(() -> application.onClose(status, trailers));
+    deliver(ListenerMethod.CLOSE, () -> application.onClose(status, trailers));
   }
 
-  /** An interceptor is the application's code too, and hears a response as it arrives. */
-  private void accept(ListenerMethod callback, byte @Nullable [] stamp) {
+  private void accept(byte @Nullable [] stamp) {
     if (blocking == null) {
       probe.accept(stamp);
+    } else {
+      blocking.queue().defer(() -> probe.accept(stamp));
+    }
+  }
+
+  /**
+   * An interceptor hears a blocking stub's response as it arrives. If it then changes a flag or
+   * sends a message, it has acted on it. One that only logs or counts has not.
+   */
+  private void deliver(ListenerMethod method, Runnable callback) {
+    if (blocking == null || !blocking.intercepted().contains(method)) {
+      context.run(callback);
       return;
     }
-    blocking.queue().defer(() -> probe.accept(stamp));
-    if (blocking.intercepted().contains(callback)) {
-      blocking.queue().acceptAll();
+    ResponseQueue queue = blocking.queue();
+    Thread interceptors = Thread.currentThread();
+    Runnable stopListening =
+        probe.beforeEachUse(
+            () -> {
+              if (interceptors.equals(Thread.currentThread())) {
+                queue.acceptAll();
+              }
+            });
+    try {
+      context.run(callback);
+    } finally {
+      stopListening.run();
     }
   }
 }

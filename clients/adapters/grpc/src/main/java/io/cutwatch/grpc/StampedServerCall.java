@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * for its one message, so that their stamp covers it.
  */
 final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
+  private static final Status FAILED =
+      Status.UNKNOWN.withDescription("Application error processing RPC");
+
   private final Probe probe;
   private final MethodDescriptor<Q, R> method;
   private final ServerCall<Object, Object> wire;
@@ -56,7 +59,9 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     }
     try {
       return new Requests(handler.startCall(this, headers));
-    } catch (RuntimeException | Error e) {
+    } catch (RuntimeException e) {
+      throw closeAfterFailure(Status.fromThrowable(e)) ? e : HandlerFailures.withStamp(e, probe);
+    } catch (Error e) {
       closeAfterFailure(Status.fromThrowable(e));
       throw e;
     }
@@ -141,11 +146,15 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     }
   }
 
-  /** gRPC would close the call with the same status, but beneath this adapter and so unstamped. */
-  private void closeAfterFailure(Status status) {
-    if (!closed) {
+  /**
+   * gRPC would close the call with the same status, but beneath this adapter and so unstamped.
+   * Returns false if an interceptor may have another answer, and the call is left to it.
+   */
+  private boolean closeAfterFailure(Status status) {
+    if (!closed && HandlerFailures.reachGrpcItself()) {
       close(status, new Metadata());
     }
+    return closed;
   }
 
   /** Accepts each stamp just before the application is given what it came with. */
@@ -205,9 +214,10 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     private void deliver(Runnable callback) {
       try {
         callback.run();
-      } catch (RuntimeException | Error e) {
-        closeAfterFailure(
-            Status.UNKNOWN.withDescription("Application error processing RPC").withCause(e));
+      } catch (RuntimeException e) {
+        throw closeAfterFailure(FAILED.withCause(e)) ? e : HandlerFailures.withStamp(e, probe);
+      } catch (Error e) {
+        closeAfterFailure(FAILED.withCause(e));
         throw e;
       }
     }

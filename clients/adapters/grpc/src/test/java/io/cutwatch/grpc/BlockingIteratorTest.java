@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
 import io.cutwatch.harness.Library;
 import io.grpc.ClientCall;
 import io.grpc.ClientCall.Listener;
@@ -16,6 +17,7 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,44 @@ class BlockingIteratorTest {
                 super.onMessage(message);
               }
             });
+  }
+
+  @Test
+  void anInterceptorThatOnlyLogsHidesNoOverlap() throws Exception {
+    assertOutcome(handover -> takeOnceLogged(handover, "two"), Verdict.DETECTED, 0);
+    assertOutcome(handover -> takeOnceLogged(handover, "end"), Verdict.DETECTED, 0);
+  }
+
+  /** Reads both messages if the end comes after the release, or else only the first. */
+  private static void takeOnceLogged(Handover handover, String releasedBefore) throws Exception {
+    try (Loopback link =
+        new StreamingServer(handover, SERVER_STREAMING, releasedBefore, Status.Code.OK).link()) {
+      CountDownLatch logged = new CountDownLatch(1);
+      UnaryOperator<Listener<String>> interceptor =
+          stub ->
+              new SimpleForwardingClientCallListener<>(stub) {
+                @Override
+                public void onMessage(String message) {
+                  super.onMessage(message);
+                  Script.on(releasedBefore, logged::countDown).accept(message);
+                }
+
+                @Override
+                public void onClose(Status status, Metadata trailers) {
+                  super.onClose(status, trailers);
+                  logged.countDown();
+                }
+              };
+      Iterator<String> stream =
+          ClientCalls.blockingServerStreamingCall(
+              intercepted(link.newCall(), interceptor), "request");
+      assertThat(stream.next()).isEqualTo("one");
+      if (releasedBefore.equals("end")) {
+        assertThat(stream.next()).isEqualTo("two");
+      }
+      Handover.await(logged);
+      handover.take();
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static io.grpc.MethodDescriptor.MethodType.UNARY;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
@@ -17,6 +18,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.util.TransmitStatusRuntimeExceptionInterceptor;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -125,6 +127,27 @@ class GrpcVerdictsTest {
             }
             Handover.await(closed);
             handover.awaitTaken();
+          }
+        });
+  }
+
+  @Test
+  void anExceptionThatAnOuterInterceptorAnswersKeepsItsStatusAndIsStamped() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          ServerCallHandler<String, String> server =
+              Script.server(
+                  (event, call) -> {
+                    if (event.equals("half-close")) {
+                      handover.release();
+                      throw Status.NOT_FOUND.asRuntimeException();
+                    }
+                  });
+          ServerInterceptor outer = TransmitStatusRuntimeExceptionInterceptor.instance();
+          try (Loopback link =
+              new Loopback(handover.taker(), handover.giver(), UNARY, server, 1, outer)) {
+            assertThatThrownBy(() -> link.callBlocking("one")).hasMessage("NOT_FOUND");
+            handover.take();
           }
         });
   }

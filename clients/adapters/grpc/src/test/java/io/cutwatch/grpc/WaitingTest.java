@@ -12,10 +12,14 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -73,13 +77,33 @@ class WaitingTest {
     BlockingQueue<String> atServer = new LinkedBlockingQueue<>();
     ServerCallHandler<String, String> handler = Script.server((event, call) -> atServer.add(event));
     try (Loopback link = new Loopback(null, server, UNARY, handler)) {
-      ClientCall<String, String> call = Script.start(withSilentNotices(link), heard::add);
+      ClientCall<String, String> call =
+          Script.start(withSilentNotices(link.channel(), link.method()), heard::add);
       call.sendMessage("one");
       call.halfClose();
       assertThat(atServer.take()).isEqualTo("headers");
       call.cancel("never mind", null);
       assertThat(heard.poll(30, TimeUnit.SECONDS)).isEqualTo("CANCELLED");
       assertThat(notices).hasValue(1);
+    }
+  }
+
+  @Test
+  void aCallThatHasReachedNoServerIsCancelledWithNoNotice() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      ManagedChannel connecting =
+          NettyChannelBuilder.forAddress(silent.getLocalSocketAddress()).usePlaintext().build();
+      try {
+        ClientCall<String, String> call =
+            Script.start(withSilentNotices(connecting, Loopback.method(UNARY)), heard::add);
+        call.sendMessage("one");
+        call.halfClose();
+        call.cancel("never mind", null);
+        assertThat(notices).hasValue(0);
+        assertThat(heard.take()).isEqualTo("CANCELLED");
+      } finally {
+        connecting.shutdownNow();
+      }
     }
   }
 
@@ -95,7 +119,7 @@ class WaitingTest {
               }
             });
     try (Loopback link = new Loopback(null, server, SERVER_STREAMING, handler)) {
-      ClientCall<String, String> call = withSilentNotices(link);
+      ClientCall<String, String> call = withSilentNotices(link.channel(), link.method());
       call.start(new ClientCall.Listener<>() {}, new Metadata());
       call.sendMessage("request");
       call.halfClose();
@@ -106,17 +130,18 @@ class WaitingTest {
   }
 
   /** A call whose notices are counted, and never leave or end. */
-  private ClientCall<String, String> withSilentNotices(Loopback link) {
+  private ClientCall<String, String> withSilentNotices(
+      Channel wire, MethodDescriptor<String, String> called) {
     Channel channel =
         new Channel() {
           @Override
           public <Q, R> ClientCall<Q, R> newCall(
               MethodDescriptor<Q, R> method, CallOptions options) {
             if (!method.getFullMethodName().contains("Notice")) {
-              return link.channel().newCall(method, options.withStreamTracerFactory(lastTracer));
+              return wire.newCall(method, options.withStreamTracerFactory(lastTracer));
             }
             if (Context.current().isCancelled()) {
-              return link.channel().newCall(method, options);
+              return wire.newCall(method, options);
             }
             notices.incrementAndGet();
             return new Silent<>();
@@ -124,10 +149,10 @@ class WaitingTest {
 
           @Override
           public String authority() {
-            return link.channel().authority();
+            return wire.authority();
           }
         };
-    return GrpcStamps.client(client).interceptCall(link.method(), CallOptions.DEFAULT, channel);
+    return GrpcStamps.client(client).interceptCall(called, CallOptions.DEFAULT, channel);
   }
 
   private static final class Silent<Q, R> extends ClientCall<Q, R> {

@@ -200,7 +200,8 @@ abstract class ServletVerdicts {
         status,
         (request, response, release) -> {
           AsyncContext later = request.startAsync();
-          later.setTimeout(1);
+          // Jetty drops a timeout that fires before it has stored the timer's task.
+          later.setTimeout(500);
           switch (released) {
             case "before complete" ->
                 later.addListener(new OnTimeout(context -> inTurn(release, context::complete)));

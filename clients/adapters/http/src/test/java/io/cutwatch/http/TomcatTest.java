@@ -1,6 +1,9 @@
 package io.cutwatch.http;
 
 import io.cutwatch.harness.Library;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Servlet;
 import org.junit.jupiter.api.Tag;
@@ -23,6 +26,32 @@ class TomcatTest extends ServletVerdicts {
         (request, response, release) -> {
           response.sendRedirect("/elsewhere");
           release.run();
+        });
+  }
+
+  @Test
+  void aResponseLeavesOnlyAfterItsListenersHearOfTheCompletion() throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          AsyncContext later = request.startAsync();
+          later.addListener(
+              new AsyncListener() {
+                @Override
+                public void onComplete(AsyncEvent event) {
+                  release.run();
+                }
+
+                @Override
+                public void onTimeout(AsyncEvent event) {}
+
+                @Override
+                public void onError(AsyncEvent event) {}
+
+                @Override
+                public void onStartAsync(AsyncEvent event) {}
+              });
+          later.start(later::complete);
         });
   }
 

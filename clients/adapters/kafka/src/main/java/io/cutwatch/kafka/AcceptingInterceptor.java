@@ -14,11 +14,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 
 /**
- * Accepts a record's stamp when the application takes the record out of its batch. To accept them
- * all in {@code poll} would order the handling of the first after the sending of the last, and hide
- * overlaps. Public only for Kafka: use {@link KafkaStamps}.
+ * Accepts a record's stamp when the application reads the record. To accept them all in {@code
+ * poll} would order the handling of the first after the sending of the last, and hide overlaps.
+ * Public only for Kafka: use {@link KafkaStamps}.
  */
 public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, V> {
   /** Batches have these since Kafka 4.0, and Kafka Streams commits nothing if they are dropped. */
@@ -29,11 +30,15 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
 
+  @SuppressWarnings("NullAway.Init")
+  private UnreadRecords unread;
+
   private boolean waitsForCommits;
 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
+    unread = new UnreadRecords(probe);
     waitsForCommits =
         String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
             .trim()
@@ -43,15 +48,28 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   @Override
   public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> batch) {
     Map<TopicPartition, List<ConsumerRecord<K, V>>> partitions = new LinkedHashMap<>();
+    boolean isEmpty = true;
     for (TopicPartition partition : batch.partitions()) {
-      partitions.put(partition, new AcceptingList(batch.records(partition)));
+      List<AcceptingRecord<K, V>> records =
+          batch.records(partition).stream()
+              .map(record -> new AcceptingRecord<>(record, this::acceptStampIn, unread))
+              .toList();
+      // That the batch is not empty is already news of its first record.
+      if (isEmpty && !records.isEmpty()) {
+        isEmpty = false;
+        records.get(0).accept();
+      }
+      partitions.put(partition, new TakingList<>(records));
     }
-    ConsumerRecords<K, V> accepting = withOffsetsOf(batch, partitions);
-    // That the batch is not empty is already news of its first record.
-    if (accepting.count() > 0) {
-      accepting.iterator().next();
+    return withOffsetsOf(batch, partitions);
+  }
+
+  private void acceptStampIn(Headers headers) {
+    Header stamp = headers.lastHeader(Probe.STAMP_HEADER);
+    probe.accept(stamp == null ? null : stamp.value());
+    if (waitsForCommits && headers.lastHeader(StampingInterceptor.IN_TRANSACTION) != null) {
+      probe.acceptText(null); // The commit, which let this record through, had no stamp.
     }
-    return accepting;
   }
 
   @SuppressWarnings({"deprecation", "removal"})
@@ -66,38 +84,29 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
 
   @Override
-  public void close() {}
+  public void close() {
+    if (unread != null) { // Kafka also closes an interceptor that it could not configure.
+      unread.close();
+    }
+  }
 
   /** Every way to read an {@code AbstractList} goes through {@link #get}. */
-  private final class AcceptingList extends AbstractList<ConsumerRecord<K, V>>
+  private static final class TakingList<K, V> extends AbstractList<ConsumerRecord<K, V>>
       implements RandomAccess {
-    private final List<ConsumerRecord<K, V>> records;
-    private final boolean[] accepted;
+    private final List<AcceptingRecord<K, V>> records;
 
-    AcceptingList(List<ConsumerRecord<K, V>> records) {
+    TakingList(List<AcceptingRecord<K, V>> records) {
       this.records = records;
-      this.accepted = new boolean[records.size()];
     }
 
-    /** Synchronized so that no thread gets a record while another is still accepting it. */
     @Override
-    public synchronized ConsumerRecord<K, V> get(int index) {
-      ConsumerRecord<K, V> record = records.get(index);
-      if (!accepted[index]) {
-        accepted[index] = true;
-        Header stamp = record.headers().lastHeader(Probe.STAMP_HEADER);
-        probe.accept(stamp == null ? null : stamp.value());
-        if (waitsForCommits
-            && record.headers().lastHeader(StampingInterceptor.IN_TRANSACTION) != null) {
-          probe.acceptText(null); // The commit, which let this record through, had no stamp.
-        }
-      }
-      return record;
+    public ConsumerRecord<K, V> get(int index) {
+      return records.get(index).taken();
     }
 
     @Override
     public int size() {
-      return accepted.length;
+      return records.size();
     }
   }
 }

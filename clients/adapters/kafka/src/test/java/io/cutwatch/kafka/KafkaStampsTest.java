@@ -11,10 +11,13 @@ import io.cutwatch.harness.Library;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
@@ -49,6 +54,52 @@ class KafkaStampsTest {
   @Test
   void aLaterRecordOfTheBatchDoesNotHideAnOverlap() throws Exception {
     assertOutcome(handover -> oneBatch(handover, handover.giver(), 4), Verdict.DETECTED, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"record 4, DETECTED", "record 5, NEVER_HELD"})
+  void aRecordOfACopiedBatchIsAcceptedWhenItIsRead(String takenAt, Verdict verdict)
+      throws Exception {
+    assertOutcome(handover -> copied(handover, takenAt, Runnable::run), verdict, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a pool's thread may act on a record before it reads it, so all are accepted then",
+      withExceptions = AssertionError.class)
+  void aBatchThatIsHandedToAnotherThreadDoesNotHideAnOverlap() throws Exception {
+    Executor elsewhere = work -> CompletableFuture.runAsync(work).join();
+    assertThat(Handover.verdictOf(handover -> copied(handover, "record 4", elsewhere)))
+        .isEqualTo(Verdict.DETECTED);
+  }
+
+  private void copied(Handover handover, String takenAt, Executor reader) throws Exception {
+    TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+    try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+      List<ConsumerRecord<String, String>> copy = new ArrayList<>();
+      poll(consumer).forEach(copy::add);
+      reader.execute(
+          () ->
+              copy.forEach(
+                  record -> {
+                    if (record.value().equals(takenAt)) {
+                      handover.take();
+                    }
+                  }));
+    }
+  }
+
+  @Test
+  void aRecordThatIsActedOnUnreadIsAccepted() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            ConsumerRecord<String, String> unread = poll(consumer).records(partition).get(5);
+            handover.take();
+            assertThat(unread.timestamp()).isPositive();
+          }
+        });
   }
 
   @Test

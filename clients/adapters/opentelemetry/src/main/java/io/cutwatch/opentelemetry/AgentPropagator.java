@@ -51,6 +51,9 @@ public final class AgentPropagator implements TextMapPropagator {
     Attached probe = attached;
     if (probe != null) {
       setter.set(carrier, StampField.NAME, probe.stamp().get());
+      if (Responses.mayFollow(context)) {
+        probe.accept().accept(null);
+      }
     }
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>OpenTelemetry propagates with requests and published messages, but <b>never with
  * responses</b>. Where a response orders two states, use the HTTP or gRPC adapter, or expect false
- * alarms.
+ * alarms. Each request counts as a response with no stamp, so that a detection shows this.
  */
 public final class StampPropagator implements TextMapPropagator {
   private final Probe probe;
@@ -42,6 +42,9 @@ public final class StampPropagator implements TextMapPropagator {
   public <C> void inject(Context context, @Nullable C carrier, TextMapSetter<C> setter) {
     if (probe.isEnabled()) {
       setter.set(carrier, StampField.NAME, probe.stampText());
+      if (Responses.mayFollow(context)) {
+        probe.acceptText(null);
+      }
     }
   }
 

@@ -7,8 +7,13 @@ import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
 
 /** The processes of {@link AgentTest}: plain gRPC, which only the agent instruments. */
 final class AgentProgram {
@@ -19,6 +24,7 @@ final class AgentProgram {
       switch (arguments[0]) {
         case "taker" -> take(probe);
         case "giver" -> give(probe, Integer.parseInt(arguments[1]));
+        case "reader" -> readByIndex(probe, arguments[1]);
         default -> new StampPropagator(probe);
       }
     }
@@ -47,6 +53,15 @@ final class AgentProgram {
     call(port);
     call(port);
     probe.flag("overlapping").set(false);
+  }
+
+  private static void readByIndex(Probe probe, String stamp) {
+    AgentStamps.attach(probe);
+    TopicPartition partition = new TopicPartition("grants", 0);
+    ConsumerRecord<String, String> grant = new ConsumerRecord<>("grants", 0, 0, "key", "yours");
+    grant.headers().add(Probe.STAMP_HEADER, stamp.getBytes(StandardCharsets.UTF_8));
+    var batch = new ConsumerRecords<>(Map.of(partition, List.of(grant)), Map.of());
+    probe.flag("holds").set(batch.records(partition).get(0).value().equals("yours"));
   }
 
   static void call(int port) {

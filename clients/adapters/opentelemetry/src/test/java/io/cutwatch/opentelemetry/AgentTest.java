@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs processes under the real Java agent. */
 @Timeout(180)
@@ -79,6 +80,25 @@ class AgentTest {
       assertThat(watches.get("end").detections().get(0).detection().cut().get(0).unstamped())
           .as("the two calls from this JVM, before and after the probe was attached")
           .isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the agent extracts a Kafka record's context only in a batch's iterator",
+      withExceptions = AssertionError.class)
+  void aKafkaRecordThatIsReadByIndexIsAccepted() throws Exception {
+    WatchSpec both = new WatchSpec("both", "holds@giver AND holds@reader", null);
+    try (TestRun run = TestRun.start(List.of(both))) {
+      run.probe("giver").flag("holds").set(true);
+      run.probe("giver").flag("holds").set(false);
+      Process reader =
+          start(run, "newest", extension.toString(), "reader", run.probe("giver").stampText());
+      String errors = errorsOf(reader);
+      if (reader.waitFor() != 0) {
+        throw new IllegalStateException(errors);
+      }
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 

@@ -44,6 +44,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   public void set(boolean value, @Nullable String note) {
     String storableNote = storableNote(note);
     RecordingProbe owner = probe;
+    owner.aboutToBeUsed();
     if (owner.tryLock() || lockUnless(race(value, storableNote))) {
       try {
         long changes = getPlain();
@@ -82,6 +83,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
 
   private void setKey(long key, @Nullable String text, boolean value, @Nullable String note) {
     RecordingProbe owner = probe;
+    owner.aboutToBeUsed();
     if (owner.tryLock() || lockUnless(raceKey(key, text, value, note))) {
       try {
         int outcome =

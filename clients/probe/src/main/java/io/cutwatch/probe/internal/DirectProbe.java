@@ -83,6 +83,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   @Override
   public void stamp(ByteBuffer into) {
+    aboutToBeUsed();
     long now = clock;
     VarHandle.acquireFence();
     if (now >>> DirectStamp.TAGGED_CLOCK_BITS != 0

@@ -93,6 +93,7 @@ final class VectorProbe extends RecordingProbe {
   }
 
   private byte[] stampOn(@Nullable Link link) {
+    aboutToBeUsed();
     byte[] copy;
     lock();
     try {
@@ -114,6 +115,7 @@ final class VectorProbe extends RecordingProbe {
   }
 
   private void stampOn(@Nullable Link link, ByteBuffer into) {
+    aboutToBeUsed();
     boolean hasClock;
     boolean fitted;
     lock();

@@ -55,6 +55,11 @@ final class Completion implements AsyncListener {
     }
   }
 
+  /** Tomcat calls {@code onComplete} before it sends a response that is not yet committed. */
+  synchronized void completionHeard() {
+    header.renewUnlessCommitted();
+  }
+
   /** Wraps a read or write listener, whose callbacks the container makes. */
   <T> T around(Class<T> type, T listener) {
     return type.cast(

@@ -112,7 +112,11 @@ record StampedAsyncContext(
 
     @Override
     public void onComplete(AsyncEvent event) throws IOException {
-      application.onComplete(stamped(event));
+      try {
+        application.onComplete(stamped(event));
+      } finally {
+        owner.stampedResponse.completion().completionHeard();
+      }
     }
 
     @Override

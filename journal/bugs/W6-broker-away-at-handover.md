@@ -1,0 +1,15 @@
+# A handover's stamp was lost while the broker was away
+
+Found by the tester of `adapters`, a model.
+
+**How it showed.** A consumer closed during a pause of 13 s, and was reported with its successor.
+
+**Cause.** The write gave up after 10 s, while the consumer went on to leave the group.
+
+**Fix.** The write is retried for five minutes. An owner marks its partitions as held, and a successor that finds a mark waits up to 3 s for the stamp that replaces it. Stamps that cannot be read or stored are a gap. **Still open** if the owner closes its probe and exits before the broker is back.
+
+**Not taken.** A gap for each mark that stays: a kill or a pause leaves one too, and those have right verdicts. Joining releases and acquires in the checker would mend the rest, but needs a new kind of record.
+
+**Cost.** One more write at each assignment, and 3 s at one that follows a kill. All members of a group need the new adapter.
+
+**Test.** `PartitionOwnershipTest`. `anOwnerThatExitsWhileTheBrokerIsAwayHandsOverCleanly` is expected to fail.
