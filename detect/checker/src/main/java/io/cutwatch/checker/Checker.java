@@ -87,6 +87,7 @@ public final class Checker {
     run = new RunIndex(bases.oldest(), resources.source(), scratch, 8 * sixteenth);
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
     watches = new Watches(run, shards, bases, this.findings);
+    watches.resize(4 * sixteenth);
   }
 
   /** Makes a checker that reads no history before the base, which may be {@link Base#START}. */
@@ -169,8 +170,14 @@ public final class Checker {
     long sixteenth = bytes / 16;
     var spare = new SpareMemory(5 * sixteenth);
     run.resize(8 * sixteenth);
+    watches.resize(4 * sixteenth);
     file.pagers().get(0).resize(sixteenth, new SpareMemory(0), kept);
     shards.forEach(shard -> shard.pager.resize(2 * sixteenth / shards.size(), spare, kept));
+  }
+
+  /** The heap that it holds for logged and pending changes, and for searches. */
+  public long leasedBytes() {
+    return run.leasedBytes();
   }
 
   /** How many histories it has heard of. */

@@ -22,6 +22,13 @@ public interface Findings {
     return false;
   }
 
+  /**
+   * Whether the receiver can store a detection of this size. It must say the same on every node.
+   */
+  default boolean fits(Detection detection) {
+    return true;
+  }
+
   void detected(Detection detection);
 
   /** For a receiver that tells a watch's armings apart: the detection has only its name. */

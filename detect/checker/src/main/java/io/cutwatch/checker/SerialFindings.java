@@ -6,6 +6,11 @@ import io.cutwatch.model.Detection;
 /** Lets one shard at a time through to a receiver that is not thread-safe, but for look-ups. */
 record SerialFindings(Findings receiver) implements Findings {
   @Override
+  public boolean fits(Detection detection) {
+    return receiver.fits(detection);
+  }
+
+  @Override
   public synchronized boolean hasRoom() {
     return receiver.hasRoom();
   }

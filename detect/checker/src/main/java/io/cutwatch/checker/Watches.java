@@ -27,11 +27,23 @@ final class Watches {
   private static final int LARGE_ROSTER = 1_000;
   private static final int SMALL_RUN_PARTS = 4;
 
+  // What a part takes of the heap: for itself, each process, and each character of its condition.
+  private static final long PART_BYTES = 16 << 10;
+  private static final long PROCESS_BYTES = 96;
+  private static final long CHARACTER_BYTES = 64;
+  private static final long LEAST_DIVIDING_BYTES = 2 << 20;
+
   private final RunIndex run;
   private final List<ShardTask> shards;
   private final Findings findings;
   private final Map<String, SharedWatch> watches = new LinkedHashMap<>();
   private KeptBases bases;
+  private long dividingBytes;
+
+  /** Of all watches: their parts beyond the first, and the conditions of those. */
+  private long furtherParts;
+
+  private long furtherCharacters;
 
   Watches(RunIndex run, List<ShardTask> shards, KeptBases bases, Findings findings) {
     this.run = run;
@@ -46,7 +58,7 @@ final class Watches {
       // Whole watches come first, since a wide one is the longest task of a step.
       int divided = shards.size() / 2;
       List<ShardTask> tasks =
-          assignment.dividesByKey()
+          hasRoomToDivide(assignment) && assignment.dividesByKey()
               ? shards.subList(divided, divided + parts())
               : List.of(
                   Collections.min(
@@ -54,7 +66,32 @@ final class Watches {
       var watch = newWatch(assignment, tasks, Pager::newScratch);
       remove(assignment.key());
       watches.put(assignment.key(), watch);
+      count(watch, 1);
     }
+  }
+
+  /**
+   * Watches that are added from now on are divided only while that takes no more heap than this.
+   */
+  void resize(long bytes) {
+    dividingBytes = Math.max(LEAST_DIVIDING_BYTES, bytes);
+  }
+
+  /** Each part has a cursor in each process. Many watches keep all threads busy undivided. */
+  private boolean hasRoomToDivide(Assignment assignment) {
+    List<String> roster = run.facts().roster();
+    long processes = Math.max(run.all().size(), roster == null ? LARGE_ROSTER : roster.size());
+    long more = parts() - 1L;
+    long characters = furtherCharacters + more * assignment.spec().condition().length();
+    return (furtherParts + more) * (PART_BYTES + PROCESS_BYTES * processes)
+            + CHARACTER_BYTES * characters
+        <= dividingBytes;
+  }
+
+  private void count(SharedWatch watch, long sign) {
+    long further = sign * (watch.shares.size() - 1);
+    furtherParts += further;
+    furtherCharacters += further * watch.assignment.spec().condition().length();
   }
 
   private SharedWatch newWatch(
@@ -73,6 +110,7 @@ final class Watches {
     SharedWatch removed = watches.remove(key);
     if (removed != null) {
       removed.close();
+      count(removed, -1);
     }
   }
 
@@ -130,6 +168,7 @@ final class Watches {
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
       var watch = newWatch(assignment, tasks, pager -> pager.scratch(in.nextLong()));
       watches.put(assignment.key(), watch);
+      count(watch, 1);
       watch.shares.forEach(share -> share.load(in));
     }
   }

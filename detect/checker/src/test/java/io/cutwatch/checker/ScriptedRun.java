@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A checker, the probes of its run, and what it has found. */
 final class ScriptedRun implements Findings {
@@ -24,6 +25,7 @@ final class ScriptedRun implements Findings {
   final List<Conclusion> conclusions = new ArrayList<>();
   final MemoryPageFile scratch = new MemoryPageFile();
   Checker checker;
+  Predicate<Detection> fits = found -> true;
 
   private final List<String> names = new ArrayList<>();
   private final Map<Long, byte[]> stored = new HashMap<>();
@@ -134,6 +136,11 @@ final class ScriptedRun implements Findings {
   @Override
   public boolean hasRoom() {
     return true;
+  }
+
+  @Override
+  public boolean fits(Detection detection) {
+    return fits.test(detection);
   }
 
   @Override

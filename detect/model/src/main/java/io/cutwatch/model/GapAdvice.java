@@ -110,6 +110,10 @@ final class GapAdvice {
               "Keep each process's spool directory across its restarts, or give each start a name"
                   + " of its own."),
           rule(
+              "a match was too large to store",
+              "The condition did hold. To see where, watch fewer processes at once, or give them shorter names."),
+          rule("[0-9]+ further gaps", "These are like the gaps that are listed. Mend those first."),
+          rule(
               "some candidates could not be checked",
               "Mend the watch's other gaps: these candidates depend on what is missing there."));
 

@@ -150,6 +150,11 @@ public final class Outbox implements Findings, AutoCloseable {
   }
 
   @Override
+  public boolean fits(Detection detection) {
+    return FindingSizes.fits(detection);
+  }
+
+  @Override
   public void detected(Detection detection) {
     detected(detection.watch(), detection);
   }
@@ -170,8 +175,11 @@ public final class Outbox implements Findings, AutoCloseable {
   }
 
   @Override
-  public synchronized void concluded(Conclusion conclusion) {
-    waiting(conclusion.watch()).add(new Finding(null, conclusion, null));
+  public void concluded(Conclusion conclusion) {
+    var finding = new Finding(null, FindingSizes.fitted(conclusion), null);
+    synchronized (this) {
+      waiting(conclusion.watch()).add(finding);
+    }
   }
 
   /** Sends what can be sent. Returns whether something that the checker waits for was committed. */
@@ -335,7 +343,9 @@ public final class Outbox implements Findings, AutoCloseable {
           if (next.conclusion() != null && detections.isEmpty()) {
             sent = 1;
             return new Command.Conclude(run, watchId, next.conclusion());
-          } else if (next.detection() == null || pieceBytes >= PIECE_BYTES) {
+          } else if (next.detection() == null
+              || pieceBytes >= PIECE_BYTES
+              || (pieceBytes > 0 && next.bytes() > PIECE_BYTES)) {
             break;
           }
           detections.add(next.detection());

@@ -22,21 +22,45 @@ public final class ChangeLog {
   /** The log has room for so many of the largest steps. */
   private static final int STEPS_KEPT = 3;
 
+  private static final int MIN_WORDS = 64;
   private static final int MAX_WORDS = 1 << 19;
 
   private final int flag;
-  private long[] words = new long[64];
+  private final HeapAllowance.Lease heap;
+  private long[] words = {};
+  private int followers;
 
   // Counted in words.
   private long first;
   private long end;
   private long endAtStep;
+  private long endAtReview;
 
   private long entries;
   private long step;
 
-  ChangeLog(int flag) {
+  ChangeLog(int flag, HeapAllowance.Lease heap) {
     this.flag = flag;
+    this.heap = heap;
+  }
+
+  Reader follow() {
+    followers++;
+    return new Reader();
+  }
+
+  boolean isFollowed() {
+    return followers > 0;
+  }
+
+  /** Gives back the room that nothing has needed since the last call. */
+  void shrink() {
+    long written = end - endAtReview;
+    endAtReview = end;
+    long needed = 2 * Long.highestOneBit(written);
+    if (needed < words.length) {
+      resize((int) needed);
+    }
   }
 
   void add(long stepNumber, long[] entry, int at, int length) {
@@ -44,11 +68,12 @@ public final class ChangeLog {
       step = stepNumber;
       endAtStep = end;
     }
-    while (STEPS_KEPT * (end + length - endAtStep) > words.length && words.length < MAX_WORDS) {
-      grow();
+    long wanted = STEPS_KEPT * (end + length - endAtStep);
+    if (wanted > words.length && words.length < MAX_WORDS) {
+      resize((int) Math.max(MIN_WORDS, Math.min(MAX_WORDS, 2 * Long.highestOneBit(wanted - 1))));
     }
     long[] ring = words;
-    for (int i = 0; i < length; i++) {
+    for (int i = 0; i < Math.min(length, ring.length); i++) {
       ring[((int) end + i) & (ring.length - 1)] = entry[at + i];
     }
     end += length;
@@ -56,12 +81,16 @@ public final class ChangeLog {
     first = Math.max(first, end - ring.length);
   }
 
-  private void grow() {
-    long[] larger = new long[2 * words.length];
-    for (long word = first; word < end; word++) {
-      larger[(int) word & (larger.length - 1)] = word(word);
+  /** Does nothing if the heap is refused. Readers that miss an entry scan the histories. */
+  private void resize(int length) {
+    if (heap.hold((long) Long.BYTES * length)) {
+      long[] ring = new long[length];
+      first = Math.max(first, end - length);
+      for (long word = first; word < end; word++) {
+        ring[(int) word & (length - 1)] = word(word);
+      }
+      words = ring;
     }
-    words = larger;
   }
 
   private long word(long index) {
@@ -91,6 +120,16 @@ public final class ChangeLog {
 
     public long unread() {
       return entries - passed;
+    }
+
+    public long unreadBytes() {
+      return Long.BYTES * (end - next);
+    }
+
+    void close() {
+      if (--followers == 0) {
+        resize(0);
+      }
     }
 
     public void skipAll() {

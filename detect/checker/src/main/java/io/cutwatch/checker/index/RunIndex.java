@@ -33,6 +33,10 @@ public final class RunIndex {
 
   private static final int HISTORIES_PER_STRIDE = 640;
   private static final int NO_NUMBER = -1;
+
+  /** With less for its logs, or for pending changes, even one watch would mostly scan. */
+  private static final long LEAST_ALLOWANCE_BYTES = 512 << 10;
+
   private static final long NOT_STEPPED = Long.MIN_VALUE;
 
   /** A checker that stood still for longer has heard nothing meanwhile. */
@@ -46,7 +50,10 @@ public final class RunIndex {
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
   private final Landmarks landmarks;
-  private final ChangeLogs changes = new ChangeLogs();
+  private final HeapAllowance forLogs = new HeapAllowance();
+  private final HeapAllowance forPending = new HeapAllowance();
+  private final HeapAllowance forSearches = new HeapAllowance();
+  private final ChangeLogs changes = new ChangeLogs(forLogs);
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
 
@@ -92,12 +99,35 @@ public final class RunIndex {
     intake = new Intake(this, memoryBytes / 16);
     frontier = new Frontier(budget);
     landmarks = new Landmarks(frontier);
+    resizeAllowances(memoryBytes);
   }
 
   public void resize(long memoryBytes) {
     budget.resize(memoryBytes * 3 / 4);
     cache.resize(memoryBytes / 8);
     intake.resize(memoryBytes / 16);
+    resizeAllowances(memoryBytes);
+  }
+
+  private void resizeAllowances(long memoryBytes) {
+    forLogs.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 8));
+    forPending.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 8));
+    forSearches.resize(memoryBytes / 8);
+  }
+
+  /** For the changes that watches have taken from the logs, and have yet to match. */
+  public HeapAllowance forPending() {
+    return forPending;
+  }
+
+  /** For the intervals among which a search chooses. */
+  public HeapAllowance forSearches() {
+    return forSearches;
+  }
+
+  /** The heap that its logs and its watches hold of their allowances. */
+  public long leasedBytes() {
+    return forLogs.used() + forPending.used() + forSearches.used();
   }
 
   /** So many bytes of a history are confirmed. They are read from the source. */

@@ -38,6 +38,10 @@ final class ChangeQueue {
     overdueBudget.earn(nowNanos);
   }
 
+  void close() {
+    events.close();
+  }
+
   boolean hasDrawn() {
     return next < batch.size();
   }

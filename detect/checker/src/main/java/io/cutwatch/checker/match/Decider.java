@@ -166,7 +166,10 @@ final class Decider implements Decisions {
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
       Proof proof = watch.yieldsToRival(instance) ? null : watch.startProof(parts);
-      if (proof == null || !proof.isPremature()) {
+      if (proof != null && !proof.number()) {
+        outcome = Outcome.INTERRUPTED;
+      } else if (proof == null || !proof.isPremature()) {
+        index.numbering().forgetIfFull();
         pendingInstances.close(known);
         if (proof != null) {
           watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);

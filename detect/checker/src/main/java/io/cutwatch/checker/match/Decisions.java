@@ -34,6 +34,9 @@ interface Decisions {
   /** Whether no instance waits for history, or for its turn. */
   boolean isIdle();
 
+  /** As {@link Matcher#close}. */
+  default void close() {}
+
   void save(Saver out);
 
   void load(Loader in);

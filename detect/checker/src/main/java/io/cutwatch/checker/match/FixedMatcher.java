@@ -78,7 +78,7 @@ final class FixedMatcher implements Matcher {
   /** Hundreds of clocks take long enough to hold up the other watches. */
   private boolean prove(Proof begun) {
     done = watch.yieldsToRival(instance);
-    if (!done && begun.isPremature()) {
+    if (!done && begun.number() && begun.isPremature()) {
       outcome = Outcome.POSTPONED;
       proof = null;
       return false;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /** The set of terms that one binding gives. Its id is a 128-bit hash of that set. */
@@ -91,7 +92,7 @@ final class Instance {
   }
 
   static List<List<Literal>> partsOf(List<Literal> literals) {
-    List<Literal> sorted = new ArrayList<>(literals);
+    List<Literal> sorted = new ArrayList<>(new LinkedHashSet<>(literals));
     sorted.sort(Comparator.comparingInt(literal -> literal.process().number()));
     List<List<Literal>> parts = new ArrayList<>();
     List<Literal> part = List.of();
@@ -100,9 +101,7 @@ final class Instance {
         part = new ArrayList<>(2);
         parts.add(part);
       }
-      if (!part.contains(literal)) {
-        part.add(literal);
-      }
+      part.add(literal);
     }
     return parts;
   }

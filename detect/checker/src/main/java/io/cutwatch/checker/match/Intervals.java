@@ -19,7 +19,7 @@ interface Intervals {
 
   boolean isOpen();
 
-  /** The head's number, from 1. */
+  /** The head's number, from 1; or {@link Numbering#UNFINISHED}, and then ask again. */
   long number();
 
   /** Drops a head that is not open. */

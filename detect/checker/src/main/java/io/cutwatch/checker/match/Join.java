@@ -77,6 +77,9 @@ final class Join {
   private long doneCount;
   private boolean allDone;
 
+  /** The place in an order of the atom that last ruled a binding out. */
+  private int lastMissed;
+
   Join(Context context, JoinPlan plan, Proposals proposals) {
     this.context = context;
     run = context.watch.run();
@@ -101,6 +104,7 @@ final class Join {
     doneCount = 0;
     allDone = true;
     binding.undo(0);
+    effort.spend(plan.isLong() ? 1 : 0);
     if (plan.standsForItsPeers(trigger) && binding.bind(trigger, process, key)) {
       order = plan.after(trigger);
       if (settledTracks.isStill(newcomerKey, order)) {
@@ -155,8 +159,26 @@ final class Join {
                 requireNonNull(binding.keyOf(atom))));
   }
 
+  /** While many flags rise one by one, each would otherwise go through all that are up. */
+  private boolean missesAgain() {
+    for (; lastMissed < order.length; lastMissed++) {
+      Atom atom = order[lastMissed];
+      if (pattern.isLoose(atom) || !binding.covers(atom)) {
+        return false;
+      }
+      effort.spend(LOOKUP_EFFORT);
+      if (!mayOverlap(atom)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Checks the atoms from this one on, up to the first that leaves a choice. */
   private void extend(int from) {
+    if (plan.isLong() && missesAgain()) {
+      return;
+    }
     for (int at = from; at < order.length; at++) {
       Atom atom = order[at];
       String key = binding.keyOf(atom);
@@ -181,6 +203,7 @@ final class Join {
         return;
       }
       if (!mayOverlap(atom)) {
+        lastMissed = at;
         return;
       }
     }

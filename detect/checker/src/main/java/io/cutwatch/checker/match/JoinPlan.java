@@ -16,8 +16,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** For each trigger, the order in which to look up the others: those with least to choose first. */
 final class JoinPlan {
+  /** With more triggers, a plan has nothing that grows with their square. */
+  private static final int MAX_SHORT = 256;
+
   private final Map<Integer, List<Atom>> byTerm;
   private final Int2ObjectHashMap<Atom[]> orders = new Int2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Atom[]> sharedOrders = new Long2ObjectHashMap<>();
   private final List<Atom> triggers;
   private final Pattern pattern;
 
@@ -106,12 +110,20 @@ final class JoinPlan {
         || (pattern.hasQuotas() && pattern.allAtoms().anyMatch(Atom::negated));
   }
 
-  /** Whether some lookup may have to choose among the holders of this flag's keys. */
-  boolean choosesHolders(int flag) {
-    return (pattern.hasQuotas()
-            || triggers.stream().map(Atom::processVariable).distinct().count() > 1)
-        && triggers.stream()
-            .anyMatch(atom -> atom.flag() == flag && atom.processVariable() != NO_VARIABLE);
+  /** The flags among whose keys' holders some lookup may have to choose. */
+  BitSet contestedFlags() {
+    BitSet flags = new BitSet();
+    if (pattern.hasQuotas()
+        || triggers.stream().map(Atom::processVariable).distinct().count() > 1) {
+      triggers.stream()
+          .filter(atom -> atom.flag() != Atom.EXISTS && atom.processVariable() != NO_VARIABLE)
+          .forEach(atom -> flags.set(atom.flag()));
+    }
+    return flags;
+  }
+
+  boolean isLong() {
+    return triggers.size() > MAX_SHORT;
   }
 
   /**
@@ -155,7 +167,11 @@ final class JoinPlan {
         && one.processVariable() != other.processVariable();
   }
 
+  /** In a long plan, triggers with the same variables share an order, which has them all. */
   Atom[] after(Atom trigger) {
+    if (isLong()) {
+      return sharedOrders.computeIfAbsent(pattern.variablesOf(trigger), any -> order(trigger));
+    }
     Atom[] order = orders.get(trigger.term());
     if (order == null) {
       order = order(trigger);
@@ -169,7 +185,7 @@ final class JoinPlan {
     bind(trigger, bound);
     List<List<Atom>> left = new ArrayList<>(byTerm.values());
     // The trigger itself is known to hold.
-    if (pattern.count(trigger) == 1) {
+    if (pattern.count(trigger) == 1 && !isLong()) {
       left.remove(List.of(trigger));
     }
     left.removeIf(atoms -> isMoot(atoms.get(0)));

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds an atom's key to each that some of these processes held while the newcomer may have. */
 final class KeyChoice implements Choice {
+  /** Further keys are tried once for each holder, which only proposes an instance again. */
+  private static final int MAX_REMEMBERED = 1024;
+
   private final KeyIndex index;
   private final Binding binding;
   private final Atom atom;
@@ -36,7 +39,8 @@ final class KeyChoice implements Choice {
       return Step.BUSY;
     }
     String key = index.keyOf(track);
-    boolean fresh = tried == null || tried.add(key);
+    boolean fresh =
+        tried == null || (tried.size() < MAX_REMEMBERED ? tried.add(key) : !tried.contains(key));
     return fresh && binding.bindText(atom.keyVariable(), key) ? Step.CHOSEN : Step.BUSY;
   }
 }

@@ -16,6 +16,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** The on-disk index of a pattern with variables: who held which key, and when. */
 final class KeyIndex {
   private static final BitSet NO_FLAGS = new BitSet();
+  private static final int MAX_PREFETCHED_FLAGS = 16;
 
   private final Groups groups;
   private final Tracks tracks;
@@ -29,7 +30,7 @@ final class KeyIndex {
   private final Prefetch notes;
   private final Origin origin;
   private final KeyCollector collector;
-  private final Numbering numbering = new Numbering();
+  private final Numbering numbering;
 
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
@@ -43,9 +44,10 @@ final class KeyIndex {
   /**
    * {@code negated} are the flags under NOT. {@code gated}: a {@link Gate} needs to see every rise.
    */
-  KeyIndex(WatchContext watch, JoinPlan plan, BitSet flags, BitSet negated, boolean gated) {
+  KeyIndex(WatchContext watch, JoinPlan plan, BitSet negated, boolean gated) {
     Shard shard = watch.shard();
     origin = watch.origin();
+    numbering = new Numbering(shard.effort());
     var spaces = new SemiSpaces(shard.scratch());
     groups = new Groups(shard.scratch(), spaces);
     prefetch = new Prefetch(shard.scratch());
@@ -59,8 +61,9 @@ final class KeyIndex {
     log = new HoldLog(shard, spaces, groups, tracks, succession);
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
-    flags.stream().filter(plan::choosesHolders).forEach(contested::set);
-    boolean timesSuffice = !watch.limits().hasSlack() && !plan.choosesKeys() && !gated;
+    contested.or(plan.contestedFlags());
+    boolean timesSuffice =
+        !watch.limits().hasSlack() && !plan.choosesKeys() && !gated && !plan.isLong();
     shared =
         new SharedHolds(shard, plan, timesSuffice ? contested : NO_FLAGS, groups, log, newcomer);
     if (timesSuffice) {
@@ -80,7 +83,8 @@ final class KeyIndex {
       keyWords = Math.max(keyWords, change.key().wordCount());
     }
     // A rise also looks up its key under the watch's other flags.
-    BitSet others = contested.cardinality() > 1 ? contested : NO_FLAGS;
+    int rivalFlags = contested.cardinality();
+    BitSet others = rivalFlags > 1 && rivalFlags <= MAX_PREFETCHED_FLAGS ? contested : NO_FLAGS;
     for (int flag = others.nextSetBit(0); flag >= 0; flag = others.nextSetBit(flag + 1)) {
       for (int i = 0; i < changes.size(); i++) {
         Change change = changes.get(i);

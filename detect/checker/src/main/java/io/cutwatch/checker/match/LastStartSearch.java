@@ -1,9 +1,9 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +22,8 @@ final class LastStartSearch {
   /** What the searches of one matcher share. */
   static final class Tools {
     final WatchContext watch;
-    final Newcomer last;
+    final Newcomer member;
+    final HeapAllowance.Lease heap;
     final Elimination elimination;
 
     /** The demand that last fell short. It is the likeliest to do so next. */
@@ -30,18 +31,56 @@ final class LastStartSearch {
 
     Tools(Join.Context context) {
       watch = context.watch();
-      last = new Newcomer(watch, context.index().tracks(), context.index().lastMiss());
+      heap = watch.run().forSearches().newLease();
+      member = new Newcomer(watch, context.index().tracks(), context.index().lastMiss());
       elimination = new Elimination(watch);
     }
   }
 
+  /**
+   * What a search and its branches have in common.
+   *
+   * @param toBeat if given, a match that the new one must precede
+   */
+  record Goal(Tools tools, CandidateSources sources, Sweep.Start last, @Nullable Match toBeat) {
+    /** Whether the span ended before the checker's base, or began after the watch was re-armed. */
+    boolean isOutOfScope(Span span) {
+      return span.end <= tools.watch.origin().floor(span.timeline)
+          || tools.watch.endedBefore(span.timeline, span.start);
+    }
+
+    /** Whether a part of any match to beat lies within the span, or the span precedes one. */
+    boolean isNoLater(Span span) {
+      return toBeat == null
+          || toBeat.parts.stream()
+              .anyMatch(p -> p.timeline() == span.timeline && span.start <= p.start())
+          || precedes(span.timeline, span.end, toBeat, tools.watch.shard());
+    }
+
+    /**
+     * To precede a match, a selection needs an interval that ended before one of that one began.
+     */
+    boolean isBeatenBy(List<Selection.Candidate> some) {
+      Match other = toBeat;
+      return other == null
+          || some.stream()
+              .map(Selection.Candidate::span)
+              .anyMatch(span -> precedes(span.timeline, span.end, other, tools.watch.shard()));
+    }
+  }
+
+  /** A candidate, with its places in a selection and the answers that it typically keeps. */
+  private static final long CANDIDATE_BYTES = 192;
+
+  /** So many for each source need no allowance. The watch is charged for its processes. */
+  private static final int FREE_PER_SOURCE = 2;
+
+  private final Goal goal;
+  private final Scope scope;
   private final Tools tools;
   private final Shard shard;
   private final CandidateSources candidateSources;
-  private final Sweep.Start last;
-  private final Selection.Candidate latest;
-  private final @Nullable Match toBeat;
-  private final List<Selection.Candidate> candidates = new ArrayList<>();
+  private final ArrayList<Selection.Candidate> candidates;
   private final Deque<Attempt> attempts = new ArrayDeque<>();
 
   // Gathering: how many demands are done, the next source of the present one, and its intervals.
@@ -49,10 +88,16 @@ final class LastStartSearch {
   private int demandsDone;
   private int sourcesDone;
   private int suppliers;
-  private @Nullable TrackedIntervals reading;
-  private int candidatesBefore;
+  private @Nullable CandidateCursor reading;
+  private boolean supplies;
+  private long free;
   private int spansMade;
 
+  /** The candidates do not fit in the heap, so gathering only counts the suppliers. */
+  private boolean crowded;
+
+  private @Nullable Branches branches;
+  private @Nullable LastStartSearch branch;
   private @Nullable Selection selection;
   private boolean finished;
   private @Nullable Match match;
@@ -66,16 +111,21 @@ final class LastStartSearch {
       Sweep.Start last,
       Span span,
       @Nullable Match toBeat) {
-    this.tools = tools;
+    this(
+        new Goal(tools, candidateSources, last, toBeat),
+        Scope.of(new Selection.Candidate(last.source().demand(), span)));
+    finished = span.deadline < span.startWall || goal.isOutOfScope(span);
+  }
+
+  private LastStartSearch(Goal goal, Scope scope) {
+    this.goal = goal;
+    this.scope = scope;
+    tools = goal.tools;
     shard = tools.watch.shard();
-    this.candidateSources = candidateSources;
-    this.last = last;
-    this.toBeat = toBeat;
-    latest = new Selection.Candidate(last.source().demand(), span);
-    candidates.add(latest);
+    candidateSources = goal.sources;
+    candidates = new ArrayList<>(scope.forced());
+    free = candidates.size();
     firstDemand = tools.scarce;
-    tools.last.arrive(span.timeline, span.start);
-    finished = span.deadline < span.startWall || isOutOfScope(span);
   }
 
   /** Returns false if the effort ran out before it knew. */
@@ -83,12 +133,17 @@ final class LastStartSearch {
     while (!finished && !shard.effort().exhausted()) {
       if (demandsDone < candidateSources.demands().size()) {
         gather();
+      } else if (branches != null) {
+        tryBranch(branches);
       } else if (selection == null) {
         begin();
       } else if (selection.advance()) {
         judge(selection.result(), attempts.pop());
         selection = null;
       }
+    }
+    if (finished) {
+      tools.heap.release();
     }
     return finished;
   }
@@ -113,10 +168,11 @@ final class LastStartSearch {
   private void gather() {
     int demand = (firstDemand + demandsDone) % candidateSources.demands().size();
     List<CandidateSources.Source> sources = candidateSources.of(demand);
-    if (suppliers + sources.size() - sourcesDone < candidateSources.demands().get(demand).count()) {
+    int count = candidateSources.demands().get(demand).count();
+    if (suppliers + sources.size() - sourcesDone < count) {
       tools.scarce = demand;
       finished = true;
-    } else if (sourcesDone < sources.size()) {
+    } else if (sourcesDone < sources.size() && scope.count(demand) < count) {
       gather(sources.get(sourcesDone));
     } else {
       sourcesDone = 0;
@@ -128,45 +184,55 @@ final class LastStartSearch {
   }
 
   private void gather(CandidateSources.Source source) {
-    if (source.equals(last.source())) {
+    if (scope.has(source.demand(), source.process())) {
       suppliers++;
       sourcesDone++;
       return;
     }
-    TrackedIntervals part = reading;
-    if (part == null) {
-      part = candidateSources.intervals(source);
-      part.moveTo(part.lastExcluded(tools.last));
-      reading = part;
-      candidatesBefore = candidates.size();
+    CandidateCursor cursor = reading;
+    if (cursor == null) {
+      cursor = new CandidateCursor(goal, scope, source);
+      reading = cursor;
+      supplies = false;
+      free += FREE_PER_SOURCE;
     }
-    shard.effort().spend(Join.LOOKUP_EFFORT);
-    if (part.findHead() && Sweep.Start.of(source, part).compareTo(last) < 0) {
-      Span span = candidateSources.span(++spansMade, part);
-      if (!isOutOfScope(span)
-          && span.mayOverlap(latest.span(), shard.handoffs())
-          && (toBeat == null || isNoLater(span, toBeat))) {
-        candidates.add(new Selection.Candidate(source.demand(), span));
-      }
-      CandidateSources.pass(part);
-    } else {
-      suppliers += candidates.size() > candidatesBefore ? 1 : 0;
+    Selection.Candidate found =
+        cursor.next(crowded ? Span.UNNUMBERED : scope.forced().size() + spansMade++);
+    if (found != null) {
+      supplies = true;
+      keep(found);
+    }
+    if (cursor.isDone() || (crowded && supplies)) {
+      suppliers += supplies ? 1 : 0;
       sourcesDone++;
       reading = null;
     }
   }
 
-  /** Whether the span ended before the checker's base, or began after the watch was re-armed. */
-  private boolean isOutOfScope(Span span) {
-    return span.end <= tools.watch.origin().floor(span.timeline)
-        || tools.watch.endedBefore(span.timeline, span.start);
+  private void keep(Selection.Candidate found) {
+    long charged = candidates.size() + 1 - free;
+    if (!crowded && (charged <= 0 || tools.heap.hold(CANDIDATE_BYTES * charged))) {
+      candidates.add(found);
+    } else {
+      crowded = true;
+      candidates.clear();
+      candidates.trimToSize();
+      tools.heap.release();
+    }
   }
 
-  /** Whether a part of the match lies within the span, or the span precedes one of them. */
-  private boolean isNoLater(Span span, Match other) {
-    return other.parts.stream()
-            .anyMatch(p -> p.timeline() == span.timeline && span.start <= p.start())
-        || precedes(span.timeline, span.end, other, shard);
+  private void tryBranch(Branches all) {
+    if (branch == null) {
+      finished = all.isDone();
+      Scope narrower = finished ? null : all.next();
+      branch = narrower == null ? null : new LastStartSearch(goal, narrower);
+    } else if (branch.advance()) {
+      match = branch.match;
+      awaited = branch.awaited;
+      passedOver |= branch.passedOver;
+      finished = match != null || awaited != null;
+      branch = null;
+    }
   }
 
   static boolean precedes(Timeline process, long end, Match match, Shard shard) {
@@ -175,18 +241,18 @@ final class LastStartSearch {
         .anyMatch(part -> shard.handoffs().follows(part.timeline(), part.start(), process, end));
   }
 
-  /** To precede a match, a selection needs an interval that ended before one of that one began. */
   private void plan() {
-    candidates.sort(
-        Comparator.comparingInt(Selection.Candidate::demand)
-            .thenComparing(Selection.Candidate::span, Span.BY_START));
-    if (toBeat == null || precedes(latest.span().timeline, latest.span().end, toBeat, shard)) {
-      attempts.add(new Attempt(List.of(latest), Set.of()));
-      return;
-    }
-    for (Selection.Candidate each : candidates) {
-      if (precedes(each.span().timeline, each.span().end, toBeat, shard)) {
-        attempts.add(new Attempt(List.of(latest, each), Set.of()));
+    candidates.sort(Selection.Candidate.ORDER);
+    if (crowded) {
+      branches = new Branches(goal, scope);
+    } else if (goal.isBeatenBy(scope.forced())) {
+      attempts.add(new Attempt(scope.forced(), Set.of()));
+    } else {
+      for (Selection.Candidate each : candidates) {
+        if (goal.isBeatenBy(List.of(each))) {
+          var forced = Stream.concat(scope.forced().stream(), Stream.of(each)).toList();
+          attempts.add(new Attempt(forced, Set.of()));
+        }
       }
     }
   }

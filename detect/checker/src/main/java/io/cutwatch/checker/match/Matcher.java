@@ -46,6 +46,9 @@ interface Matcher {
     return null;
   }
 
+  /** Gives back the heap that it holds of the run's allowances. */
+  default void close() {}
+
   void save(Saver out);
 
   void load(Loader in);

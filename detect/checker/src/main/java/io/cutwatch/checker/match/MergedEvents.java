@@ -35,7 +35,7 @@ final class MergedEvents {
     this.share = share;
     run = shard.run();
     var order = new EventOrder(run, byWall);
-    pending = new PendingChanges(order);
+    pending = new PendingChanges(order, run.forPending().newLease());
     scans = new HistoryScans(shard, flags, share, order);
     subscribe(FlagNames.NONE);
     flags.stream().forEach(this::subscribe);
@@ -47,6 +47,12 @@ final class MergedEvents {
         logs.add(run.changes().follow(flag, bucket));
       }
     }
+  }
+
+  void close() {
+    pending.clear();
+    logs.forEach(run.changes()::unfollow);
+    logs.clear();
   }
 
   /** Notices what has been read since the last call. */
@@ -66,11 +72,15 @@ final class MergedEvents {
     boolean missed = followedVersion < 0;
     followedVersion = run.changes().version();
     long coming = 0;
+    long comingBytes = 0;
     for (ChangeLog.Reader log : logs) {
       missed |= log.hasMissed();
       coming += log.unread();
+      comingBytes += log.unreadBytes();
     }
-    if (missed || pending.size() + coming > (long) MAX_PENDING * run.stride()) {
+    if (missed
+        || pending.size() + coming > (long) MAX_PENDING * run.stride()
+        || !pending.reserve(coming, comingBytes)) {
       scanInstead(missed);
     } else if (coming > 0 || pending.hasEarly()) {
       List<Change> added = new ArrayList<>((int) coming);

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.HeapAllowance;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
@@ -14,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class PendingChanges {
   private static final int NONE = -1;
 
+  /** A change with its key, but for the key's text, and its places in the arrays here. */
+  private static final int CHANGE_BYTES = 128;
+
   private final EventOrder order;
-  private final RadixSort sort = new RadixSort();
-  private long[] keys = {};
+  private final HeapAllowance.Lease heap;
+  private long keyBytes;
 
   /** A new array each time: a store into an old one would give the collector a card to scan. */
   private Change[] changes = {};
@@ -28,8 +32,14 @@ final class PendingChanges {
   private @Nullable Int2IntHashMap firstByTimeline;
   private int[] nextOfTimeline = {};
 
-  PendingChanges(EventOrder order) {
+  PendingChanges(EventOrder order, HeapAllowance.Lease heap) {
     this.order = order;
+    this.heap = heap;
+  }
+
+  /** Whether there is heap for so many more changes, which take so many bytes in their logs. */
+  boolean reserve(long count, long loggedBytes) {
+    return heap.hold(CHANGE_BYTES * (changes.length + count) + keyBytes + loggedBytes);
   }
 
   /** Adds these changes, and looks again at which are ready. */
@@ -40,13 +50,14 @@ final class PendingChanges {
     for (int i = held; i < count; i++) {
       all[i] = added.get(i - held);
     }
-    sort(all);
-
+    RadixSort sort = sort(all);
+    keyBytes = 0;
     changes = new Change[count];
     Change[] early = new Change[count];
     int ready = 0;
     for (int i = 0; i < count; i++) {
       Change change = all[sort.indexAt(i)];
+      keyBytes += (long) Long.BYTES * change.key().wordCount();
       if (order.isReady(change.timeline(), change.time())) {
         changes[ready++] = change;
       } else {
@@ -57,12 +68,12 @@ final class PendingChanges {
     next = 0;
     readyEnd = ready;
     firstByTimeline = null;
+    reserve(0, 0);
   }
 
-  private void sort(Change[] all) {
-    if (keys.length < all.length) {
-      keys = new long[all.length + all.length / 2];
-    }
+  private RadixSort sort(Change[] all) {
+    long[] keys = new long[all.length];
+    var sort = new RadixSort();
     sort.reset(all.length);
     for (int i = 0; i < all.length; i++) {
       keys[i] = all[i].time();
@@ -75,6 +86,7 @@ final class PendingChanges {
       }
       sort.sortBy(keys);
     }
+    return sort;
   }
 
   int size() {
@@ -98,7 +110,21 @@ final class PendingChanges {
   }
 
   Change take() {
-    return changes[next++];
+    Change taken = changes[next++];
+    if (size() == 0) {
+      clear();
+    }
+    return taken;
+  }
+
+  void clear() {
+    changes = new Change[0];
+    next = 0;
+    readyEnd = 0;
+    keyBytes = 0;
+    firstByTimeline = null;
+    nextOfTimeline = new int[0];
+    heap.release();
   }
 
   /** The timeline's first change, or null if it has none here. */

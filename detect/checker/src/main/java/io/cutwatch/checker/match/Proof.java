@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.ClockEntries;
 import io.cutwatch.checker.causality.ClockSweep;
@@ -15,6 +17,7 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WallOverlap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,7 @@ public final class Proof {
   private final ArrayClock.Axes axes = new ArrayClock.Axes();
   private boolean bound;
   private boolean premature;
+  private final Map<Timeline, Long> numbers = new HashMap<>();
 
   /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
   private final @Nullable ClockSweep sweep;
@@ -103,8 +107,24 @@ public final class Proof {
     return cut;
   }
 
+  /** Numbers the heads, and returns false if the effort ran out first. Do that before all else. */
+  boolean number() {
+    while (numbers.size() < members.size()) {
+      Intervals head = members.get(numbers.size()).head;
+      long number = head.number();
+      if (number == Numbering.UNFINISHED) {
+        return false;
+      }
+      numbers.put(head.timeline(), number);
+    }
+    return true;
+  }
+
   /** Works out clocks ahead of {@link #cut}, and returns whether the effort ran out first. */
   boolean prepare() {
+    if (!number()) {
+      return true;
+    }
     while (hasClocksLeft()) {
       addClocks();
       if (effort.exhausted()) {
@@ -172,7 +192,7 @@ public final class Proof {
     return new CutEntry(
         member.label,
         HistoryIds.format(timeline.history()),
-        head.number(),
+        requireNonNull(numbers.get(timeline)),
         timeline.positionAt(head.start()),
         member.until,
         clock,

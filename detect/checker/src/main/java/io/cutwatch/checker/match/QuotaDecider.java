@@ -194,6 +194,7 @@ final class QuotaDecider implements Decisions {
     if (begun.prepare()) {
       return false;
     }
+    context.index().numbering().forgetIfFull();
     if (done.passedOver()) {
       watch.skippedCandidate();
     }
@@ -269,6 +270,11 @@ final class QuotaDecider implements Decisions {
   @Override
   public boolean isIdle() {
     return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
+  }
+
+  @Override
+  public void close() {
+    tools.heap.release();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Selection {
   /** A span of the demand with this index. */
-  record Candidate(int demand, Span span) {}
+  record Candidate(int demand, Span span) {
+    static final Comparator<Candidate> ORDER =
+        Comparator.comparingInt(Candidate::demand).thenComparing(Candidate::span, Span.BY_START);
+  }
 
   /** A choice, and how many candidates had been struck out before it. */
   private record Decision(int candidate, int struck) {}

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class Span {
   static final long OPEN = Long.MAX_VALUE;
 
+  /** The number of a span about which no answer is kept. */
+  static final int UNNUMBERED = Integer.MAX_VALUE;
+
   /** No span comes before one that precedes it. The order is the same on every checker. */
   static final Comparator<Span> BY_START =
       Comparator.<Span>comparingLong(span -> span.start)
@@ -53,6 +56,11 @@ final class Span {
     this.end = end;
     this.startWall = startWall;
     this.deadline = deadline;
+  }
+
+  /** The same interval, for another search. */
+  Span renumbered(int other) {
+    return new Span(other, track, timeline, start, end, startWall, deadline);
   }
 
   /** Whether the records read so far show that it ended before the other began. */

@@ -59,6 +59,10 @@ final class Tally {
     if (!(term.key() instanceof Name key)) {
       return false;
     }
+    if (firstRaisesSeen < run.firstRaises().size() && effort.exhausted()) {
+      return true;
+    }
+    effort.spend((long) run.firstRaises().size() - firstRaisesSeen);
     Key wanted = Key.of(key.text());
     follow(run.firstRaises().size());
     for (Scan scan : scans) {
@@ -89,7 +93,7 @@ final class Tally {
    * {@code blind}: a trim came before the watch, and a base counts only the keys that it is asked
    * to.
    */
-  TermCount count(boolean blind) {
+  TermCount count(boolean blind, boolean suggest) {
     admit(run.opened().size());
     Set<String> roster = run.roster();
     long held = uncounted;
@@ -103,16 +107,15 @@ final class Tally {
       held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? 1 + process.breaks().splitCount() - process.breaks().holeCount() : 0;
     }
-    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion());
+    return new TermCount(
+        term.toString(), held, blind && term.key() instanceof Name, suggest ? suggestion() : null);
   }
 
   /** For a flag that no process ever raised, what the user may have meant. */
   private @Nullable String suggestion() {
     String name = term.flag();
     boolean keyed = term.key() != null;
-    if (wasRaised(name, keyed)) {
-      return null;
-    }
+
     if (wasRaised(name, !keyed)) {
       return Names.spell(name) + (keyed ? "" : "[KEY]");
     }
@@ -124,6 +127,10 @@ final class Tally {
     String nearest =
         raised != null || flag() != FlagNames.NONE ? raised : NearestName.of(name, declared);
     return nearest == null ? null : Names.spell(nearest);
+  }
+
+  boolean wasRaised() {
+    return wasRaised(term.flag(), term.key() != null);
   }
 
   private boolean wasRaised(String name, boolean keyed) {
@@ -146,9 +153,10 @@ final class Tally {
   }
 
   private void follow(int firstRaises) {
+    int flag = flag();
     for (; firstRaisesSeen < firstRaises; firstRaisesSeen++) {
       RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen);
-      if (first.flag() == flag() && condition.applies(term, first.timeline().process())) {
+      if (first.flag() == flag && condition.applies(term, first.timeline().process())) {
         scans.add(new Scan(first));
       }
     }

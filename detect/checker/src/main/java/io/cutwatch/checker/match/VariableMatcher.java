@@ -74,7 +74,7 @@ final class VariableMatcher implements Matcher {
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     var negated = new BitSet();
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
-    index = new KeyIndex(watch, plan, flags, negated, !gated.isEmpty());
+    index = new KeyIndex(watch, plan, negated, !gated.isEmpty());
 
     var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
     decider =
@@ -288,6 +288,12 @@ final class VariableMatcher implements Matcher {
   @Override
   public List<KeptInterval> recentIntervals() {
     return index.lastMiss().intervals(pattern, index, changes::through);
+  }
+
+  @Override
+  public void close() {
+    changes.close();
+    decider.close();
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,9 @@ public final class WatchChecker {
 
   /** Of one piece of a search for what can be spared, beside the records that it scans. */
   private static final int SEARCH_EFFORT = 200;
+
+  /** Each compares a name with all the run's flags. */
+  private static final int MAX_SUGGESTIONS = 16;
 
   private final RunIndex run;
   private final Assignment assignment;
@@ -134,6 +138,7 @@ public final class WatchChecker {
       standIns.put(each.getKey(), dormant);
     }
     if (context.clearScratch()) {
+      matchers.values().forEach(Matcher::close);
       matchers.putAll(standIns);
     }
   }
@@ -173,6 +178,7 @@ public final class WatchChecker {
    */
   public void close() {
     closed = true;
+    matchers.values().forEach(Matcher::close);
     matchers.clear();
     scratch().close();
   }
@@ -182,11 +188,21 @@ public final class WatchChecker {
       historyChoices = new HistoryChoices(run, condition);
       if (!historyChoices.casts().isEmpty() && !closed) {
         // Past the limit, one matcher takes over from those of the combinations.
-        matchers.keySet().retainAll(historyChoices.casts());
+        retainMatchers(historyChoices.casts());
         historyChoices.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
       }
     }
     return historyChoices;
+  }
+
+  private void retainMatchers(Collection<List<Timeline>> casts) {
+    matchers.forEach(
+        (cast, matcher) -> {
+          if (!casts.contains(cast)) {
+            matcher.close();
+          }
+        });
+    matchers.keySet().retainAll(casts);
   }
 
   private Pattern patternOf(List<Timeline> cast) {
@@ -242,7 +258,7 @@ public final class WatchChecker {
     } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(bounds))) {
       return null;
     }
-    return origin.coverage(bounds, context.hasSkipped(), context.deaths().gaps());
+    return origin.coverage(bounds, context.hasSkipped(), context.gaps());
   }
 
   /**
@@ -292,12 +308,17 @@ public final class WatchChecker {
     List<Gap> gaps = new ArrayList<>(runGaps);
     gaps.addAll(recast().gaps(runGaps));
     gaps.addAll(origin.gaps());
-    context.deaths().gaps().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
+    context.gaps().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     return gaps;
   }
 
   private List<TermCount> counts() {
-    return tallies.stream().map(tally -> tally.count(origin.isBlind())).toList();
+    List<TermCount> counts = new ArrayList<>();
+    int suggestionsLeft = MAX_SUGGESTIONS;
+    for (Tally tally : tallies) {
+      counts.add(tally.count(origin.isBlind(), !tally.wasRaised() && suggestionsLeft-- > 0));
+    }
+    return counts;
   }
 
   private String name() {

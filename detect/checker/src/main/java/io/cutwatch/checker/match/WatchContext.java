@@ -11,6 +11,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ final class WatchContext {
   /** Proving and handing over one takes about 20 us, and a turn must stay short in a flood. */
   private static final int DETECTION_EFFORT = 4_000;
 
+  private static final Gap OVERSIZED =
+      new Gap(Gap.WHOLE_RUN, "a match was too large to store", true, null, null, null);
+
   private final Shard shard;
   private final RunIndex run;
   private final Assignment assignment;
@@ -33,6 +37,7 @@ final class WatchContext {
   private HashIndex detected;
   private boolean room;
   private boolean skipped;
+  private boolean hadOversized;
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
 
@@ -66,6 +71,15 @@ final class WatchContext {
 
   Deaths deaths() {
     return deaths;
+  }
+
+  /** The gaps that only this watch has, and that no later check of the kept history would find. */
+  List<Gap> gaps() {
+    List<Gap> gaps = new ArrayList<>(deaths.gaps());
+    if (hadOversized) {
+      gaps.add(OVERSIZED);
+    }
+    return gaps;
   }
 
   Origin origin() {
@@ -187,7 +201,12 @@ final class WatchContext {
             Proof.overlapOnWallClock(run, cut),
             limits.whileAlive() ? true : null,
             gapsBefore(proof.heads(), elsewhere));
-    findings.detected(assignment.key(), origin().amend(found, instance, fromFloor));
+    Detection stored = Notes.cutUntil(findings::fits, origin().amend(found, instance, fromFloor));
+    if (stored == null) {
+      hadOversized = true;
+    } else {
+      findings.detected(assignment.key(), stored);
+    }
     beginTurn();
   }
 
@@ -212,12 +231,13 @@ final class WatchContext {
   }
 
   void save(Saver out) {
-    detected.save(out.put(skipped));
+    detected.save(out.put(skipped).put(hadOversized));
     deaths.save(out);
   }
 
   void load(Loader in) {
     skipped = in.nextBoolean();
+    hadOversized = in.nextBoolean();
     detected.load(in);
     deaths.load(in);
   }
