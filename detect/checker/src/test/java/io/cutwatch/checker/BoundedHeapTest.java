@@ -64,8 +64,8 @@ class BoundedHeapTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"AT LEAST 2 lock@*, a1 c1", "AT LEAST 3 lock@*, a5001 b5001 c1"})
-  void intervalsBehindASilentProcessWaitOnDisk(String watch, String expected) {
+  @CsvSource({"AT LEAST 2 lock@*, false, a1 c1", "AT LEAST 3 lock@*, true, a5001 b5001 c1"})
+  void intervalsBehindASilentProcessWaitOnDisk(String watch, boolean overlap, String expected) {
     var run = new ScriptedRun(MEMORY_BYTES, watch);
     ScriptedProbe a = run.open("a");
     ScriptedProbe b = run.open("b");
@@ -76,8 +76,7 @@ class BoundedHeapTest {
       holder.probe().flag("lock").set(false);
       send(holder, holder == a ? b : a);
     }
-    a.probe().flag("lock").set(true);
-    b.probe().flag("lock").set(true);
+    a.probe().flag("lock").set(overlap); b.probe().flag("lock").set(overlap);
     // Its own clock alone puts its start after all of theirs.
     hold(c, "other", 50_000);
     c.probe().flag("lock").set(true);

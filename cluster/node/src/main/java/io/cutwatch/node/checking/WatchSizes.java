@@ -23,8 +23,8 @@ public final class WatchSizes {
   /** A watch that chooses its processes has a cursor in each, and so many take what a term does. */
   private static final int CURSORS_PER_TERM = 8;
 
-  /** In a larger run, a watch is about a part of the processes. */
-  private static final int MAX_CURSORS = 1_000;
+  /** Each further term that a condition spells out counts too. */
+private static final int FREE_TERMS = 16;
 
   private final List<String> roster;
   private final Map<Glob, Long> matches = new HashMap<>();
@@ -38,13 +38,13 @@ public final class WatchSizes {
     return watch.condition().contains("*") ? ofGlobs(termsOf(watch)) : 0;
   }
 
-  /** Those, and the worth of its cursors in a run of so many processes. */
+  /** Those, its own, and the worth of its cursors in a run of so many processes. */
   long of(WatchSpec watch, int processes) {
     List<Term> terms = termsOf(watch);
     boolean chooses =
         terms.stream()
             .anyMatch(t -> t.process() instanceof Variable || t.process() instanceof AtLeast);
-    return ofGlobs(terms) + (chooses ? Math.min(MAX_CURSORS, processes) / CURSORS_PER_TERM : 0);
+    return ofGlobs(terms) + (chooses ? processes / CURSORS_PER_TERM : 0) + Math.max(0, terms.size() - FREE_TERMS);
   }
 
   private long ofGlobs(List<Term> terms) {

@@ -1,0 +1,23 @@
+package io.cutwatch.node.checking;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.WatchSpec;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WatchSizesTest {
+  private final WatchSizes sizes = new WatchSizes(null);
+
+  @Test
+  void everyCursorCountsHoweverLargeTheRun() {
+    assertThat(sizes.of(new WatchSpec("w", "f@$a AND f@$b", null), 80_000)).isEqualTo(10_000);
+  }
+
+  @Test
+  void aLongConditionCountsWithNoGlob() {
+    String condition = IntStream.range(0, 1_016).mapToObj(i -> "f" + i + "@a").collect(joining(" AND "));
+    assertThat(sizes.of(new WatchSpec("w", condition, null), 1)).isEqualTo(1_000);
+  }
+}
