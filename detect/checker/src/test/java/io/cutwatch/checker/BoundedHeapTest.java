@@ -76,7 +76,8 @@ class BoundedHeapTest {
       holder.probe().flag("lock").set(false);
       send(holder, holder == a ? b : a);
     }
-    a.probe().flag("lock").set(overlap); b.probe().flag("lock").set(overlap);
+    a.probe().flag("lock").set(overlap);
+    b.probe().flag("lock").set(overlap);
     // Its own clock alone puts its start after all of theirs.
     hold(c, "other", 50_000);
     c.probe().flag("lock").set(true);
@@ -85,7 +86,7 @@ class BoundedHeapTest {
     catchUp(run, a, b, c);
 
     assertThat(run.detections).map(BoundedHeapTest::cutOf).containsExactly(expected);
-    assertThat(mostLeased).isLessThanOrEqualTo(3 * ALLOWANCE_BYTES);
+    assertThat(mostLeased).isLessThanOrEqualTo(ALLOWANCE_BYTES * 3 / 2);
   }
 
   private static String cutOf(Detection found) {

@@ -24,7 +24,7 @@ public final class WatchSizes {
   private static final int CURSORS_PER_TERM = 8;
 
   /** Each further term that a condition spells out counts too. */
-private static final int FREE_TERMS = 16;
+  private static final int FREE_TERMS = 16;
 
   private final List<String> roster;
   private final Map<Glob, Long> matches = new HashMap<>();
@@ -44,7 +44,9 @@ private static final int FREE_TERMS = 16;
     boolean chooses =
         terms.stream()
             .anyMatch(t -> t.process() instanceof Variable || t.process() instanceof AtLeast);
-    return ofGlobs(terms) + (chooses ? processes / CURSORS_PER_TERM : 0) + Math.max(0, terms.size() - FREE_TERMS);
+    return ofGlobs(terms)
+        + (chooses ? processes / CURSORS_PER_TERM : 0)
+        + Math.max(0, terms.size() - FREE_TERMS);
   }
 
   private long ofGlobs(List<Term> terms) {

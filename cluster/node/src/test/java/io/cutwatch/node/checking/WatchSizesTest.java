@@ -17,7 +17,8 @@ class WatchSizesTest {
 
   @Test
   void aLongConditionCountsWithNoGlob() {
-    String condition = IntStream.range(0, 1_016).mapToObj(i -> "f" + i + "@a").collect(joining(" AND "));
+    String condition =
+        IntStream.range(0, 1_016).mapToObj(i -> "f" + i + "@a").collect(joining(" AND "));
     assertThat(sizes.of(new WatchSpec("w", condition, null), 1)).isEqualTo(1_000);
   }
 }
