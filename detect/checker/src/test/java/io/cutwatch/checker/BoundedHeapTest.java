@@ -64,13 +64,13 @@ class BoundedHeapTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"AT LEAST 2 lock@*, false, a1 c1", "AT LEAST 3 lock@*, true, a5001 b5001 c1"})
+  @CsvSource({"AT LEAST 2 lock@*, false, a1 c1", "AT LEAST 3 lock@*, true, a10001 b10001 c1"})
   void intervalsBehindASilentProcessWaitOnDisk(String watch, boolean overlap, String expected) {
     var run = new ScriptedRun(MEMORY_BYTES, watch);
     ScriptedProbe a = run.open("a");
     ScriptedProbe b = run.open("b");
     ScriptedProbe c = run.open("c");
-    for (int turn = 0; turn < 10_000; turn++) {
+    for (int turn = 0; turn < 20_000; turn++) {
       ScriptedProbe holder = turn % 2 == 0 ? a : b;
       holder.probe().flag("lock").set(true);
       holder.probe().flag("lock").set(false);
@@ -79,14 +79,14 @@ class BoundedHeapTest {
     a.probe().flag("lock").set(overlap);
     b.probe().flag("lock").set(overlap);
     // Its own clock alone puts its start after all of theirs.
-    hold(c, "other", 50_000);
+    hold(c, "other", 100_000);
     c.probe().flag("lock").set(true);
     run.finish(List.of(), a, b, c);
 
     catchUp(run, a, b, c);
 
     assertThat(run.detections).map(BoundedHeapTest::cutOf).containsExactly(expected);
-    assertThat(mostLeased).isLessThanOrEqualTo(ALLOWANCE_BYTES * 3 / 2);
+    assertThat(mostLeased).isLessThanOrEqualTo(3 * ALLOWANCE_BYTES);
   }
 
   private static String cutOf(Detection found) {

@@ -75,6 +75,9 @@ final class LastStartSearch {
   /** So many for each source need no allowance. The watch is charged for its processes. */
   private static final int FREE_PER_SOURCE = 2;
 
+  /** And so many more, since branching costs far more than a small selection. */
+  private static final int FREE = 256;
+
   private final Goal goal;
   private final Scope scope;
   private final Tools tools;
@@ -124,7 +127,7 @@ final class LastStartSearch {
     shard = tools.watch.shard();
     candidateSources = goal.sources;
     candidates = new ArrayList<>(scope.forced());
-    free = candidates.size();
+    free = FREE + candidates.size();
     firstDemand = tools.scarce;
   }
 
