@@ -25,7 +25,7 @@ final class HeldHeaders {
    */
   private static final boolean SERVER_SENDS_AT_ONCE = Runtime.version().feature() < 23;
 
-  private static final Executor AFTER_A_WHILE =
+  static final Executor AFTER_A_WHILE =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
   /**
@@ -35,11 +35,13 @@ final class HeldHeaders {
 
   private final Probe probe;
   private final HttpExchange exchange;
+  private final Executor afterAWhile;
   private final OutputStream body;
   private @Nullable Response held;
   private @Nullable IOException failure;
 
-  HeldHeaders(Probe probe, HttpExchange exchange) {
+  HeldHeaders(Probe probe, HttpExchange exchange, Executor afterAWhile) {
+    this.afterAWhile = afterAWhile;
     this.probe = probe;
     this.exchange = exchange;
     this.body = exchange.getResponseBody();
@@ -57,7 +59,7 @@ final class HeldHeaders {
     exchange.getResponseHeaders().forEach((name, all) -> asSent.put(name, new ArrayList<>(all)));
     held = new Response(status, length, asSent, new ByteArrayOutputStream());
     if (SERVER_SENDS_AT_ONCE) {
-      AFTER_A_WHILE.execute(() -> releaseQuietly(false));
+      afterAWhile.execute(() -> releaseQuietly(false));
     }
   }
 

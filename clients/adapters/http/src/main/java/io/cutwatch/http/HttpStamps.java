@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.util.concurrent.Executor;
 
 /**
  * Stamps requests and responses for the JDK's HTTP client and server. For servlets, see {@link
@@ -27,12 +28,16 @@ public final class HttpStamps {
 
   /** A handler and not a filter, because the JDK's authenticators refuse a wrapped exchange. */
   public static HttpHandler handler(Probe probe, HttpHandler handler) {
+    return handler(probe, handler, HeldHeaders.AFTER_A_WHILE);
+  }
+
+  static HttpHandler handler(Probe probe, HttpHandler handler, Executor afterAWhile) {
     if (!probe.isEnabled()) {
       return handler;
     }
     return exchange -> {
       probe.acceptText(exchange.getRequestHeaders().getFirst(Probe.STAMP_HEADER));
-      StampedExchange stamped = new StampedExchange(probe, exchange);
+      StampedExchange stamped = new StampedExchange(probe, exchange, afterAWhile);
       try {
         handler.handle(
             exchange instanceof HttpsExchange secure

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Stamps the response as its headers are sent, and again as its body begins to leave. */
@@ -18,9 +19,9 @@ final class StampedExchange extends HttpExchange {
   private final HeldHeaders headers;
   private volatile OutputStream body;
 
-  StampedExchange(Probe probe, HttpExchange exchange) {
+  StampedExchange(Probe probe, HttpExchange exchange, Executor afterAWhile) {
     this.exchange = exchange;
-    this.headers = new HeldHeaders(probe, exchange);
+    this.headers = new HeldHeaders(probe, exchange, afterAWhile);
     this.body = headers.responseBody();
   }
 

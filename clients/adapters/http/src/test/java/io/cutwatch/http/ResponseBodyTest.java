@@ -2,6 +2,7 @@ package io.cutwatch.http;
 
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -92,7 +93,13 @@ class ResponseBodyTest {
 
   private static Handover.Program readingAll(int declaredLength, boolean flushFirst) {
     return handover -> {
-      try (Site site = Site.jdk(handover.giver(), giving(handover, declaredLength, flushFirst))) {
+      // With no timer, so that a handler that is descheduled still beats the headers.
+      HttpHandler handler =
+          HttpStamps.handler(
+              requireNonNull(handover.giver()),
+              giving(handover, declaredLength, flushFirst),
+              timeout -> {});
+      try (Site site = Site.jdk(null, handler)) {
         if (!site.get(Site.client(handover.taker())).body().equals("yours")) {
           throw new IllegalStateException("the body was changed");
         }
