@@ -98,8 +98,8 @@ final class RunHosts {
   }
 
   /**
-   * Gives up the awaited spools under a name whose shippers are away, or all if none is. Returns
-   * whether there were any.
+   * Gives up the awaited spools under a name whose shippers are away. If none is, it gives up all,
+   * unless this is a repeat. Returns whether there were any.
    */
   boolean abandon(String run, String name, List<Long> connected) {
     if (known(name).isEmpty()) {
@@ -111,8 +111,10 @@ final class RunHosts {
           "host \"" + name + "\" has listed its histories; abandon those that will never arrive");
     }
     List<Long> away = awaited.stream().filter(spool -> !connected.contains(spool)).toList();
-    (away.isEmpty() ? awaited : away).forEach(spool -> spoolsOf(name).put(spool, State.ABANDONED));
-    return !awaited.isEmpty();
+    boolean repeat = known(name).containsValue(State.ABANDONED);
+    List<Long> lost = away.isEmpty() && !repeat ? awaited : away;
+    lost.forEach(spool -> spoolsOf(name).put(spool, State.ABANDONED));
+    return !lost.isEmpty();
   }
 
   List<HostId> awaited() {

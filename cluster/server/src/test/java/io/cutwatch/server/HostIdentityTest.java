@@ -12,9 +12,13 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.wire.HostId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,8 +74,32 @@ class HostIdentityTest extends HostFixture {
     assertThat(cluster.ledger(0).view().hosts()).containsExactly(successor);
     assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).containsExactly(successor);
     cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "h"));
-    assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).isEmpty();
+    assertThat(cluster.ledger(0).view().awaitedHosts(RUN)).containsExactly(successor);
     assertThat(cluster.ledger(0).view().hosts()).as("it is connected").containsExactly(successor);
+  }
+
+  @Test
+  void aListUnderAnotherNameIsNoSignOfARestore() throws Exception {
+    Shipper first = ship("east", "spool");
+    start(RUN);
+    first.close();
+    liveHarmlessly(RUN, "spool");
+    Shipper renamed = ship("west", "spool");
+    finish(RUN);
+    eventually(
+        "it has noted its list",
+        () -> {
+          try (Stream<Path> files = Files.walk(root.resolve("spool"))) {
+            return files.anyMatch(file -> file.getFileName().toString().startsWith("listed"));
+          } catch (IOException | UncheckedIOException deletedMeanwhile) {
+            return false;
+          }
+        });
+    renamed.close();
+
+    ship("east", "spool");
+
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(NEVER_HELD);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.cutwatch.shipper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** The spools under a root directory. */
@@ -23,11 +26,13 @@ final class LocalSpools implements Spools {
 
   private final SpoolRoot root;
   private final Spool spool;
+  private final String listedFile;
   private final DirectoryWatch watch;
   private List<String> runNames = List.of();
   private int staleMappings;
 
-  LocalSpools(SpoolRoot root) {
+  LocalSpools(SpoolRoot root, String host) {
+    listedFile = "listed-" + UUID.nameUUIDFromBytes(host.getBytes(UTF_8));
     this.root = root;
     spool = new Spool(root.path);
     watch = new DirectoryWatch(root.path);
@@ -131,7 +136,7 @@ final class LocalSpools implements Spools {
               switch (mark) {
                 case FINISHED -> SpoolRun.FINISHED_FILE;
                 case TURNED_AWAY -> SpoolRun.TURNED_AWAY_FILE;
-                case LISTED -> "listed";
+                case LISTED -> listedFile;
               });
     }
 

@@ -61,7 +61,7 @@ public final class Shipper implements AutoCloseable {
         config.stores(),
         config.credential(),
         config.onlyRun(),
-        new LocalSpools(root),
+        new LocalSpools(root, config.host()),
         root::unlock);
   }
 

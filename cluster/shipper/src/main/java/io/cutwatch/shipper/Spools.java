@@ -53,7 +53,9 @@ public interface Spools {
     FINISHED,
     /** A probe found the finish mark, and so recorded nothing. Only probes leave this. */
     TURNED_AWAY,
-    /** The ledger took the host's complete list, after which spools were deleted. */
+    /**
+     * The ledger took the complete list under this host's name, after which spools were deleted.
+     */
     LISTED
   }
 

@@ -133,20 +133,18 @@ public final class Notifier {
     }
   }
 
-  /** The page starts with the last one delivered, which shows that the run is still the same. */
+  /** The last one delivered is read again, to see that the run is still the same. */
   private List<Reported> next(String run) {
     long cursor = cursors.of(run);
-    if (cursor > 0) {
-      List<Reported> page = debugger.detections(run, null, cursor - 1, 1 + DETECTIONS_PER_TURN);
-      if (!page.isEmpty() && cursors.isAt(run, page.get(0))) {
-        return page.subList(1, page.size());
-      }
+    if (cursor > 0
+        && debugger.detections(run, null, cursor - 1, 1).stream()
+            .noneMatch(last -> cursors.isAt(run, last))) {
       Terminal.tell(
           "run %s is not the one that was delivered from, as in a new or restored cluster; starting it over"
               .formatted(run));
       cursors.rewind(run);
     }
-    return debugger.detections(run, null, 0, DETECTIONS_PER_TURN);
+    return debugger.detections(run, null, cursors.of(run), DETECTIONS_PER_TURN);
   }
 
   private boolean deliver(List<Reported> page, String run)

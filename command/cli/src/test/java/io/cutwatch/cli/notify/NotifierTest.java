@@ -1,0 +1,50 @@
+package io.cutwatch.cli.notify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.probe.Probe;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class NotifierTest {
+  @Test
+  void allIsDeliveredThoughEachDetectionFillsAPage(@TempDir Path root) throws Exception {
+    Path spool = root.resolve("spool");
+    List<byte[]> delivered = new ArrayList<>();
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", RunStart.watching(List.of(new WatchSpec("w", "lock[$k]@a", null))));
+      try (Probe probe = Probe.builder("a").run("r").spool(spool).open()) {
+        IntStream.range(0, 3).forEach(key -> probe.keyedFlag("lock").set(key, true));
+      }
+      node.finishRun("r", RunFinish.of(List.of("a")));
+
+      new Notifier(withPagesOfOne(node), "r", delivered::add, Cursors.open(null)).run();
+    }
+    assertThat(delivered).hasSize(3);
+  }
+
+  private static Debugger withPagesOfOne(Debugger node) {
+    return (Debugger)
+        Proxy.newProxyInstance(
+            Debugger.class.getClassLoader(),
+            new Class<?>[] {Debugger.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("detections")) {
+                arguments[3] = 1;
+              }
+              return method.invoke(node, arguments);
+            });
+  }
+}
