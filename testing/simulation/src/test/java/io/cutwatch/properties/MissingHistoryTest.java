@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -86,7 +85,8 @@ class MissingHistoryTest {
           for (WatchSpec watch : Judge.watches(scenario)) {
             assertThat(judge.missed(watch.name()))
                 .as("missed by %s", watch)
-                .allMatch(match -> needsMoreOfALife(scenario, judge.answer(watch.name()), match));
+                .allMatch(
+                    match -> Runs.needsMoreOfALife(scenario, judge.answer(watch.name()), match));
           }
         });
   }
@@ -158,7 +158,7 @@ class MissingHistoryTest {
                 Collection<Interval> cut = match.cut().values();
                 long dangling = visible.latestDanglingStamp(cut);
                 if (cut.stream().allMatch(interval -> visible.lastsUntil(interval, dangling))
-                    && !needsMoreOfALife(scenario, answer, match)) {
+                    && !Runs.needsMoreOfALife(scenario, answer, match)) {
                   assertThat(missed).as("missed by %s", watch).doesNotContain(match.instance());
                   matchesAfterMissingRecords.addAndGet(dangling > 0 ? 1 : 0);
                 }
@@ -222,22 +222,6 @@ class MissingHistoryTest {
       }
       return time;
     }
-  }
-
-  /** Under WHILE ALIVE, history that is still to come may show a death before a start. */
-  private static boolean needsMoreOfALife(Scenario scenario, Answer answer, Match match) {
-    Collection<Interval> cut = match.cut().values();
-    long latestStart =
-        cut.stream()
-            .map(Interval::startMicros)
-            .filter(Objects::nonNull)
-            .max(Long::compare)
-            .orElse(Long.MIN_VALUE);
-    return answer.watch().whileAlive()
-        && cut.stream()
-            .filter(interval -> scenario.unfinished().contains(interval.process()))
-            .map(Interval::life)
-            .anyMatch(life -> !life.killed() && life.aliveMicros() < latestStart);
   }
 
   private static String instanceOf(Detection detection) {

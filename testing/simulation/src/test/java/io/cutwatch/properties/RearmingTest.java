@@ -57,7 +57,8 @@ class RearmingTest {
     }
 
     void run(StampKind kind, long seed) {
-      var recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
+      var faults = new RandomFaults(seed, Set.of(), 1);
+      var recording = new Recording(scenario, kind, faults);
       var host =
           new TrimmingHost(
               random,
@@ -87,6 +88,10 @@ class RearmingTest {
       for (WatchSpec watch : watches) {
         assertThat(judge.missed(watch.name()))
             .as("missed by %s, armed until %s", watch, untilMicros)
+            .filteredOn(
+                match ->
+                    !faults.live()
+                        || !Runs.needsMoreOfALife(scenario, judge.answer(watch.name()), match))
             .noneMatch(
                 match ->
                     match.cut().values().stream()

@@ -6,6 +6,9 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.oracle.Answer;
+import io.cutwatch.oracle.Interval;
+import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.properties.Recording.History;
@@ -13,9 +16,11 @@ import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -81,6 +86,22 @@ final class Runs {
             .isEqualTo(Verification.Outcome.VERIFIED);
       }
     };
+  }
+
+  /** Under WHILE ALIVE, history that is still to come may show a death before a start. */
+  static boolean needsMoreOfALife(Scenario scenario, Answer answer, Match match) {
+    Collection<Interval> cut = match.cut().values();
+    long latestStart =
+        cut.stream()
+            .map(Interval::startMicros)
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElse(Long.MIN_VALUE);
+    return answer.watch().whileAlive()
+        && cut.stream()
+            .filter(interval -> scenario.unfinished().contains(interval.process()))
+            .map(Interval::life)
+            .anyMatch(life -> !life.killed() && life.aliveMicros() < latestStart);
   }
 
   static WatchSpec spec(Scenario scenario, Detection detection) {
