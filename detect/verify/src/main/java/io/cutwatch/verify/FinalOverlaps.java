@@ -22,6 +22,7 @@ public final class FinalOverlaps {
   private final int maxMebibytes;
   private final Consumer<String> warn;
   private @Nullable StoredRun stored;
+  private boolean whole;
   private long bytesRead;
 
   /**
@@ -51,7 +52,11 @@ public final class FinalOverlaps {
       var spec = new WatchSpec(watch.name(), watch.condition(), null);
       List<Detection> settled = new Verifier(histories).settle(spec, found);
       return IntStream.range(0, page.size())
-          .mapToObj(i -> new Reported(page.get(i).sequence(), settled.get(i)))
+          .mapToObj(
+              i ->
+                  whole || hasOnlyOwnEnds(found.get(i), settled.get(i))
+                      ? new Reported(page.get(i).sequence(), settled.get(i))
+                      : page.get(i))
           .toList();
     } catch (BadInputException | DebuggerException e) {
       warn.accept("some overlaps on the wall clock are left unsettled: " + e.getMessage());
@@ -59,8 +64,16 @@ public final class FinalOverlaps {
     }
   }
 
+  /** Any other end can move while history still arrives, and a later report would differ. */
+  private static boolean hasOnlyOwnEnds(Detection made, Detection settled) {
+    return settled.cut().stream()
+        .allMatch(entry -> made.cut().contains(entry) || !(entry.open() || entry.exited()));
+  }
+
   private StoredRun stored() {
     if (stored == null) {
+      // Asked first, so that it holds for the lengths that follow.
+      whole = debugger.report(run, 0).settled();
       StoredRun all = StoredRun.of(debugger, run);
       stored =
           new StoredRun(all.roster(), all.finished(), all.lengths(), this::read, all.preludes());
