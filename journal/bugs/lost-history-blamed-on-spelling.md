@@ -8,6 +8,8 @@ Found by the tester of `history`, a model.
 
 **Fix.** If history is lost, or is late after the finish, the gap says so, and its advice points to the other gaps first.
 
+If none of the run's history is there, nothing is known of any flag, and that gap is left out.
+
 **Cost.** None.
 
-**Test.** `TruthfulReportsTest.aFlagThatLostHistoryMayDeclareIsNotCalledMisspelt`.
+**Test.** `TruthfulReportsTest.aFlagThatLostHistoryMayDeclareIsNotCalledMisspelt` and `noFlagIsDoubtedWhenAllHistoryIsLost`, and the audit's `every-copy-gone`.

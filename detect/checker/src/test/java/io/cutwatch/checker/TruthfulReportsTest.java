@@ -91,6 +91,15 @@ class TruthfulReportsTest {
         .satisfies(gap -> assertThat(gap.advice()).contains("late or lost"));
   }
 
+  @Test
+  void noFlagIsDoubtedWhenAllHistoryIsLost() {
+    ScriptedRun run = new ScriptedRun("up@a");
+    run.open("a");
+    run.finish(List.of(new RunFacts.Loss(null, "a", "abandoned")));
+    run.settle();
+    assertThat(run.conclusions.get(0).gaps()).isNotEmpty().allMatch(gap -> gap.lost());
+  }
+
   /** Of what c did, the checker gets only so much. */
   enum Loss {
     ALL,

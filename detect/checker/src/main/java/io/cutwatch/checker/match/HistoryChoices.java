@@ -150,11 +150,12 @@ final class HistoryChoices {
 
   /** What keeps this watch, though not the run as a whole, from ending never held. */
   List<Gap> gaps(List<Gap> runGaps) {
-    if (flagsUndeclared.isEmpty()) {
+    boolean missing = runGaps.stream().anyMatch(this::mayHideADeclaration);
+    // With all history missing, nothing is known of any flag, and the run's gaps say why.
+    if (flagsUndeclared.isEmpty() || (missing && run.opened().isEmpty())) {
       return gaps;
     }
-    String doubt =
-        runGaps.stream().anyMatch(this::mayHideADeclaration) ? ", but some history is missing" : "";
+    String doubt = missing ? ", but some history is missing" : "";
     return Stream.concat(
             flagsUndeclared.stream()
                 .map(
