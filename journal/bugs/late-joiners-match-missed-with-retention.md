@@ -11,6 +11,6 @@ stranger that has heard nothing. It does not answer the kind. A stranger that ha
 of the trimmed ones. Two executions whose trimmed intervals lie differently around that stamp leave the same base, and have different earliest matches. Only keeping all of them would do, which is no retention.
 With three processes, even the empty clock needs the first match among the others, for every instance that the stranger might complete. The special case was not built.
 
-What was mended is [who counts as given up](quick-restart-is-a-stranger.md). The audit's `trimmed-deaths` and `trimmed-upgrade-live` keep a process dead for 8 to 11 s, so they still need a retention above that.
+What was mended is [who counts as given up](quick-restart-is-a-stranger.md). The audit's `trimmed-deaths` and `trimmed-upgrade-live` keep a process dead for longer than their retention, so they can still meet this.
 
 **Test.** `TrimGapsTest.aStrangerMatchesAnIntervalThatWasTrimmed`, expected to fail.

@@ -60,6 +60,52 @@ class OpenLimitsTest {
     assertThat(countedCut(true)).isEqualTo(countedCut(false));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "lost records are taken to follow a new process's first Lamport times",
+      withExceptions = AssertionError.class)
+  void aProcessThatStartsAfterAHostWasLostMatchesAtOnce() {
+    var run = new ScriptedRun("up@new AND up@b");
+    ScriptedProbe lost = run.openLive("lost");
+    ScriptedProbe b = run.openLive("b");
+    for (int change = 0; change < 50; change++) {
+      lost.probe().flag("busy").set(change % 2 == 0);
+    }
+    run.ship(lost);
+    lost.probe().flag("busy").set(true);
+    send(lost, b);
+    ScriptedProbe newcomer = run.openLive("new");
+    newcomer.setWall(60_000_000);
+    newcomer.probe().flag("up").set(true);
+    newcomer.probe().flag("up").set(false);
+    b.probe().flag("up").set(true);
+    run.finish(List.of(new RunFacts.Loss(lost.id(), "lost", "abandoned")), newcomer, b);
+    run.ship(newcomer, b);
+    run.settle();
+    assertThat(run.detections).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the slow process may yet start an interval that comes first by the wall clock",
+      withExceptions = AssertionError.class)
+  void aSlowClockDelaysNoCountedCut() {
+    long fiveMinutes = 300_000_000;
+    var run = new ScriptedRun("AT LEAST 2 up@*");
+    ScriptedProbe slow = run.openLive("slow");
+    slow.probe().flag("up");
+    ScriptedProbe[] holders = {run.openLive("a"), run.openLive("b")};
+    for (ScriptedProbe holder : holders) {
+      holder.setWall(fiveMinutes);
+      holder.probe().flag("up").set(true);
+    }
+    for (long passed = 100_000; passed <= 1_000_000; passed += 100_000) {
+      run.sight(passed, slow);
+      run.sight(fiveMinutes + passed, holders);
+    }
+    assertThat(run.detections).hasSize(1);
+  }
+
   private static List<String> countedCut(boolean secondIsLate) {
     var run = new ScriptedRun("AT LEAST 2 up@*");
     ScriptedProbe[] all = {run.openLive("a"), run.openLive("b"), run.openLive("c")};

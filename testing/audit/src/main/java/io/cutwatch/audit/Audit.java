@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -17,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,7 +30,17 @@ public final class Audit implements Callable<Integer> {
   /** Set by the script, once it has put this process in namespaces of its own. */
   static final boolean ISOLATED = Boolean.getBoolean("audit.isolated");
 
-  record Outcome(String figures, List<String> breaches) {}
+  record Outcome(String figures, List<String> breaches, @Nullable KnownIssue knownIssue) {
+    List<String> surprises() {
+      return knownIssue == null ? breaches : knownIssue.surprises(breaches);
+    }
+  }
+
+  private enum Result {
+    PASS,
+    KNOWN,
+    FAIL
+  }
 
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   boolean help;
@@ -58,12 +70,14 @@ public final class Audit implements Callable<Integer> {
     Instant began = Instant.now();
     witness.start();
     Semaphore slots = new Semaphore(jobs, true);
-    List<Callable<Boolean>> plays = new ArrayList<>();
+    List<Callable<Result>> plays = new ArrayList<>();
     for (Scenario scenario : names.stream().map(Scenario::named).toList()) {
       if (scenario.kind() == Kind.ISOLATED && !ISOLATED) {
         System.out.println("SKIP " + scenario.name() + ": it needs root");
       } else if (scenario.kind() == Kind.UPGRADE && Upgrade.RELEASE == null) {
         System.out.println("SKIP " + scenario.name() + ": it needs AUDIT_RELEASE");
+      } else if (scenario.kind() == Kind.OLD_STAMPS && !Upgrade.hasOldStamps()) {
+        System.out.println("SKIP " + scenario.name() + ": it needs an AUDIT_RELEASE before 0.3.0");
       } else {
         // Whole vector stamps of 600 processes would take about 18 cores at the full rate.
         stamps.stream()
@@ -72,13 +86,17 @@ public final class Audit implements Callable<Integer> {
       }
     }
     ExecutorService pool = Executors.newFixedThreadPool(jobs);
-    int passed = 0;
-    for (Future<Boolean> result : pool.invokeAll(plays)) {
-      passed += result.get() ? 1 : 0;
+    List<Result> results = new ArrayList<>();
+    for (Future<Result> result : pool.invokeAll(plays)) {
+      results.add(result.get());
     }
     System.out.println("the witness saw " + witness.stallsSince(began));
-    System.out.println(passed + " of " + plays.size() + " passed");
-    return passed == plays.size() ? 0 : 1;
+    System.out.printf(
+        "%d of %d passed, and %d showed a known issue%n",
+        Collections.frequency(results, Result.PASS),
+        plays.size(),
+        Collections.frequency(results, Result.KNOWN));
+    return results.contains(Result.FAIL) ? 1 : 0;
   }
 
   static Outcome play(Scenario scenario, Path directory, long seed, String stamps, boolean timed)
@@ -87,14 +105,15 @@ public final class Audit implements Callable<Integer> {
         new Stage(directory, scenario.shape(), seed, stamps, scenario.kind() == Kind.ENCRYPTED);
     try {
       scenario.script().play(stage);
-      return new Outcome(stage.conclude(), stage.findings.breaches(timed));
+      return new Outcome(
+          stage.conclude(), stage.findings.breaches(timed), stage.expected.knownIssue);
     } finally {
       stage.stopEverything();
     }
   }
 
   /** A scenario at the full rate counts as two jobs. */
-  private boolean playInTurn(Scenario scenario, String kind, Semaphore slots) throws Exception {
+  private Result playInTurn(Scenario scenario, String kind, Semaphore slots) throws Exception {
     int needed = Math.min(jobs, scenario.shape().isAtFullRate() ? 2 : 1);
     slots.acquire(needed);
     try {
@@ -104,7 +123,7 @@ public final class Audit implements Callable<Integer> {
     }
   }
 
-  private boolean playAndPrint(Scenario scenario, String kind) throws Exception {
+  private Result playAndPrint(Scenario scenario, String kind) throws Exception {
     Path directory = Files.createTempDirectory("cutwatch-audit-" + scenario.name() + "-");
     Instant began = Instant.now();
     Outcome outcome;
@@ -112,21 +131,26 @@ public final class Audit implements Callable<Integer> {
       outcome = play(scenario, directory, seed, kind, true);
     } catch (Exception | AssertionError e) {
       e.printStackTrace(new PrintStream(directory.resolve("failure.log").toFile(), UTF_8));
-      outcome = new Outcome("did not end", List.of(e.toString()));
+      outcome = new Outcome("did not end", List.of(e.toString()), null);
     }
-    boolean passed = outcome.breaches().isEmpty();
-    StringBuilder text = new StringBuilder(passed ? "PASS " : "FAIL ");
+    KnownIssue issue = outcome.knownIssue();
+    Result result =
+        !outcome.surprises().isEmpty() ? Result.FAIL : issue == null ? Result.PASS : Result.KNOWN;
+    StringBuilder text = new StringBuilder(result + " ");
     text.append(scenario.name() + " " + kind);
     text.append(
         " in " + Duration.between(began, Instant.now()).toSeconds() + " s: " + outcome.figures());
     outcome.breaches().forEach(breach -> text.append("\n    ").append(breach));
-    if (passed) {
+    if (issue != null) {
+      text.append("\n    expected to break " + issue.broken() + ", since " + issue.why());
+    }
+    if (result != Result.FAIL) {
       Directories.deleteTree(directory);
     } else {
       text.append("\n    meanwhile the witness saw ").append(witness.stallsSince(began));
       text.append("\n    the record, diaries and logs are in ").append(directory);
     }
     System.out.println(text);
-    return passed;
+    return result;
   }
 }

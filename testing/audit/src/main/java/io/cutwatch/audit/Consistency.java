@@ -27,6 +27,7 @@ final class Consistency {
   private final Map<Long, Integer> digests = new HashMap<>();
 
   private final Map<Long, Unsettled> unsettled = new HashMap<>();
+  private final Map<Long, Integer> settledDigests = new HashMap<>();
   private final List<JsonNode> inFinalReports = new ArrayList<>();
   private final NavigableMap<Long, Long> highestByTime = new TreeMap<>(Map.of(0L, 0L));
   private final Map<String, Long> positions = new HashMap<>();
@@ -85,6 +86,7 @@ final class Consistency {
 
   /**
    * A final report may add the ends of open intervals, where the wall-clock verdict was unknown.
+   * All that do must add the same.
    */
   private void requireAsMadeOrSettled(JsonNode detection) {
     long sequence = detection.path("sequence").asLong();
@@ -92,6 +94,12 @@ final class Consistency {
       Unsettled made = unsettled.get(sequence);
       findings.require(
           made != null && made.mayBecome(detection), NEVER_CHANGED_OR_RETRACTED, detection);
+      int digest = detection.toString().hashCode();
+      findings.require(
+          settledDigests.computeIfAbsent(sequence, first -> digest) == digest,
+          NEVER_CHANGED_OR_RETRACTED,
+          "two reports give different ends",
+          detection);
       detections.judgeSettled(detection);
     }
   }

@@ -50,9 +50,6 @@ final class Deaths {
 
   void underEveryLimit() throws Exception {
     stage.watches.addAll(List.of(PLAIN, ALIVE, CLOSE, LASTING));
-    if (stage.shape.isTrimmed()) {
-      stage.expected.allowedGaps = "it died unseen.*";
-    }
     stage.begin();
     dieInEveryWay("first");
     new NodeFaults(stage).withoutLeader(() -> dieInEveryWay("second"));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a scenario's faults excuse. With none of this set, every answer must be exact and prompt.
@@ -67,8 +68,8 @@ final class Expectations {
   /** By watch, the matches of programs that keep no diary. */
   final Map<String, Plants> plants = new HashMap<>();
 
-  /** A regular expression for the reasons of gaps that a documented limit allows. */
-  String allowedGaps = "";
+  /** What the product is known to get wrong here. Unlike all the above, it must show. */
+  @Nullable KnownIssue knownIssue;
 
   List<Gap> gapsOf(String watch) {
     List<Gap> all = new ArrayList<>(gaps);

@@ -1,10 +1,13 @@
 package io.cutwatch.audit;
 
+import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
+
 import io.cutwatch.audit.Expectations.Gap;
 import io.cutwatch.audit.Expectations.Stretch;
 import io.cutwatch.os.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -155,12 +158,7 @@ final class HostFaults {
   }
 
   void reboot() throws Exception {
-    stage.begin();
-    long lastWords = cutPower();
-    stage.pass(2);
-    host.reboot();
-    host.startShipper();
-    Time.pass(5);
+    cutPowerAndBoot();
     for (String victim : VICTIMS) {
       stage.start(victim + "~2", host);
       if (stage.stamps.equals("direct")) {
@@ -168,9 +166,37 @@ final class HostFaults {
         long now = Time.micros();
         expected.hidden.add(Stretch.of(now, now + 500_000, Set.of(victim + "~2")));
       }
-      expected.gaps.add(new Gap(victim, "host restarted", true, lastWords));
     }
     stage.pass(4);
+  }
+
+  /** As {@link #reboot}, but a new process's first matches are due too, and one is planted. */
+  void rebootAndMatchAtOnce() throws Exception {
+    stage.watches.add(Watches.pair("two-owners", Watches.OWNS));
+    if (stage.stamps.equals("direct")) {
+      expected.knownIssue =
+          new KnownIssue(
+              "lost records are taken to follow a new process's first Lamport times",
+              Set.of(NEVER_DROPPED));
+    }
+    cutPowerAndBoot();
+    Life unheard = stage.start("app-e~2", host, List.of(), 0);
+    unheard.own("first", true);
+    unheard.own("first", false);
+    stage.life("app-a").own("first", true);
+    stage.start("app-f~2", host);
+    stage.pass(4);
+  }
+
+  private void cutPowerAndBoot() throws Exception {
+    stage.begin();
+    long lastWords = cutPower();
+    VICTIMS.forEach(
+        victim -> expected.gaps.add(new Gap(victim, "host restarted", true, lastWords)));
+    stage.pass(2);
+    host.reboot();
+    host.startShipper();
+    Time.pass(5);
   }
 
   void exhaustSpoolLimit() throws Exception {

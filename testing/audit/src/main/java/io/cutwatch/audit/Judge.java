@@ -90,9 +90,7 @@ final class Judge {
       JsonNode gaps = watch.path("gaps");
       for (JsonNode listed : gaps) {
         String process = listed.path("process").asText();
-        boolean founded =
-            due.stream().anyMatch(gap -> gap.process().equals(process))
-                || listed.path("reason").asText("?").matches(expected.allowedGaps);
+        boolean founded = due.stream().anyMatch(gap -> gap.process().equals(process));
         findings.require(founded, GAPS_NAMED, "no fault explains", listed, watch.path("name"));
       }
       for (Expectations.Gap gap : due) {

@@ -263,8 +263,6 @@ final class NodeFaults {
               }
             });
     stage.expected.storesLostHistory = true;
-    // The declarations were lost with the rest.
-    stage.expected.allowedGaps = "no process has declared the flag .*";
     stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of()));
     stage.pass(3);
     stage.finish();

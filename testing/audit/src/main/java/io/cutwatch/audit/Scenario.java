@@ -16,6 +16,8 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
     ISOLATED,
     /** It needs an earlier release. */
     UPGRADE,
+    /** It needs a release that cannot read today's stamps. */
+    OLD_STAMPS,
     /** It runs only when it is named. */
     LONG
   }
@@ -62,6 +64,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           isolated("shipper-cut-off", s -> new HostFaults(s).stopShipper(false)),
           plain("host-lost", s -> new HostFaults(s).loseHost()),
           isolated("host-rebooted", s -> new HostFaults(s).reboot()),
+          isolated("host-rebooted-unheard", s -> new HostFaults(s).rebootAndMatchAtOnce()),
           plain("spool-limit", s -> new HostFaults(s).exhaustSpoolLimit()),
           isolated("spool-disk-full", s -> new HostFaults(s).fillSpoolDisk()),
           plain("never-appears", s -> new HostFaults(s).neverAppear()),
@@ -96,6 +99,11 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           new Scenario(
               "upgrade-live", Kind.UPGRADE, Shape.whole(4), s -> new Upgrade(s).duringRun()),
           new Scenario("upgrade-mixed", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).mixProbes()),
+          new Scenario(
+              "upgrade-unreadable",
+              Kind.OLD_STAMPS,
+              Shape.USUAL,
+              s -> new Upgrade(s).mixUnreadableStamps()),
           new Scenario(
               "upgrade-finished", Kind.UPGRADE, Shape.USUAL, s -> new Upgrade(s).afterRun()),
           new Scenario(
@@ -153,7 +161,8 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
               replay("trimmed-", Shape.TRIMMED, List.of("node-rolled-back")),
               replay(
                   "spread-", Shape.spread(4), List.of("upgrade-live", "damaged-in-gap", "deaths")),
-              replay("trimmed-", Shape.TRIMMED_LOOSELY, List.of("deaths", "upgrade-live")),
+              replay("trimmed-", Shape.TRIMMED, List.of("deaths", "upgrade-live")),
+              replay("retained-", Shape.TRIMMED_LOOSELY, List.of("deaths", "upgrade-live")),
               replay("full-", Shape.USUAL.atFullRateFor(90), AT_FULL_RATE),
               replay("full-trimmed-", Shape.TRIMMED.atFullRateFor(90), ONE_NODE),
               replay("full-spread-", Shape.spread(4).atFullRateFor(90), List.of("node-killed")))

@@ -1,9 +1,15 @@
 package io.cutwatch.audit;
 
+import static io.cutwatch.audit.Findings.Promise.EARLIEST_CUT;
+import static io.cutwatch.audit.Findings.Promise.EXACT_CLOCKS;
+import static io.cutwatch.audit.Findings.Promise.GAPS_NAMED;
+import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
+import static io.cutwatch.audit.Findings.Promise.RIGHT_VERDICT;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.audit.Expectations.Gap;
 import io.cutwatch.audit.Expectations.Stretch;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +26,11 @@ final class Upgrade {
   Upgrade(Stage stage) {
     this.stage = stage;
     cluster = stage.cluster;
+  }
+
+  /** The jars of both releases before 0.3.0 have the version 0.1.0. */
+  static boolean hasOldStamps() {
+    return RELEASE != null && Files.exists(Path.of(RELEASE, "lib", "cutwatch-probe-0.1.0.jar"));
   }
 
   /** The old probes run on for a while. Then all restart with the new, and inherit their clocks. */
@@ -41,11 +52,27 @@ final class Upgrade {
     stage.pass(2);
   }
 
+  /** Most processes keep the old probe. One restarts with the new, and inherits the old's clock. */
+  void mixProbes() throws Exception {
+    if (hasOldStamps()) {
+      stage.expected.knownIssue =
+          new KnownIssue(
+              "a probe before 0.3.0 cannot read a later one's stamps",
+              Set.of(NEVER_DROPPED, GAPS_NAMED, RIGHT_VERDICT, EARLIEST_CUT, EXACT_CLOCKS));
+    }
+    beginWithRelease();
+    upgrade();
+    new HostFaults(stage).restart("app-e", 0);
+    new NodeFaults(stage).wipe(cluster.leader());
+    cluster.awaitHealth();
+    stage.pass(2);
+  }
+
   /**
    * One process gets the new probe, whose stamps the others cannot read. They must have gaps, and
    * it must have none.
    */
-  void mixProbes() throws Exception {
+  void mixUnreadableStamps() throws Exception {
     beginWithRelease();
     upgrade();
     long from = Time.micros();
@@ -80,7 +107,7 @@ final class Upgrade {
   private boolean hasHistoryFiles() {
     int holders = 0;
     for (Server node : cluster.members()) {
-      holders += Disks.files(node, Disks.OLD_HISTORIES).isEmpty() ? 0 : 1;
+      holders += Disks.files(node, Disks.OLD_HISTORIES + "|" + Disks.HISTORIES).isEmpty() ? 0 : 1;
     }
     return holders >= 3;
   }

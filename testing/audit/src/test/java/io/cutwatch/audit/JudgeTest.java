@@ -92,16 +92,29 @@ class JudgeTest {
           """)
   void aFinalReportMayAddOnlyTrueEnds(String made, String reported, @Nullable String promise)
       throws IOException {
-    String report =
-        """
-        {"finished":true,"last_sequence":2,"watches":[{"verdict":"detected","detections":[%s]}]}"""
-            .formatted(DETECTION.replace(made, reported));
-    List<String> breaches = breaches(RECORD + "\n" + entry("report", 70, report));
+    List<String> breaches = breaches(RECORD + finalReport(70, DETECTION.replace(made, reported)));
     if (promise == null) {
       assertThat(breaches).isEmpty();
     } else {
       assertThat(breaches).anyMatch(text -> text.startsWith(promise));
     }
+  }
+
+  @Test
+  void twoFinalReportsMustAddTheSameEnds() throws IOException {
+    String exited = DETECTION.replace("\"open\":true", "\"open\":true,\"exited\":true");
+    String seen = DETECTION.replace("\"open\":true", "\"open\":true,\"end_micros\":22");
+    assertThat(breaches(RECORD + finalReport(70, seen) + finalReport(80, exited)))
+        .anyMatch(text -> text.contains("different ends"));
+  }
+
+  @Test
+  void aKnownIssueMustShowAndExcusesNothingElse() {
+    var issue = new KnownIssue("why", Set.of(Findings.Promise.NEVER_DROPPED));
+    assertThat(issue.surprises(List.of("NEVER_DROPPED x1"))).isEmpty();
+    assertThat(issue.surprises(List.of())).hasSize(1);
+    assertThat(issue.surprises(List.of("NEVER_DROPPED x1", "EACH_ONCE x1")))
+        .containsExactly("EACH_ONCE x1");
   }
 
   @Test
@@ -157,6 +170,14 @@ class JudgeTest {
   private Truth.Diary diary(String identity, String life, String text) throws IOException {
     return new Truth.Diary(
         identity, life, Files.writeString(directory.resolve(life), text), Set.of());
+  }
+
+  private static String finalReport(long micros, String detection) {
+    String report =
+        """
+        {"finished":true,"last_sequence":2,"watches":[{"verdict":"detected","detections":[%s]}]}"""
+            .formatted(detection);
+    return "\n" + entry("report", micros, report);
   }
 
   private static String watch(String verdict) {

@@ -15,11 +15,9 @@ import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.SnapshotWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -67,9 +65,6 @@ final class SimulatedResumption implements Resumption {
 
   private record Draft(BooleanSupplier findingsCommitted, Runnable commit) {}
 
-  private static final long SAMPLE_MILLIS = 20;
-
-  private final Queue<Map<Long, Long>> samples = new ArrayDeque<>();
   private final World world;
   private final SimulatedNode node;
 
@@ -81,7 +76,6 @@ final class SimulatedResumption implements Resumption {
   private @Nullable Draft draft;
   private KeptBases surveyed = KeptBases.of(Base.START);
   private boolean lastBegun;
-  private long sampledMillis;
 
   SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
     this.world = world;
@@ -165,7 +159,7 @@ final class SimulatedResumption implements Resumption {
       survey = null;
     }
     surveyed = bases;
-    if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengthsGiven)) {
+    if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengths)) {
       survey = current.checker().survey(Long.MAX_VALUE);
     }
     Needs needs = survey == null ? null : survey.step();
@@ -177,21 +171,6 @@ final class SimulatedResumption implements Resumption {
               supplies.outbox().mark(),
               world.trimming.make(run, bases.newest(), supplies.source(), lengths(), needs));
     }
-  }
-
-  /**
-   * Lengths that the checker has been given, even if it trails: the store had them two steps ago,
-   * and those steps were far enough apart for each to have begun a round.
-   */
-  private Map<Long, Long> lengthsGiven() {
-    if (world.time.millis() - sampledMillis >= SAMPLE_MILLIS) {
-      sampledMillis = world.time.millis();
-      samples.add(lengths());
-    }
-    while (samples.size() > 3) {
-      samples.remove();
-    }
-    return samples.size() == 3 ? samples.element() : Map.of();
   }
 
   private Map<Long, Long> lengths() {
@@ -234,7 +213,6 @@ final class SimulatedResumption implements Resumption {
     open = null;
     survey = null;
     draft = null;
-    samples.clear();
     lastBegun = false;
   }
 

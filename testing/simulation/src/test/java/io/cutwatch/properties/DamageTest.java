@@ -123,8 +123,7 @@ class DamageTest {
       List<RunFacts> facts = Runs.facts(recording);
       int early = seed % 4 < 2 ? facts.size() : 1;
       host.play(Judge.watches(scenario), facts.subList(0, early));
-      // Long enough for the checker to stop expecting the missing records.
-      host.settle();
+      // The checker expects missing records for 0.5 s. With this it has been idle for 0.6 s.
       host.settle();
       requireUntouchedMatches();
       facts.subList(early, facts.size()).forEach(host::tell);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryAccountTest {
   private static final long TOTAL_BYTES = 512L << 20;
@@ -25,6 +26,16 @@ class MemoryAccountTest {
 
     second.giveBack();
     assertThat(sole.bytes()).isGreaterThan(TOTAL_BYTES * 3 / 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each run needs 6.5 MiB, so 78 fit",
+      withExceptions = AssertionError.class)
+  void ninetyRunsAreAllAdmitted() {
+    for (int run = 0; run < 90; run++) {
+      assertThat(ask(10).bytes()).isPositive();
+    }
   }
 
   @Test
