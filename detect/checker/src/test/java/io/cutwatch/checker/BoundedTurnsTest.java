@@ -1,5 +1,7 @@
 package io.cutwatch.checker;
 
+import java.util.List;
+import io.cutwatch.model.Detection;
 import static io.cutwatch.checker.ScriptedRun.send;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,8 +46,36 @@ class BoundedTurnsTest {
         .containsExactly(10_001L, 10_001L);
   }
 
-  @Test
-  void theWorkOfALongWatchGrowsWithItsTermsAndNotTheirSquare() {
+  @Test void termsThatAlternateHoldUpNoOtherWatch() {
+assertThat(detectionsAfterAlternating("x@$p AND y@$p AND z@b")).containsExactly("alarm@a AND alarm@b", "x@$p AND y@$p AND z@b");
+}
+
+/** The watches of the detections, in their order. */
+private static List<String> detectionsAfterAlternating(String watch) {
+var run = new ScriptedRun(16 << 20, watch, "alarm@a AND alarm@b");
+ScriptedProbe a = run.open("a");
+ScriptedProbe b = run.open("b");
+for (int turn = 0; turn < 20_000; turn++) {
+  a.probe().flag(turn % 2 == 0 ? "x" : "y").set(true);
+  a.probe().flag(turn % 2 == 0 ? "x" : "y").set(false);
+}
+a.probe().flag("x").set(true);
+a.probe().flag("y").set(true);
+b.probe().flag("z");
+run.ship(a, b);
+run.settle();
+
+b.probe().flag("z").set(true);
+run.ship(b);
+run.checker.step(0);
+a.probe().flag("alarm").set(true);
+b.probe().flag("alarm").set(true);
+run.ship(a, b);
+run.settle();
+return run.detections.stream().map(Detection::watch).toList();
+}
+
+@Test void theWorkOfALongWatchGrowsWithItsTermsAndNotTheirSquare() {
     int terms = 3_000;
     var run =
         new ScriptedRun(

@@ -153,7 +153,8 @@ final class Decider implements Decisions {
   private void decide(
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
 
-    Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
+    parts.forEach(part -> part.paceBy(effort));
+Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
     if (outcome == Outcome.STARVED && parts.size() > 1) {
       index.lastMiss().starved(instance, index.newcomer().start());
     }

@@ -16,8 +16,7 @@ final class Numbering {
 
   private static final int MAX_PARTS = 4096;
 
-  /** For each term of each interval: a search of its track from the end. */
-  private static final int TERM_EFFORT = 200;
+  
 
   /** Each call counts so many at least, so a count ends however little effort is left for it. */
   private static final int LEAST_COUNTED = 256;
@@ -69,16 +68,20 @@ final class Numbering {
     }
     Mark mark = count.mark;
     long between = count.between;
-    spare.moveTo(count.reached);
+    spare.paceBy(effort);
+spare.moveTo(count.reached);
     for (; spare.findHead() && spare.start() < Math.max(start, mark.time); spare.drop()) {
       if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);
         return UNFINISHED;
       }
-      effort.spend((long) TERM_EFFORT * part.size());
+      effort.spend((long) TrackedIntervals.TERM_EFFORT * part.size());
       between += spare.start() >= count.reached ? 1 : 0;
     }
-    long number = mark.number + (start < mark.time ? -between : between);
+    if (spare.isPaused()) {
+unfinished = new Count(part, start, mark, spare.from(), between);
+return UNFINISHED; }
+long number = mark.number + (start < mark.time ? -between : between);
     marks.put(part, new Mark(start, number));
     return number;
   }

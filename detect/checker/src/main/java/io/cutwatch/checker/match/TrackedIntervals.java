@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match;
 
+import io.cutwatch.checker.index.Effort;
+import org.jspecify.annotations.Nullable;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
@@ -18,7 +20,13 @@ final class TrackedIntervals implements Intervals {
     KNOWLEDGE
   }
 
-  private final Timeline timeline;
+  /** For each term at each time that is tried: a search of its track from the end. */
+static final int TERM_EFFORT = 200;
+
+/** A search tries so many times before it spends effort, or pauses. */
+private static final int FREE_TRIES = 64;
+
+private final Timeline timeline;
   private final Breaks breaks;
   private final KeyIndex index;
   private final Tracks tracks;
@@ -29,6 +37,8 @@ final class TrackedIntervals implements Intervals {
   private long from;
   private boolean searched;
   private boolean found;
+private @Nullable Effort pace;
+private boolean paused;
   private long start;
   private long end;
   private Lack lack = Lack.RISE;
@@ -53,8 +63,13 @@ final class TrackedIntervals implements Intervals {
     return from;
   }
 
-  void moveTo(long time) {
-    from = time;
+  /** Terms may alternate for long, so from now on a search pauses when this effort is spent. */
+void paceBy(Effort effort) { pace = effort; }
+
+/** To go on, move to {@link #from}. */
+@Override public boolean isPaused() { return paused; }
+
+void moveTo(long time) { from = time; paused = false;
     searched = false;
   }
 
@@ -77,9 +92,8 @@ final class TrackedIntervals implements Intervals {
   public boolean findHead() {
     if (!searched) {
       searched = true;
-      long held = from;
-      do {
-        from = held;
+      long held = from; long tries = 0; do { from = held;
+if (++tries > FREE_TRIES && mustPause()) { paused = true; found = false; return false; }
         held = notBefore(from);
       } while (held != from && held != Breaks.NEVER);
       found = held == from;
@@ -125,7 +139,13 @@ final class TrackedIntervals implements Intervals {
     return breaks.lacksKeys(time) && literals.stream().anyMatch(term -> term.isHiddenAt(time));
   }
 
-  Lack lack() {
+  private boolean mustPause() {
+if (pace == null) { return false; }
+pace.spend((long) TERM_EFFORT * trackOf.length);
+return pace.exhausted();
+}
+
+Lack lack() {
     return lack;
   }
 
@@ -165,8 +185,7 @@ final class TrackedIntervals implements Intervals {
   }
 
   @Override
-  public long through() {
-    return through;
+  public long through() { return paused ? from - 1 : through;
   }
 
   /**
