@@ -1,15 +1,16 @@
 package io.cutwatch.checker;
 
-import java.util.List;
-import io.cutwatch.model.Detection;
 import static io.cutwatch.checker.ScriptedRun.send;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long work is spread over turns, and counted. */
 class BoundedTurnsTest {
@@ -46,36 +47,57 @@ class BoundedTurnsTest {
         .containsExactly(10_001L, 10_001L);
   }
 
-  @Test void termsThatAlternateHoldUpNoOtherWatch() {
-assertThat(detectionsAfterAlternating("x@$p AND y@$p AND z@b")).containsExactly("alarm@a AND alarm@b", "x@$p AND y@$p AND z@b");
-}
+  @Test
+  void termsThatAlternateHoldUpNoOtherWatch() {
+    assertThat(detectionsAfterAlternating("x@$p AND y@$p AND z@b"))
+        .containsExactly("alarm@a AND alarm@b", "x@$p AND y@$p AND z@b");
+  }
 
-/** The watches of the detections, in their order. */
-private static List<String> detectionsAfterAlternating(String watch) {
-var run = new ScriptedRun(16 << 20, watch, "alarm@a AND alarm@b");
-ScriptedProbe a = run.open("a");
-ScriptedProbe b = run.open("b");
-for (int turn = 0; turn < 20_000; turn++) {
-  a.probe().flag(turn % 2 == 0 ? "x" : "y").set(true);
-  a.probe().flag(turn % 2 == 0 ? "x" : "y").set(false);
-}
-a.probe().flag("x").set(true);
-a.probe().flag("y").set(true);
-b.probe().flag("z");
-run.ship(a, b);
-run.settle();
+  /** The watches of the detections, in their order. */
+  private static List<String> detectionsAfterAlternating(String watch) {
+    var run = new ScriptedRun(16 << 20, watch, "alarm@a AND alarm@b");
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    for (int turn = 0; turn < 20_000; turn++) {
+      a.probe().flag(turn % 2 == 0 ? "x" : "y").set(true);
+      a.probe().flag(turn % 2 == 0 ? "x" : "y").set(false);
+    }
+    a.probe().flag("x").set(true);
+    a.probe().flag("y").set(true);
+    b.probe().flag("z");
+    run.ship(a, b);
+    run.settle();
 
-b.probe().flag("z").set(true);
-run.ship(b);
-run.checker.step(0);
-a.probe().flag("alarm").set(true);
-b.probe().flag("alarm").set(true);
-run.ship(a, b);
-run.settle();
-return run.detections.stream().map(Detection::watch).toList();
-}
+    b.probe().flag("z").set(true);
+    run.ship(b);
+    run.checker.step(0);
+    a.probe().flag("alarm").set(true);
+    b.probe().flag("alarm").set(true);
+    run.ship(a, b);
+    run.settle();
+    return run.detections.stream().map(Detection::watch).toList();
+  }
 
-@Test void theWorkOfALongWatchGrowsWithItsTermsAndNotTheirSquare() {
+  @Test
+  @ExpectedToFail(
+      value = "each term with a literal key is counted by a scan of its own",
+      withExceptions = AssertionError.class)
+  void theWorkOfCountingLiteralKeysGrowsWithTheirNumberAndNotItsSquare() {
+    int terms = 3_000;
+    var run =
+        new ScriptedRun(
+            16 << 20,
+            IntStream.range(0, terms).mapToObj(i -> "f" + i + "[1]@$p").collect(joining(" AND ")));
+    ScriptedProbe a = run.open("a");
+    IntStream.range(0, terms).forEach(i -> a.probe().keyedFlag("f" + i).set(1, true));
+    run.ship(a);
+    run.settle();
+
+    assertThat(run.checker.effort()).isLessThan(1_000L * terms);
+  }
+
+  @Test
+  void theWorkOfALongWatchGrowsWithItsTermsAndNotTheirSquare() {
     int terms = 3_000;
     var run =
         new ScriptedRun(

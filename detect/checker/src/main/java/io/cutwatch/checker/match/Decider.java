@@ -154,7 +154,7 @@ final class Decider implements Decisions {
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
 
     parts.forEach(part -> part.paceBy(effort));
-Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
+    Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
     if (outcome == Outcome.STARVED && parts.size() > 1) {
       index.lastMiss().starved(instance, index.newcomer().start());
     }

@@ -76,7 +76,7 @@ final class LastStartSearch {
   private static final int FREE_PER_SOURCE = 2;
 
   /** And so many more, since branching costs far more than a small selection. */
-  private static final int FREE = 256;
+  private static final long FREE = 256;
 
   private final Goal goal;
   private final Scope scope;

@@ -16,8 +16,6 @@ final class Numbering {
 
   private static final int MAX_PARTS = 4096;
 
-  
-
   /** Each call counts so many at least, so a count ends however little effort is left for it. */
   private static final int LEAST_COUNTED = 256;
 
@@ -69,7 +67,7 @@ final class Numbering {
     Mark mark = count.mark;
     long between = count.between;
     spare.paceBy(effort);
-spare.moveTo(count.reached);
+    spare.moveTo(count.reached);
     for (; spare.findHead() && spare.start() < Math.max(start, mark.time); spare.drop()) {
       if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);
@@ -79,9 +77,10 @@ spare.moveTo(count.reached);
       between += spare.start() >= count.reached ? 1 : 0;
     }
     if (spare.isPaused()) {
-unfinished = new Count(part, start, mark, spare.from(), between);
-return UNFINISHED; }
-long number = mark.number + (start < mark.time ? -between : between);
+      unfinished = new Count(part, start, mark, spare.from(), between);
+      return UNFINISHED;
+    }
+    long number = mark.number + (start < mark.time ? -between : between);
     marks.put(part, new Mark(start, number));
     return number;
   }

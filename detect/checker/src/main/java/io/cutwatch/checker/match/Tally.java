@@ -41,6 +41,8 @@ final class Tally {
   private final List<Timeline> processes = new ArrayList<>();
   private final List<Scan> scans = new ArrayList<>();
   private int processesSeen;
+  private @Nullable String suggested;
+  private long suggestedAmong = -1;
   private int firstRaisesSeen;
 
   /** The changes in trimmed history that the index cannot count. */
@@ -108,7 +110,21 @@ final class Tally {
       held += term.negated() ? 1 + process.breaks().splitCount() - process.breaks().holeCount() : 0;
     }
     return new TermCount(
-        term.toString(), held, blind && term.key() instanceof Name, suggest ? suggestion() : null);
+        term.toString(),
+        held,
+        blind && term.key() instanceof Name,
+        suggest ? keptSuggestion() : null);
+  }
+
+  /** It compares the name with every other, so it is made again only when there are more. */
+  private @Nullable String keptSuggestion() {
+    long among =
+        (long) run.flagNames().all().size() + run.firstRaises().size() + run.opened().size();
+    if (among != suggestedAmong) {
+      suggestedAmong = among;
+      suggested = suggestion();
+    }
+    return suggested;
   }
 
   /** For a flag that no process ever raised, what the user may have meant. */

@@ -1,12 +1,12 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.Effort;
-import org.jspecify.annotations.Nullable;
 import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The intervals of a local part, worked out from its flags' tracks, from any time on. */
 final class TrackedIntervals implements Intervals {
@@ -21,12 +21,12 @@ final class TrackedIntervals implements Intervals {
   }
 
   /** For each term at each time that is tried: a search of its track from the end. */
-static final int TERM_EFFORT = 200;
+  static final int TERM_EFFORT = 200;
 
-/** A search tries so many times before it spends effort, or pauses. */
-private static final int FREE_TRIES = 64;
+  /** A search tries so many times before it spends effort, or pauses. */
+  private static final int FREE_TRIES = 64;
 
-private final Timeline timeline;
+  private final Timeline timeline;
   private final Breaks breaks;
   private final KeyIndex index;
   private final Tracks tracks;
@@ -37,8 +37,8 @@ private final Timeline timeline;
   private long from;
   private boolean searched;
   private boolean found;
-private @Nullable Effort pace;
-private boolean paused;
+  private @Nullable Effort pace;
+  private boolean paused;
   private long start;
   private long end;
   private Lack lack = Lack.RISE;
@@ -64,12 +64,19 @@ private boolean paused;
   }
 
   /** Terms may alternate for long, so from now on a search pauses when this effort is spent. */
-void paceBy(Effort effort) { pace = effort; }
+  void paceBy(Effort effort) {
+    pace = effort;
+  }
 
-/** To go on, move to {@link #from}. */
-@Override public boolean isPaused() { return paused; }
+  /** To go on, move to {@link #from}. */
+  @Override
+  public boolean isPaused() {
+    return paused;
+  }
 
-void moveTo(long time) { from = time; paused = false;
+  void moveTo(long time) {
+    from = time;
+    paused = false;
     searched = false;
   }
 
@@ -92,8 +99,15 @@ void moveTo(long time) { from = time; paused = false;
   public boolean findHead() {
     if (!searched) {
       searched = true;
-      long held = from; long tries = 0; do { from = held;
-if (++tries > FREE_TRIES && mustPause()) { paused = true; found = false; return false; }
+      long held = from;
+      long tries = 0;
+      do {
+        from = held;
+        if (++tries > FREE_TRIES && mustPause()) {
+          paused = true;
+          found = false;
+          return false;
+        }
         held = notBefore(from);
       } while (held != from && held != Breaks.NEVER);
       found = held == from;
@@ -140,12 +154,14 @@ if (++tries > FREE_TRIES && mustPause()) { paused = true; found = false; return 
   }
 
   private boolean mustPause() {
-if (pace == null) { return false; }
-pace.spend((long) TERM_EFFORT * trackOf.length);
-return pace.exhausted();
-}
+    if (pace == null) {
+      return false;
+    }
+    pace.spend((long) TERM_EFFORT * trackOf.length);
+    return pace.exhausted();
+  }
 
-Lack lack() {
+  Lack lack() {
     return lack;
   }
 
@@ -185,7 +201,8 @@ Lack lack() {
   }
 
   @Override
-  public long through() { return paused ? from - 1 : through;
+  public long through() {
+    return paused ? from - 1 : through;
   }
 
   /**
