@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import io.cutwatch.ledger.Command.Conclude;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,7 +87,7 @@ public final class ConclusionBatches {
       batch.add(next);
       if (isWanted(next, factsVersion)) {
         List<Gap> gaps = next.command.conclusion().gaps();
-        weight += gaps.size() - SharedGaps.commonStart(previous, gaps);
+        weight += gaps.size() - GapList.commonStart(previous, gaps);
         weight += next.command.conclusion().terms().size();
         previous = gaps;
       }

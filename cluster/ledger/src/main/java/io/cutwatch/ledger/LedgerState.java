@@ -58,7 +58,7 @@ public final class LedgerState implements LedgerView {
           change(command, news);
           outcome = ACCEPTED;
         } catch (BadInputException e) {
-          outcome = String.valueOf(e.getMessage());
+          outcome = Refusals.shorten(String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
           outcome = malformed(command, e);
         }
@@ -219,6 +219,7 @@ public final class LedgerState implements LedgerView {
   /** Takes over a saved state. {@code restoreTable} puts the table's part of it in place. */
   public void restore(byte[] savedCatalog, Runnable restoreTable) {
     Catalog restored = Codec.decode(savedCatalog, Catalog.class);
+    restored.outcomes.replaceAll((request, outcome) -> Refusals.shorten(outcome));
     Set<String> runs = new HashSet<>(restored.runs.keySet());
     synchronized (this) {
       runs.addAll(catalog.runs.keySet());

@@ -4,7 +4,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.WatchesFile;
 
 /** The limits on what the ledger takes, and the refusals that several commands share. */
-final class Refusals {
+public final class Refusals {
   static final int MAX_NAME_CHARS = io.cutwatch.watch.Watch.MAX_NAME_CHARS;
   static final int MAX_WATCHES = WatchesFile.MAX_WATCHES;
   static final int MAX_ROSTER = 100_000;
@@ -12,7 +12,27 @@ final class Refusals {
   /** Of one watch. Each earlier arming stays with its checkers, if mostly idle. */
   static final int MAX_REARMINGS = 1_000;
 
+  /** Thousands of refusals are remembered, and one may quote megabytes of its request. */
+  static final int MAX_REFUSAL_CHARS = 1_000;
+
+  private static final String OMISSION = " [...] ";
+
   private Refusals() {}
+
+  /** Leaves out the middle of a long refusal, since the cause may stand at either end. */
+  static String shorten(String refusal) {
+    if (refusal.length() <= MAX_REFUSAL_CHARS) {
+      return refusal;
+    }
+    int kept = (MAX_REFUSAL_CHARS - OMISSION.length()) / 2;
+    return refusal.substring(0, startOfCharacter(refusal, kept))
+        + OMISSION
+        + refusal.substring(startOfCharacter(refusal, refusal.length() - kept + 1));
+  }
+
+  private static int startOfCharacter(String text, int index) {
+    return Character.isLowSurrogate(text.charAt(index)) ? index - 1 : index;
+  }
 
   static BadInputException noSuchWatch(String run, String watch) {
     return new BadInputException("run \"" + run + "\" has no watch \"" + watch + '"');
@@ -23,7 +43,7 @@ final class Refusals {
         deleted ? "run \"" + run + "\" was deleted" : "there is no run \"" + run + '"');
   }
 
-  static void checkName(String kind, String name) {
+  public static void checkName(String kind, String name) {
     if (name.isEmpty() || name.length() > MAX_NAME_CHARS) {
       throw new BadInputException(
           "a %s's name has 1 to %d characters, not %d"

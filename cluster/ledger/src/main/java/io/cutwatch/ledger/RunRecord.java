@@ -16,7 +16,6 @@ import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,7 +77,7 @@ final class RunRecord {
       List<String> processes = givenRoster.stream().distinct().toList();
       Refusals.checkCount("processes", processes.size(), Refusals.MAX_ROSTER);
       if (roster == null) {
-        Set<String> members = new HashSet<>(processes);
+        var members = new RosterCheck(processes);
         watches.values().forEach(watch -> checkWatch(watch.spec, members));
         roster = processes;
         factsChanged();
@@ -103,7 +102,7 @@ final class RunRecord {
   void addWatches(List<WatchSpec> specs) {
     Set<String> names = new HashSet<>();
     List<WatchSpec> fresh = new ArrayList<>();
-    Set<String> members = roster == null ? null : new HashSet<>(roster);
+    RosterCheck members = roster == null ? null : new RosterCheck(roster);
     for (WatchSpec spec : specs) {
       Refusals.checkName("watch", spec.name());
       if (!names.add(spec.name())) {
@@ -127,11 +126,11 @@ final class RunRecord {
     watchesById = null;
   }
 
-  private static void checkWatch(WatchSpec spec, @Nullable Collection<String> roster) {
+  private static void checkWatch(WatchSpec spec, @Nullable RosterCheck roster) {
     try {
       Condition condition = ConditionParser.parse(spec.condition());
       if (roster != null) {
-        RosterCheck.check(condition, roster);
+        roster.check(condition);
       }
     } catch (BadInputException e) {
       throw new BadInputException("watch \"" + spec.name() + "\": " + e.getMessage());

@@ -11,10 +11,10 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * A mix-in that writes a run's gaps once in a document, though every watch's list starts with them
@@ -25,15 +25,6 @@ interface SharedGaps {
   @JsonSerialize(using = Writer.class)
   @JsonDeserialize(using = Reader.class)
   List<Gap> gaps();
-
-  static int commonStart(List<Gap> one, List<Gap> other) {
-    int count = 0;
-    while (count < Math.min(one.size(), other.size())
-        && Objects.equals(one.get(count), other.get(count))) {
-      count++;
-    }
-    return count;
-  }
 
   /** The latest list of the document. */
   record Previous(List<Gap> gaps) {
@@ -53,7 +44,7 @@ interface SharedGaps {
     @Override
     public void serialize(List<Gap> gaps, JsonGenerator out, SerializerProvider document)
         throws IOException {
-      int shared = commonStart(Previous.in(document), gaps);
+      int shared = GapList.commonStart(Previous.in(document), gaps);
       out.writeStartArray();
       if (shared > 0) {
         out.writeNumber(shared);
@@ -72,15 +63,19 @@ interface SharedGaps {
     public List<Gap> deserialize(JsonParser in, DeserializationContext document)
         throws IOException {
       List<Gap> previous = Previous.in(document);
+      int shared = 0;
       List<Gap> gaps = new ArrayList<>();
       while (in.nextToken() != JsonToken.END_ARRAY) {
         if (in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
-          gaps.addAll(previous.subList(0, in.getIntValue()));
+          shared = in.getIntValue();
         } else {
           gaps.add(document.readValue(in, Gap.class));
         }
       }
-      List<Gap> kept = gaps.equals(previous) ? previous : List.copyOf(gaps);
+      List<Gap> kept =
+          shared == previous.size() && gaps.isEmpty()
+              ? previous
+              : GapList.join(previous, shared, gaps);
       new Previous(kept).keepIn(document);
       return kept;
     }

@@ -7,13 +7,12 @@ import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -119,14 +118,14 @@ final class WatchRecord {
     if (conclusion == null || earlier.isEmpty()) {
       return conclusion;
     }
-    Set<Gap> gaps = new LinkedHashSet<>(conclusion.gaps());
+    List<List<Gap>> gaps = new ArrayList<>(List.of(conclusion.gaps()));
     for (WatchRecord ended : earlier) {
       if (ended.conclusion == null) {
         return null;
       }
-      gaps.addAll(ended.conclusion.gaps());
+      gaps.add(ended.conclusion.gaps());
     }
     return new Conclusion(
-        spec.name(), conclusion.factsVersion(), List.copyOf(gaps), conclusion.terms());
+        spec.name(), conclusion.factsVersion(), GapList.union(gaps), conclusion.terms());
   }
 }

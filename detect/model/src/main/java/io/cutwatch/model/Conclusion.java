@@ -20,7 +20,7 @@ public record Conclusion(
     return new Conclusion(
         shares.get(0).watch,
         shares.get(0).factsVersion,
-        Gap.union(shares.stream().map(Conclusion::gaps).toList()),
+        GapList.union(shares.stream().map(Conclusion::gaps).toList()),
         TermCount.highest(shares.stream().flatMap(share -> share.terms.stream())));
   }
 

@@ -1,6 +1,5 @@
 package io.cutwatch.model;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +43,5 @@ public record Gap(
     Long since = watch.sinceMicros();
     boolean trimmed = lost && history == null && fromMicros == null;
     return !trimmed || since == null || toMicros == null || toMicros >= since;
-  }
-
-  /** Each gap of the lists, once. Shares of a watch mostly have the same, and maybe thousands. */
-  static List<Gap> union(List<List<Gap>> lists) {
-    List<Gap> first = lists.get(0);
-    return lists.stream().allMatch(first::equals)
-        ? first
-        : lists.stream().flatMap(List::stream).distinct().toList();
   }
 }

@@ -70,7 +70,7 @@ public record WatchProgress(
         worst.watch,
         worst.lagBytes,
         waitingFor,
-        Gap.union(split.stream().map(WatchProgress::gaps).toList()),
+        GapList.union(split.stream().map(WatchProgress::gaps).toList()),
         TermCount.highest(split.stream().flatMap(part -> part.terms.stream())),
         share,
         shares);

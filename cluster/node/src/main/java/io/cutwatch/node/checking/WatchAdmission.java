@@ -68,7 +68,11 @@ final class WatchAdmission {
   private long sizeOf(RunWatch watch) {
     return sizes.computeIfAbsent(
         watch.id(),
-        id -> Split.sharesOf(job, watch).isEmpty() ? 0 : sizer.of(watch.spec(), processes));
+        id ->
+            Split.sharesOf(job, watch).isEmpty()
+                ? 0
+                : sizer.of(watch.spec(), processes)
+                    + ArmingSizes.of(watch.earlier().size(), sizer.ofGlobs(watch.spec())));
   }
 
   boolean admits(RunWatch watch) {

@@ -5,12 +5,16 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.ArmingSizes;
 import io.cutwatch.node.checking.WatchSizes;
-import java.util.Collection;
-import java.util.HashMap;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.RosterCheck;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the ledger, since heaps differ, and since a log that an earlier release accepted must replay.
  */
 final class ExpansionLimit {
+  /** Of a glob with a name, for one request: about half a second. */
+  private static final long MAX_COMPARISONS = 20_000_000;
 
   private final Supplier<LedgerView> caughtUp;
   private final long limit;
@@ -35,38 +41,80 @@ final class ExpansionLimit {
     LedgerView ledger = caughtUp.get();
     Run run = ledger.findRun(name).orElse(null);
     List<String> knownRoster = run == null ? null : run.facts().roster();
-    Map<String, WatchSpec> watches = new HashMap<>();
-    (run == null ? List.<WatchSpec>of() : specs(run)).forEach(w -> watches.put(w.name(), w));
-    long before = terms(watches.values(), knownRoster);
-    added.forEach(watch -> watches.putIfAbsent(watch.name(), watch));
-    long own = terms(watches.values(), knownRoster == null ? givenRoster : knownRoster);
-    if (own == before) {
-      return;
+    List<String> roster = knownRoster == null ? givenRoster : knownRoster;
+    List<RunWatch> known = run == null ? List.of() : run.watches();
+    Set<String> names =
+        known.stream().map(RunWatch::name).collect(Collectors.toCollection(HashSet::new));
+    List<WatchSpec> fresh = added.stream().filter(watch -> names.add(watch.name())).toList();
+    if (roster != null) {
+      Stream<WatchSpec> unchecked =
+          knownRoster == null ? known.stream().map(RunWatch::spec) : Stream.of();
+      checkEffort(Stream.concat(unchecked, fresh.stream()).toList(), roster);
     }
+    long own =
+        terms(known, roster) + fresh.stream().mapToLong(new WatchSizes(roster)::ofGlobs).sum();
+    if (own != terms(known, knownRoster)) {
+      checkTotal(ledger, name, own, "Use fewer watches or narrower globs");
+    }
+  }
+
+  /** Throws if one more ended arming of this watch is beyond the limit. */
+  void checkRearming(String name, String watch) {
+    LedgerView ledger = caughtUp.get();
+    Run run = ledger.run(name);
+    List<String> roster = run.facts().roster();
+    long more = ArmingSizes.of(1, new WatchSizes(roster).ofGlobs(run.watch(watch).spec()));
+    checkTotal(
+        ledger,
+        name,
+        terms(run.watches(), roster) + more,
+        "Earlier armings count too: remove the watch and add it again with \"since\"");
+  }
+
+  /** The ledger makes the same check as it applies the request, and all runs wait meanwhile. */
+  private static void checkEffort(List<WatchSpec> watches, List<String> roster) {
+    var check = new RosterCheck(roster);
+    for (WatchSpec watch : watches) {
+      try {
+        check.check(ConditionParser.parse(watch.condition()));
+      } catch (BadInputException e) {
+        return; // The ledger stops here too, and names the watch.
+      }
+      if (check.comparisons() > MAX_COMPARISONS) {
+        throw new BadInputException(
+            "these globs take too long to look up in the roster at once: give the roster first,"
+                + " and add the watches in smaller batches");
+      }
+    }
+  }
+
+  private void checkTotal(LedgerView ledger, String name, long own, String advice) {
     long others =
         ledger.runs().stream()
             .filter(other -> !other.name().equals(name) && !other.concluded())
-            .mapToLong(other -> terms(specs(other), other.facts().roster()))
+            .mapToLong(other -> terms(other.watches(), other.facts().roster()))
             .sum();
     if (own + others > limit) {
       throw new BadInputException(
           ("the globs of this run's watches would stand for %d terms, and those of other open runs"
                   + " stand for %d; the limit is %d in all, one for each 4 KiB of a node's heap."
-                  + " Use fewer watches or narrower globs, finish or delete a run, or give the"
+                  + " %s, finish or delete a run, or give the"
                   + " nodes more heap")
-              .formatted(own, others, limit));
+              .formatted(own, others, limit, advice));
     }
-  }
-
-  private static List<WatchSpec> specs(Run run) {
-    return run.watches().stream().map(RunWatch::spec).toList();
   }
 
   private static boolean mayHaveGlob(WatchSpec watch) {
     return watch.condition().contains("*");
   }
 
-  private static long terms(Collection<WatchSpec> watches, @Nullable List<String> roster) {
-    return roster == null ? 0 : watches.stream().mapToLong(new WatchSizes(roster)::ofGlobs).sum();
+  private static long terms(List<RunWatch> watches, @Nullable List<String> roster) {
+    var sizes = new WatchSizes(roster);
+    long sum = 0;
+    for (RunWatch watch : watches) {
+      long globTerms = sizes.ofGlobs(watch.spec());
+      sum += globTerms + ArmingSizes.of(watch.earlier().size(), globTerms);
+    }
+    return sum;
   }
 }

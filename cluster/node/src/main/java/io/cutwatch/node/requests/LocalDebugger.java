@@ -21,6 +21,7 @@ import io.cutwatch.ledger.DetectionExtent;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.RecordedDetection;
+import io.cutwatch.ledger.Refusals;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
@@ -155,9 +156,14 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void rearmWatch(String run, String watch, @Nullable Long sinceMicros) {
-    long nowMicros = Clock.SYSTEM.wallMicros();
-    long since = sinceMicros == null ? nowMicros : sinceMicros;
-    commit(new Command.RearmWatch(run, Inputs.watchName(watch), since, nowMicros));
+    String name = Inputs.watchName(watch);
+    commitOnce(
+        () -> {
+          expansion.checkRearming(run, name);
+          long nowMicros = Clock.SYSTEM.wallMicros();
+          return new Command.RearmWatch(
+              run, name, sinceMicros == null ? nowMicros : sinceMicros, nowMicros);
+        });
   }
 
   @Override
@@ -179,6 +185,7 @@ public class LocalDebugger implements Debugger {
   }
 
   private List<Long> connectedSpools(String host) {
+    Refusals.checkName("host", host);
     return HostSurvey.take(peers).connectedSpools(host);
   }
 

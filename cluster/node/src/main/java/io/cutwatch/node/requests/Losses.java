@@ -1,9 +1,11 @@
 package io.cutwatch.node.requests;
 
 import io.cutwatch.api.Report;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.peers.Peer;
@@ -32,7 +34,10 @@ final class Losses {
   Losses(Run run, HistoryHealth health, Report report) {
     this.run = run;
     this.health = health;
-    gaps = report.watches().stream().flatMap(watch -> watch.gaps().stream()).toList();
+    gaps =
+        report.watches().stream()
+            .map(WatchReport::gaps)
+            .reduce(List.of(), (all, more) -> GapList.union(List.of(all, more)));
     checkedToTheEnd = report.settled() && !report.watches().isEmpty();
     for (Gap gap : gaps) {
       if (gap.history() != null) {

@@ -12,6 +12,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
@@ -19,7 +20,6 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -63,21 +63,21 @@ final class Reports {
   }
 
   private WatchReport report(Run run, RunWatch watch, @Nullable WatchProgress progress) {
-    List<Gap> gaps = new ArrayList<>();
+    List<Gap> gaps = List.of();
     List<TermCount> terms = List.of();
     Conclusion conclusion = watch.conclusion();
     if (conclusion != null) {
-      gaps.addAll(conclusion.gaps());
+      gaps = conclusion.gaps();
       terms = conclusion.terms();
     } else {
       if (progress != null) {
-        gaps.addAll(progress.gaps());
+        gaps = progress.gaps();
         terms = progress.terms();
       }
       if (run.facts().finished()) {
-        gaps.add(Gap.late(Gap.WHOLE_RUN, "still being checked"));
+        gaps = GapList.join(gaps, List.of(Gap.late(Gap.WHOLE_RUN, "still being checked")));
       } else if (gaps.stream().allMatch(Gap::lost)) {
-        gaps.add(Gap.late(Gap.WHOLE_RUN, "run not finished"));
+        gaps = GapList.join(gaps, List.of(Gap.late(Gap.WHOLE_RUN, "run not finished")));
       }
     }
     return new WatchReport(

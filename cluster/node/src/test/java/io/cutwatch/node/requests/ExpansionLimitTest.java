@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpansionLimitTest {
   private static final List<String> ROSTER = roster(600);
@@ -59,6 +60,59 @@ class ExpansionLimitTest {
       node.deleteRun("roster");
       node.deleteRun("watches");
       assertThat(node.runs()).isEmpty();
+    }
+  }
+
+  @Test
+  void endedArmingsCountTowardsTheLimit() {
+    Ledger ledger = LocalLedger.inMemory();
+    var limit = new ExpansionLimit(ledger::view, 1_200 * WatchSizes.HEAP_BYTES_PER_TERM);
+    ledger.submit(new Command.StartRun("one", ROSTER, List.of(), watches(1), 1)).join();
+    for (long now = 1; now <= 2; now++) {
+      limit.checkRearming("one", "w0");
+      ledger.submit(new Command.RearmWatch("one", "w0", now, now)).join();
+    }
+    assertThatThrownBy(() -> limit.checkRearming("one", "w0"))
+        .hasMessageContainingAll("1332 terms", "Earlier armings count too");
+    assertThatThrownBy(() -> limit.check("two", ROSTER, watches(1)))
+        .hasMessageContaining("other open runs stand for 1088");
+  }
+
+  @Test
+  void globsThatNoIndexNarrowsAreRefusedBeforeTheyReachTheLedger() {
+    var limit = new ExpansionLimit(LocalLedger.inMemory()::view, Long.MAX_VALUE);
+    List<WatchSpec> watches =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                i ->
+                    new WatchSpec(
+                        "w" + i,
+                        "AT LEAST 2 f@*"
+                            + String.join("*", String.valueOf(10_000 + i).split(""))
+                            + "*",
+                        null))
+            .toList();
+    assertThatThrownBy(() -> limit.check("one", roster(100_000), watches))
+        .hasMessageContaining("smaller batches");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a request that has passed the limit holds no place until it is committed",
+      withExceptions = AssertionError.class)
+  void twoRequestsAtOnceDoNotBothPassTheLimit() {
+    Ledger ledger = LocalLedger.inMemory();
+    var limit = new ExpansionLimit(ledger::view, 6_000 * WatchSizes.HEAP_BYTES_PER_TERM);
+    limit.check("one", ROSTER, watches(10));
+    assertThatThrownBy(() -> limit.check("two", ROSTER, watches(10)))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void anOverlongHostNameIsRefusedBeforeItReachesTheLedger(@TempDir Path root) {
+    try (var node = EmbeddedNode.scripted(root, unused -> LocalLedger.inMemory())) {
+      assertThatThrownBy(() -> node.forgetHost("h".repeat(257)))
+          .hasMessage("a host's name has 1 to 256 characters, not 257");
     }
   }
 
