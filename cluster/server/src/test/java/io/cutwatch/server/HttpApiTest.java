@@ -77,6 +77,24 @@ class HttpApiTest {
   }
 
   @Test
+  void waitersForVerdictsLeaveThreadsToOtherRequests() throws IOException {
+    cluster.client.startRun("awaited", RunStart.watching(List.of()));
+    List<Socket> waiters = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      waiters.add(send("GET /api/settled?run=awaited&wait_ms=20000", ""));
+    }
+    // Were this served only once a waiter has given up, that one would have no news of it.
+    assertThat(ask("DELETE /api/runs?run=awaited", "")).startsWith("HTTP/1.1 204");
+    for (Socket waiter : waiters) {
+      try (waiter) {
+        assertThat(new String(waiter.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 400")
+            .contains("was deleted");
+      }
+    }
+  }
+
+  @Test
   void aFinalReportKnowsThatAnIdleHolderOverlapped() throws IOException {
     var watch = new WatchSpec("clash", "leader@a AND lock[$k]@b", null);
     cluster.client.startRun("idle", RunStart.watching(List.of(watch)));

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class ApiRoutes implements Routes {
   private static final int DEFAULT_LIMIT = 100;
   private static final long MAX_WAIT_MS = 20_000;
+  private static final int MAX_WAITERS = 1_024;
   private static final int EXPLANATION_COPIES = 2;
 
   /** As bytes, as objects, and as an entry of the ledger. */
@@ -54,6 +56,7 @@ public final class ApiRoutes implements Routes {
   private final LocalDebugger debugger;
   private final RequestMemory memory;
   private final BooleanSupplier serving;
+  private final Semaphore waiters = new Semaphore(MAX_WAITERS);
 
   private interface Query {
     Object answer(Context request);
@@ -106,7 +109,7 @@ public final class ApiRoutes implements Routes {
     routes.get(
         "/api/search",
         granted(r -> pageBytes(r, DetectionSearch.MAX_BATCH), r -> answer(r, search(r))));
-    routes.get("/api/settled", query(this::settled));
+    routes.get("/api/settled", onceServing(this::awaitSettled));
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
@@ -200,10 +203,23 @@ public final class ApiRoutes implements Routes {
     request.contentType("text/plain; charset=utf-8").result(text.getBytes(UTF_8));
   }
 
-  private Settled settled(Context request) {
+  /** On a thread of its own, since waiters would take all of those that serve the port. */
+  private void awaitSettled(Context request) {
     long waitMs = number(request, "wait_ms", 0);
     Inputs.checkRange("wait_ms", waitMs, 0, MAX_WAIT_MS);
-    return new Settled(debugger.awaitVerdicts(run(request), Duration.ofMillis(waitMs)));
+    String run = run(request);
+    request.async(() -> answer(request, settled(run, Duration.ofMillis(waitMs))));
+  }
+
+  private Settled settled(String run, Duration wait) {
+    if (!waiters.tryAcquire()) {
+      throw new UnavailableException(MAX_WAITERS + " requests wait for verdicts already");
+    }
+    try {
+      return new Settled(debugger.awaitVerdicts(run, wait));
+    } finally {
+      waiters.release();
+    }
   }
 
   private Handler query(Query query) {
