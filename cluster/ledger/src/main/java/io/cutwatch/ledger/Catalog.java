@@ -26,6 +26,7 @@ final class Catalog {
 
   long version;
   long clusterId;
+  long termsEverAdded;
   private long lastRunId;
 
   @JsonSetter("hosts")

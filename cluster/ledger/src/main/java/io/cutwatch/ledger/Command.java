@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AddWatches.class),
   @JsonSubTypes.Type(Command.RemoveWatches.class),
   @JsonSubTypes.Type(Command.RearmWatch.class),
+  @JsonSubTypes.Type(Command.IfRoom.class),
   @JsonSubTypes.Type(Command.RegisterHost.class),
   @JsonSubTypes.Type(Command.RetireHost.class),
   @JsonSubTypes.Type(Command.ForgetHost.class),
@@ -77,6 +78,14 @@ public sealed interface Command {
    */
   record FinishRun(String run, @Nullable List<String> roster, List<String> hosts, long nowMicros)
       implements Command {}
+
+  /**
+   * A command that adds terms, which a node has found room for. Refused if other such commands have
+   * taken that room since.
+   *
+   * @param ceiling the most that {@link LedgerView#termsEverAdded} may be afterwards
+   */
+  record IfRoom(Command command, long terms, long ceiling) implements Command {}
 
   /** Deletes a run with its detections. */
   record DeleteRun(String run) implements Command {}

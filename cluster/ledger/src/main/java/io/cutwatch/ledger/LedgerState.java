@@ -128,6 +128,10 @@ public final class LedgerState implements LedgerView {
         news.add(listener -> listener.runChanged(run));
       }
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.IfRoom adding) {
+      Refusals.checkRoom(catalog.termsEverAdded + adding.terms(), adding.ceiling());
+      change(adding.command(), news);
+      catalog.termsEverAdded += adding.terms();
     } else if (command instanceof Command.PutMember put) {
       change(new Command.PutMembers(List.of(put.member())), news);
     } else if (command instanceof Command.PutMembers put) {
@@ -269,6 +273,11 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized long version() {
     return catalog.version;
+  }
+
+  @Override
+  public synchronized long termsEverAdded() {
+    return catalog.termsEverAdded;
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface LedgerView {
    */
   long clusterId();
 
+  /** The sum of the terms of all {@link Command.IfRoom} commands that were accepted. */
+  long termsEverAdded();
+
   /** The runs that are not deleted, oldest first. */
   List<Run> runs();
 

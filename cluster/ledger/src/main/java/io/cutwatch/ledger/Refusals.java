@@ -59,6 +59,13 @@ public final class Refusals {
     }
   }
 
+  static void checkRoom(long terms, long ceiling) {
+    if (terms > ceiling) {
+      throw new BadInputException(
+          "another request has just taken the room for these watches' terms; ask again to see the limit");
+    }
+  }
+
   static void checkCount(String what, int count, int limit) {
     if (count > limit) {
       throw new BadInputException("a run has at most " + limit + " " + what + ", not " + count);

@@ -1,5 +1,6 @@
 package io.cutwatch.node.requests;
 
+import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
@@ -28,17 +29,29 @@ final class ExpansionLimit {
   private final Supplier<LedgerView> caughtUp;
   private final long limit;
 
+  /**
+   * What a check has found, for the ledger to hold against requests that were checked meanwhile.
+   */
+  record Room(long terms, long ceiling) {
+    static final Room NONE_NEEDED = new Room(0, 0);
+
+    Command takenBy(Command command) {
+      return terms == 0 ? command : new Command.IfRoom(command, terms, ceiling);
+    }
+  }
+
   ExpansionLimit(Supplier<LedgerView> caughtUp, long heapBytes) {
     this.caughtUp = caughtUp;
     limit = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
   }
 
   /** Throws if giving a run this roster and these watches adds terms beyond the limit. */
-  void check(String name, @Nullable List<String> givenRoster, List<WatchSpec> added) {
+  Room check(String name, @Nullable List<String> givenRoster, List<WatchSpec> added) {
     if (givenRoster == null && added.stream().noneMatch(ExpansionLimit::mayHaveGlob)) {
-      return;
+      return Room.NONE_NEEDED;
     }
     LedgerView ledger = caughtUp.get();
+    long addedBefore = ledger.termsEverAdded();
     Run run = ledger.findRun(name).orElse(null);
     List<String> knownRoster = run == null ? null : run.facts().roster();
     List<String> roster = knownRoster == null ? givenRoster : knownRoster;
@@ -53,22 +66,28 @@ final class ExpansionLimit {
     }
     long own =
         terms(known, roster) + fresh.stream().mapToLong(new WatchSizes(roster)::ofGlobs).sum();
-    if (own != terms(known, knownRoster)) {
-      checkTotal(ledger, name, own, "Use fewer watches or narrower globs");
+    long more = own - terms(known, knownRoster);
+    if (more == 0) {
+      return Room.NONE_NEEDED;
     }
+    long spare = spareBeside(ledger, name, own, "Use fewer watches or narrower globs");
+    return new Room(more, addedBefore + more + spare);
   }
 
   /** Throws if one more ended arming of this watch is beyond the limit. */
-  void checkRearming(String name, String watch) {
+  Room checkRearming(String name, String watch) {
     LedgerView ledger = caughtUp.get();
+    long addedBefore = ledger.termsEverAdded();
     Run run = ledger.run(name);
     List<String> roster = run.facts().roster();
     long more = ArmingSizes.of(1, new WatchSizes(roster).ofGlobs(run.watch(watch).spec()));
-    checkTotal(
-        ledger,
-        name,
-        terms(run.watches(), roster) + more,
-        "Earlier armings count too: remove the watch and add it again with \"since\"");
+    long spare =
+        spareBeside(
+            ledger,
+            name,
+            terms(run.watches(), roster) + more,
+            "Earlier armings count too: remove the watch and add it again with \"since\"");
+    return new Room(more, addedBefore + more + spare);
   }
 
   /** The ledger makes the same check as it applies the request, and all runs wait meanwhile. */
@@ -88,7 +107,8 @@ final class ExpansionLimit {
     }
   }
 
-  private void checkTotal(LedgerView ledger, String name, long own, String advice) {
+  /** How many terms are left if the run has so many of its own. Throws if they do not fit. */
+  private long spareBeside(LedgerView ledger, String name, long own, String advice) {
     long others =
         ledger.runs().stream()
             .filter(other -> !other.name().equals(name) && !other.concluded())
@@ -102,6 +122,7 @@ final class ExpansionLimit {
                   + " nodes more heap")
               .formatted(own, others, limit, advice));
     }
+    return limit - own - others;
   }
 
   private static boolean mayHaveGlob(WatchSpec watch) {

@@ -33,6 +33,7 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.requests.ExpansionLimit.Room;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
@@ -93,16 +94,17 @@ public class LocalDebugger implements Debugger {
     int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
     List<String> roster = Inputs.roster(start.roster());
     List<WatchSpec> watches = Inputs.watches(start.watches());
-    expansion.check(run, roster, watches);
+    Room room = expansion.check(run, roster, watches);
     commit(
-        new Command.StartRun(
-            run,
-            roster,
-            start.hosts(),
-            watches,
-            Clock.SYSTEM.wallMicros(),
-            start.onlyTheseHosts(),
-            start.retainMillis()));
+        room.takenBy(
+            new Command.StartRun(
+                run,
+                roster,
+                start.hosts(),
+                watches,
+                Clock.SYSTEM.wallMicros(),
+                start.onlyTheseHosts(),
+                start.retainMillis())));
     if (spread > 1) {
       Threads.await(ledger.submit(new Command.RaiseSpread(run, spread)), WRITE_PATIENCE);
     }
@@ -123,8 +125,10 @@ public class LocalDebugger implements Debugger {
   @Override
   public void finishRun(String run, RunFinish finish) {
     List<String> roster = Inputs.roster(finish.roster());
-    expansion.check(run, roster, List.of());
-    commit(new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros()));
+    Room room = expansion.check(run, roster, List.of());
+    commit(
+        room.takenBy(
+            new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros())));
   }
 
   @Override
@@ -140,8 +144,7 @@ public class LocalDebugger implements Debugger {
   @Override
   public void addWatches(String run, List<WatchSpec> watches) {
     List<WatchSpec> added = Inputs.watches(watches);
-    expansion.check(run, null, added);
-    commit(new Command.AddWatches(run, added));
+    commit(expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added)));
   }
 
   @Override
@@ -159,10 +162,11 @@ public class LocalDebugger implements Debugger {
     String name = Inputs.watchName(watch);
     commitOnce(
         () -> {
-          expansion.checkRearming(run, name);
+          Room room = expansion.checkRearming(run, name);
           long nowMicros = Clock.SYSTEM.wallMicros();
-          return new Command.RearmWatch(
-              run, name, sinceMicros == null ? nowMicros : sinceMicros, nowMicros);
+          return room.takenBy(
+              new Command.RearmWatch(
+                  run, name, sinceMicros == null ? nowMicros : sinceMicros, nowMicros));
         });
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
@@ -15,6 +16,7 @@ import io.cutwatch.node.checking.WatchSizes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -97,15 +99,43 @@ class ExpansionLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a request that has passed the limit holds no place until it is committed",
-      withExceptions = AssertionError.class)
-  void twoRequestsAtOnceDoNotBothPassTheLimit() {
+  void ofRequestsThatWereCheckedAtOnceOnlyThoseThatFitTogetherAreAccepted() {
     Ledger ledger = LocalLedger.inMemory();
     var limit = new ExpansionLimit(ledger::view, 6_000 * WatchSizes.HEAP_BYTES_PER_TERM);
-    limit.check("one", ROSTER, watches(10));
-    assertThatThrownBy(() -> limit.check("two", ROSTER, watches(10)))
-        .isInstanceOf(BadInputException.class);
+    List<Command> checked =
+        Stream.of("one", "two", "three")
+            .map(
+                run ->
+                    limit
+                        .check(run, ROSTER, watches(5))
+                        .takenBy(new Command.StartRun(run, ROSTER, List.of(), watches(5), 1)))
+            .map(command -> Codec.decode(Codec.encode(command), Command.class))
+            .toList();
+
+    ledger.submit(checked.get(0)).join();
+    ledger.submit(checked.get(1)).join();
+    assertThatThrownBy(() -> ledger.submit(checked.get(2)).join())
+        .hasMessageContaining("has just taken the room");
+    assertThat(ledger.view().runs()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither request adds a term without the other",
+      withExceptions = AssertionError.class)
+  void aRosterAndWatchesGivenAtOnceDoNotPassTheLimit() {
+    Ledger ledger = LocalLedger.inMemory();
+    var limit = new ExpansionLimit(ledger::view, 6_000 * WatchSizes.HEAP_BYTES_PER_TERM);
+    ledger.submit(new Command.StartRun("r", null, List.of(), List.of(), 1)).join();
+    Command add =
+        limit.check("r", null, watches(11)).takenBy(new Command.AddWatches("r", watches(11)));
+    Command finish =
+        limit
+            .check("r", ROSTER, List.of())
+            .takenBy(new Command.FinishRun("r", ROSTER, List.of(), 2));
+
+    ledger.submit(add).join();
+    assertThatThrownBy(() -> ledger.submit(finish).join());
   }
 
   @Test
