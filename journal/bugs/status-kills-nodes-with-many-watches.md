@@ -8,4 +8,4 @@ Found by the tester of `surfaces`, a model. With 2,000 watches and a roster of 1
 
 **Cost.** None known. No format has changed.
 
-**Test.** `GapListTest`.
+**Tests.** `GapListTest`, and `CheckerTest.aWatchsProgressHasNoCopyOfTheRunsGaps`.

@@ -3,15 +3,19 @@ package io.cutwatch.checker;
 import static io.cutwatch.checker.ScriptedRun.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.probe.internal.ScriptedProbe;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +47,22 @@ class CheckerTest {
     run.settle();
     assertThat(run.detections).hasSize(1);
     assertThat(run.conclusions).singleElement().matches(last -> last.gaps().isEmpty());
+  }
+
+  @Test
+  void aWatchsProgressHasNoCopyOfTheRunsGaps() {
+    ScriptedRun run = new ScriptedRun(FIXED);
+    List<String> roster =
+        Stream.concat(Stream.of("a", "b"), IntStream.range(2, 100_000).mapToObj(i -> "p" + i))
+            .toList();
+    run.checker.factsChanged(new RunFacts(2, roster, false, List.of(), List.of(), List.of()));
+    run.settle();
+    assertThat(run.checker.progress(FIXED).gaps().size()).isGreaterThan(roster.size());
+
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    run.checker.progress(FIXED);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(roster.size());
   }
 
   /** The second turn is too long, in Lamport time, to be noted in a word. */

@@ -11,6 +11,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
@@ -229,7 +230,7 @@ public final class WatchChecker {
     List<Gap> gaps = gaps(runGaps);
     if (gaps.isEmpty()
         && (context.hasSkipped() || (matchers.isEmpty() && !run.opened().isEmpty()))) {
-      gaps.add(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
+      gaps = List.of(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
     }
     return new Conclusion(
         name(), run.facts().version(), gaps, counts(), assignment.share(), assignment.shares());
@@ -305,11 +306,12 @@ public final class WatchChecker {
   }
 
   private List<Gap> gaps(List<Gap> runGaps) {
-    List<Gap> gaps = new ArrayList<>(runGaps);
-    gaps.addAll(recast().gaps(runGaps));
+    List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     gaps.addAll(origin.gaps());
-    context.gaps().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
-    return gaps;
+    context.gaps().stream()
+        .filter(gap -> !gaps.contains(gap) && !runGaps.contains(gap))
+        .forEachOrdered(gaps::add);
+    return GapList.join(runGaps, gaps);
   }
 
   private List<TermCount> counts() {
