@@ -53,11 +53,27 @@ class BoundedTurnsTest {
         .containsExactly("alarm@a AND alarm@b", "x@$p AND y@$p AND z@b");
   }
 
-  /** The watches of the detections, in their order. */
-  private static List<String> detectionsAfterAlternating(String watch) {
-    var run = new ScriptedRun(16 << 20, watch, "alarm@a AND alarm@b");
+  @Test
+  @ExpectedToFail(
+      value = "a sweep seeks a part's next interval in one call, and counts nothing",
+      withExceptions = AssertionError.class)
+  void termsThatAlternateBesideACountAreSearchedInTurns() {
+    var run = new ScriptedRun(16 << 20, "x@a AND y@a AND AT LEAST 1 z@b*");
     ScriptedProbe a = run.open("a");
     ScriptedProbe b = run.open("b");
+    alternate(run, a, b);
+    long before = run.checker.effort();
+
+    b.probe().flag("z").set(true);
+    run.ship(b);
+    run.settle();
+
+    assertThat(run.checker.effort() - before)
+        .as("effort, which alone ends a turn")
+        .isGreaterThan(20_000);
+  }
+
+  private static void alternate(ScriptedRun run, ScriptedProbe a, ScriptedProbe b) {
     for (int turn = 0; turn < 20_000; turn++) {
       a.probe().flag(turn % 2 == 0 ? "x" : "y").set(true);
       a.probe().flag(turn % 2 == 0 ? "x" : "y").set(false);
@@ -67,6 +83,14 @@ class BoundedTurnsTest {
     b.probe().flag("z");
     run.ship(a, b);
     run.settle();
+  }
+
+  /** The watches of the detections, in their order. */
+  private static List<String> detectionsAfterAlternating(String watch) {
+    var run = new ScriptedRun(16 << 20, watch, "alarm@a AND alarm@b");
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    alternate(run, a, b);
 
     b.probe().flag("z").set(true);
     run.ship(b);
