@@ -9,6 +9,6 @@ Found by the tester of `surfaces`, a model.
 **Fix.** A part of a date is refused. Times of day are put on a dial, and the log starts after the longest stretch that no host's history and no message crosses (`Midnight`).
 Adding a day at each step back was rejected: a host that first logs after midnight has none. A log that goes round the whole dial is refused.
 
-**Cost.** A wait of 22 hours or more between two events of a host cannot be told from a step back.
+**Cost.** A wait of 22 hours or more across midnight, or of 23 hours 55 minutes within a day, cannot be told from a step back.
 
 **Test.** `MidnightTest`.

@@ -23,6 +23,14 @@ import io.cutwatch.server.raft.Relay;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
+import io.cutwatch.wire.Placement;
+import io.cutwatch.wire.StreamId;
+import io.cutwatch.wire.Stretch;
+import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +63,9 @@ class LeaveTest {
     awaitClean(client, 3);
     cluster.stop(2);
     Directories.deleteTree(cluster.directory(2));
+    eventually(
+        "only the dead node has a problem",
+        () -> client.status().nodes().stream().allMatch(n -> n.up() == n.problems().isEmpty()));
 
     for (int live = 0; live < 2; live++) {
       Address address = cluster.addresses.get(live);
@@ -97,6 +108,41 @@ class LeaveTest {
     move.openTheOldStore();
     move.client.removeMember(move.oldName);
     move.assertDone();
+  }
+
+  @Test
+  void aHoleThatNobodyCanFillKeepsNoNodeFromLeaving() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 2, null));
+    awaitClean(cluster.client, 2);
+    cluster.client.startRun(RUN, RunStart.watching(List.of()));
+    long history = 1;
+    Page holed = new PageBuilder().add(history, 50, new byte[10], 0).build();
+    var stretch =
+        new Stretch(new StreamId(RUN, Placement.groupOf(history), 1), 0, 0, List.of(holed));
+    Transport transport = resources.add(new Transport("test", null, 0));
+    for (Address node : cluster.addresses) {
+      transport.execute(
+          () -> {
+            Link link = transport.dial(node.store(), new Deaf());
+            link.send(new Message.Ship("host"));
+            link.send(new Message.Pages(List.of(stretch)));
+          });
+    }
+    eventually(
+        "both have the hole",
+        () -> cluster.client.status().nodes().stream().allMatch(n -> n.missingCopies() == 1));
+
+    cluster.client.removeMember(cluster.addresses.get(1));
+
+    assertThat(cluster.client.runs()).hasSize(1);
+  }
+
+  private static final class Deaf implements Link.Handler {
+    @Override
+    public void received(Message message) {}
+
+    @Override
+    public void closed() {}
   }
 
   @Test

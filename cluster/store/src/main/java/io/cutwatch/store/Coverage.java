@@ -140,7 +140,8 @@ final class Coverage {
     for (int row = 0; row < end; row += COLUMNS) {
       Ranges later = afterHoles.get(rows[row + HISTORY]);
       long length = rows[row + LENGTH];
-      copies.add(new Copy(rows[row + HISTORY], length, later == null ? length : later.end()));
+      copies.add(
+          new Copy(rows[row + HISTORY], length, later == null ? List.of() : later.after(length)));
     }
     return copies;
   }

@@ -1,6 +1,8 @@
 package io.cutwatch.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A set of offsets in a history, as sorted ranges. It is nearly always one range. */
 final class Ranges {
@@ -52,6 +54,16 @@ final class Ranges {
 
   long end() {
     return size == 0 ? 0 : bounds[size - 1];
+  }
+
+  List<Copy.Part> after(long offset) {
+    List<Copy.Part> parts = new ArrayList<>();
+    for (int i = 0; i < size; i += 2) {
+      if (bounds[i] > offset) {
+        parts.add(new Copy.Part(bounds[i], bounds[i + 1]));
+      }
+    }
+    return parts;
   }
 
   void forEach(long history, Coverage into) {

@@ -185,11 +185,11 @@ final class Repairer {
   }
 
   /** The stores that have not said all they have, so that {@link #missing} may be too low. */
-  List<Address> unheard() {
+  List<String> unheard() {
     long placement = store.catalog.placement().fingerprint();
     return peers().stream()
         .filter(peer -> !peer.offers.areComplete(placement))
-        .map(peer -> peer.address)
+        .map(peer -> peer.address.toString())
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.cutwatch.store;
 
-import io.cutwatch.wire.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +23,10 @@ public record StoreStatus(
   /**
    * What a store has not been able to look at.
    *
-   * @param unheard the other stores that have not told it all that they have
+   * @param unheard the addresses of the stores that have not told it all that they have
    * @param unreadable its own files
    */
-  public record Doubts(List<Address> unheard, List<String> unreadable) {
+  public record Doubts(List<String> unheard, List<String> unreadable) {
     public static final Doubts NONE = new Doubts(List.of(), List.of());
   }
 

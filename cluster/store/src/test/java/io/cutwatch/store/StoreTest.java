@@ -115,7 +115,7 @@ class StoreTest {
 
   @Test
   void aStoreKnowsThatNothingIsMissingOnlyOnceItsPeersHaveToldAll() {
-    var peer = List.of(SteppedStore.member("b").store());
+    var peer = List.of(SteppedStore.member("b").store().toString());
     long placement = node.store.catalog.placement().fingerprint();
     node.fromPeer("b", new Message.AllTold(placement + 1));
     node.ticks(5);

@@ -17,6 +17,9 @@ final class Midnight {
   /** A smaller step back is a clock's error or the end of summer time, and not a day's wait. */
   private static final long STEP_BACK_MICROS = TimeUnit.HOURS.toMicros(2);
 
+  /** A larger one is rather a long wait within one day. */
+  private static final long STEP_BACK_OVER_MIDNIGHT_MICROS = TimeUnit.MINUTES.toMicros(5);
+
   private final long[] dial;
 
   /**
@@ -49,7 +52,8 @@ final class Midnight {
   private void step(Event from, Event to) {
     int first = Arrays.binarySearch(dial, timeOfDay(from));
     int last = Arrays.binarySearch(dial, timeOfDay(to));
-    boolean back = forward(dial[last], dial[first]) <= STEP_BACK_MICROS;
+    long mostBack = last <= first ? STEP_BACK_MICROS : STEP_BACK_OVER_MIDNIGHT_MICROS;
+    boolean back = forward(dial[last], dial[first]) <= mostBack;
     cross(back ? last : first, back ? first : last);
   }
 

@@ -33,6 +33,13 @@ class MidnightTest {
   }
 
   @Test
+  void anIntervalMayLastNearlyAllDay() {
+    String log =
+        "00:30:00 a {'a':1} up|01:00:00 b {'b':1} up|22:00:00 b {'b':2} down|23:00:00 a {'a':2} down|";
+    assertThat(verdict(log, "FOR 1h")).isEqualTo("detected");
+  }
+
+  @Test
   void aClockThatStepsBackHasNotWaitedADay() {
     String log = "00:00:01 a {'a':1} up|23:59:59 a {'a':2} down|00:00:04 b {'b':1} up|";
     assertThat(verdict(log, "WITHIN 3s")).isEqualTo("detected");

@@ -22,7 +22,8 @@ public interface Histories extends AutoCloseable {
   /** What this node keeps of the run's histories, the bytes behind a hole included. */
   default List<Copy> copies(String run) {
     List<Copy> copies = new ArrayList<>();
-    listKept(run, (same, history, length, alive) -> copies.add(new Copy(history, length, length)));
+    listKept(
+        run, (same, history, length, alive) -> copies.add(new Copy(history, length, List.of())));
     return copies;
   }
 

@@ -133,16 +133,22 @@ public final class CopyHandover {
       return stands();
     }
 
-    /** All that the leaver has. If it is dead, all that any other has, which is then at risk. */
+    /**
+     * All that the leaver has, but for what lies behind a hole that no member can fill. If it is
+     * dead, all that the others have, which is then at risk.
+     */
     private Map<Long, Long> targets(Map<Address, List<Copy>> copies) {
-      Map<Long, Long> targets = new HashMap<>();
+      Map<Long, Long> joint = new HashMap<>();
+      copies.values().stream()
+          .flatMap(List::stream)
+          .collect(Collectors.groupingBy(Copy::history))
+          .forEach((history, all) -> joint.put(history, Copy.jointLength(all)));
       List<Copy> own = copies.get(leaver);
-      if (own != null) {
-        own.forEach(copy -> targets.put(copy.history(), copy.end()));
-      } else {
-        copies.values().stream()
-            .flatMap(List::stream)
-            .forEach(copy -> targets.merge(copy.history(), copy.length(), Math::max));
+      Map<Long, Long> targets = own == null ? joint : new HashMap<>();
+      boolean allAnswer = liveByStore.keySet().containsAll(placement.stores());
+      for (Copy copy : own == null ? List.<Copy>of() : own) {
+        long reachable = allAnswer ? joint.getOrDefault(copy.history(), 0L) : Long.MAX_VALUE;
+        targets.put(copy.history(), Math.min(copy.end(), reachable));
       }
       targets.values().removeIf(length -> length == 0);
       return targets;

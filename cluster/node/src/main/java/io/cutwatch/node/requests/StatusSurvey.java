@@ -97,8 +97,8 @@ final class StatusSurvey {
     List<String> doubts = new ArrayList<>();
     List<String> unheard =
         health.keySet().stream()
-            .filter(node -> inventory.doubts().unheard().contains(node.store()))
             .map(node -> node.store().toString())
+            .filter(inventory.doubts().unheard()::contains)
             .toList();
     if (!unheard.isEmpty()) {
       doubts.add(
