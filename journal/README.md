@@ -2,7 +2,7 @@
 
 Each page has one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures and its words
 are those of its time: lanes are now shares, checkpoints are snapshots, and a loan is a state transfer. [Performance](../docs/performance.md) has the present figures, and
-[measuring/experiments/](../measuring/experiments) the rivals' code.
+[measuring/experiments/](../measuring/experiments) the rivals' code. [bugs/](bugs) has a page for each bug: who found it, how it showed, its cause, its fix and its test.
 
 | part | page | decision | replaced |
 | --- | --- | --- | --- |
