@@ -70,7 +70,11 @@ final class Candidacy {
   /** Its server has stopped, or never started. What it last said of its disk is out of date. */
   void stepBack(String cause) {
     Optional<PeerState> before = state().filter(said -> said.standing() == Standing.RETURNING);
+    boolean unread = notice.isReadingDisk();
     notice.withdraw("its disk to work (" + cause + ")");
+    if (unread) {
+      readmission.postWithoutStarting();
+    }
     before.ifPresent(
         said -> {
           Position last = Collections.max(List.of(said.last(), disk.mark().logged()));
@@ -164,7 +168,7 @@ final class Candidacy {
   private Optional<Ticket> join() throws IOException, InterruptedException {
     long ledNanos = System.nanoTime();
     for (int pauses = 1; ; pauses++) {
-      notice.post("", Standing.OBSERVING, 0, Position.NONE, knownPeers.voters());
+      notice.postObserving();
       replica.clearIfDamaged();
       UUID group = knownPeers.group();
       Optional<Observer.Source> source = observer.source();

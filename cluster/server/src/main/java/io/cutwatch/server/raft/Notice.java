@@ -56,6 +56,10 @@ final class Notice {
     return posted;
   }
 
+  void postObserving() {
+    post("", Standing.OBSERVING, 0, Position.NONE, knownPeers.voters());
+  }
+
   void withdraw(String awaited) {
     state = null;
     reading = false;

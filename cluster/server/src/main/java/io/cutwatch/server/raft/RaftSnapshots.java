@@ -74,14 +74,25 @@ final class RaftSnapshots implements StateMachineStorage {
         .toList();
   }
 
-  /** Looks at the disk, and loads the latest snapshot into the replica. */
-  Position load(Replica replica) throws IOException {
+  private Position findLatest() throws IOException {
     moveBackIfNotReplaced();
     List<Position> all = positions();
-    if (all.isEmpty()) {
-      return Position.NONE;
+    return all.isEmpty() ? Position.NONE : all.get(all.size() - 1);
+  }
+
+  /** Looks at the disk, and checks the latest snapshot. Needs no room. */
+  Position check() throws IOException {
+    Position position = findLatest();
+    verify(position);
+    return position;
+  }
+
+  /** Looks at the disk, and loads the latest snapshot into the replica. */
+  Position load(Replica replica) throws IOException {
+    Position position = findLatest();
+    if (position.equals(Position.NONE)) {
+      return position;
     }
-    Position position = all.get(all.size() - 1);
     publish(position);
     sync(directory(position));
     replica.restore(position.index(), directory(position));

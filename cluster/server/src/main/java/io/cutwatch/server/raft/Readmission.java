@@ -83,7 +83,7 @@ final class Readmission {
       if (!knownPeers.learn(identity.group(), Voters.NONE)) {
         return lost("belongs to another cluster");
       }
-      content = disk.inspect(replica, knownPeers.voters());
+      content = disk.inspect(snapshots -> snapshots.load(replica), knownPeers.voters());
     } catch (DamagedFileException | NoSuchFileException e) {
       return lost("is damaged (" + e.getMessage() + ")");
     } catch (IOException | RuntimeException e) {
@@ -96,6 +96,33 @@ final class Readmission {
     return awaitAdmission(content, failing);
   }
 
+  /**
+   * Tells the others how far the disk has got, though the node cannot start, since they may be
+   * waiting to hear that. It stays silent if it cannot find out: it may hold the only copy of a
+   * commit.
+   */
+  void postWithoutStarting() {
+    try {
+      Identity identity = disk.identity();
+      if (identity.seat().address().equals(config.self())
+          && knownPeers.learn(identity.group(), Voters.NONE)) {
+        postReturning(disk.inspect(RaftSnapshots::check, knownPeers.voters()));
+      } else {
+        notice.postObserving();
+      }
+    } catch (DamagedFileException | NoSuchFileException e) {
+      notice.postObserving();
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("The disk cannot be read", e);
+    }
+  }
+
+  private PeerState postReturning(VoterDisk.Content content) {
+    String id = content.identity().seat().id();
+    return notice.post(
+        id, Standing.RETURNING, content.ballot().term(), content.last(), content.voters());
+  }
+
   private Optional<Ticket> awaitAdmission(VoterDisk.Content content, boolean failing)
       throws IOException, InterruptedException {
     String id = content.identity().seat().id();
@@ -103,8 +130,7 @@ final class Readmission {
     long quorumSinceNanos = System.nanoTime();
     while (true) {
       replica.clearIfDamaged();
-      PeerState self =
-          notice.post(id, Standing.RETURNING, content.ballot().term(), last, content.voters());
+      PeerState self = postReturning(content);
       List<PeerState> answers = knownPeers.greet(knownPeers.contacts());
       var admission = new VoteAdmission(self, answers);
       knownPeers.learn(content.identity().group(), admission.voters());

@@ -114,9 +114,20 @@ final class VoteAdmission {
     if (voters.isQuorum(ids(usable.stream().filter(peer -> peer.standing() == Standing.VOTING)))) {
       return Optional.of("the other voters to elect a leader");
     }
+    // Those before it may be unable to start, as on a full disk. The best log is in already.
+    if (proof == Proof.NONE && waited.compareTo(PATIENCE) >= 0 && bestLogVotes()) {
+      return Optional.empty();
+    }
     PeerState next =
         usable.stream().filter(p -> p.standing() == Standing.RETURNING).findFirst().orElseThrow();
-    return next.equals(self) ? Optional.empty() : Optional.of(next.address() + " to vote first");
+    return next.equals(self)
+        ? Optional.empty()
+        : Optional.of(next.address() + " to vote first (if it cannot, see docs/ledger.md)");
+  }
+
+  private boolean bestLogVotes() {
+    return usable.stream()
+        .anyMatch(peer -> peer.standing() == Standing.VOTING && peer.last().equals(best));
   }
 
   private static Set<String> ids(Stream<PeerState> peers) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,18 +104,21 @@ final class VoterDisk implements AutoCloseable {
   }
 
   /**
-   * Reads and checks everything, and loads the snapshot. Damage is a {@link DamagedFileException}
-   * or a {@link NoSuchFileException}; any other error may pass.
+   * Reads and checks everything. Damage is a {@link DamagedFileException} or a {@link
+   * NoSuchFileException}; any other error may pass.
    *
+   * @param readSnapshot checks or loads the latest one
    * @param remembered the voters as last heard of, which count only at a user's word
    */
-  Content inspect(Replica replica, Voters remembered) throws IOException {
+  Content inspect(
+      CheckedFunction<RaftSnapshots, Position, IOException> readSnapshot, Voters remembered)
+      throws IOException {
     Stored stored = stored();
     Identity identity = stored.identity();
     String id = identity.seat().id();
     RaftSnapshots snapshots = snapshots(identity.group());
     Voters vouched = Files.exists(vouchingFile()) ? remembered : Voters.NONE;
-    var log = new StoredLog(log(identity), snapshots, snapshots.load(replica), vouched);
+    var log = new StoredLog(log(identity), snapshots, readSnapshot.apply(snapshots), vouched);
     Optional<Ballot> written = Ballot.read(log(identity));
     // A term that Ratis failed to store is one in which it gave no vote, but entries may have it.
     Ballot ballot =

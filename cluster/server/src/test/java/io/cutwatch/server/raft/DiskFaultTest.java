@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.os.CheckedFile;
+import io.cutwatch.os.Directories;
 import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,6 +75,29 @@ class DiskFaultTest extends ClusterFixture {
     cluster.seated(0);
   }
 
+  /** Releases up to 0.3.0 left no reserve, without which the table does not even open. */
+  @Test
+  @Tag("slow")
+  void twoRebootedVotersGoOnThoughTheThirdDiskIsFull() throws IOException {
+    found(3);
+    cluster.stop(2);
+    cluster.outgrowTheLog(0, 1);
+    cluster.assertComplete(0);
+    cluster.assertComplete(1);
+    cluster.stop(0, 1);
+    int full = endOfLog(0).compareTo(endOfLog(1)) <= 0 ? 0 : 1;
+    Directories.deleteTree(cluster.directory(full).resolve("scratch"));
+    disks.fill(cluster.directory(full));
+    for (int node : nodes) {
+      cluster.reboot(node);
+      cluster.start(node, false);
+    }
+    cluster.record(2, 20);
+    cluster.assertComplete(2);
+    disks.free(cluster.directory(full));
+    cluster.seated(full);
+  }
+
   /** An observer does not sync what it downloads, and a snapshot only links to a table's files. */
   @Test
   void aSnapshotOfADownloadedTableSurvivesALossOfPower() throws IOException {
@@ -96,6 +120,12 @@ class DiskFaultTest extends ClusterFixture {
     }
     disks.remount();
     assertThatNoException().isThrownBy(() -> snapshots.verify(position));
+  }
+
+  private Position endOfLog(int node) throws IOException {
+    try (var disk = new VoterDisk(cluster.directory(node).resolve("voter"))) {
+      return disk.inspect(RaftSnapshots::check, Voters.NONE).last();
+    }
   }
 
   private boolean hasStoppedVoting(int node) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,26 @@ class RollbackTest extends ClusterFixture {
     cluster.start(2, false);
     cluster.until(() -> cluster.node(2).status().memberId() != null);
     cluster.assertStalled(1, 2);
+  }
+
+  @Test
+  @Tag("slow")
+  void anOldDiskWaitsForAVoterThatHasMoreButCannotStart() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.reboot(1);
+    Files.delete(cluster.directory(0).resolve("peers"));
+    Path scratch = cluster.directory(0).resolve("scratch");
+    Directories.deleteTree(scratch);
+    Files.createFile(scratch);
+    IntStream.range(0, 3).forEach(node -> cluster.start(node, false));
+    cluster.until(() -> cluster.node(1).status().waitingFor().contains("to vote first"));
+    long since = System.nanoTime();
+    while (System.nanoTime() - since < VoteAdmission.PATIENCE.toNanos()) {
+      cluster.assertStalled(1, 2);
+    }
+    cluster.assertStalled(1, 2);
+    Files.delete(scratch);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
   }
 
   @Test

@@ -82,6 +82,17 @@ class VoteAdmissionTest {
   }
 
   @Test
+  void aVoterThatCannotStartIsPassedOverOnceTheBestLogVotes() {
+    var best = new Position(1, 9);
+    PeerState behind = peer(2, 3, Standing.RETURNING, new Position(1, 5));
+    PeerState stuck = peer(0, 3, Standing.RETURNING, best);
+    var admission = new VoteAdmission(behind, List.of(stuck, peer(1, 3, Standing.VOTING, best)));
+    assertThat(admission.obstacle(Proof.NONE, NOW)).isPresent();
+    assertThat(admission.obstacle(Proof.NONE, VoteAdmission.PATIENCE)).isEmpty();
+    assertThat(admission.obstacle(Proof.COPY, Duration.ofDays(1))).isPresent();
+  }
+
+  @Test
   void nodesWithoutDisksMakeNoQuorum() {
     var admission =
         new VoteAdmission(
