@@ -1,13 +1,11 @@
 package io.cutwatch.checker.index;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
  * Heap that all the watches of a run share for one purpose. It only spares work: whoever is refused
  * gets the same answer from the disk. Thread-safe.
  */
 public final class HeapAllowance {
-  private final AtomicLong used = new AtomicLong();
+  private volatile long used;
   private volatile long limit;
 
   void resize(long bytes) {
@@ -15,11 +13,20 @@ public final class HeapAllowance {
   }
 
   public long used() {
-    return used.get();
+    return used;
   }
 
   boolean isScarce() {
-    return used.get() > limit / 2;
+    return used > limit / 2;
+  }
+
+  private synchronized boolean change(long more) {
+    long next = used + more;
+    if (more > 0 && next > limit) {
+      return false;
+    }
+    used = next;
+    return true;
   }
 
   public Lease newLease() {
@@ -34,9 +41,7 @@ public final class HeapAllowance {
 
     /** Has so many bytes from now on, or returns false and keeps what it had. */
     public boolean hold(long bytes) {
-      long more = bytes - held;
-      if (more != 0 && used.addAndGet(more) > limit && more > 0) {
-        used.addAndGet(-more);
+      if (bytes != held && !change(bytes - held)) {
         return false;
       }
       held = bytes;

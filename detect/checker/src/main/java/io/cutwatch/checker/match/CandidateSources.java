@@ -160,9 +160,15 @@ final class CandidateSources {
             && !mayLackAProcess(past));
   }
 
-  /** A direct stamp does not say whom its sender had heard from. */
+  /**
+   * A direct stamp does not say whom its sender had heard from. After a loss that names no history,
+   * what is missing may never come, so the detection names it as a gap instead.
+   */
   private boolean mayLackAProcess(Cone past) {
     RunIndex run = watch.run();
+    if (run.facts().losses().stream().anyMatch(loss -> loss.history() == null)) {
+      return false;
+    }
     List<Timeline> late =
         run.all().stream()
             .filter(t -> run.frontier().isBehind(t.number()) && !t.isSpent())

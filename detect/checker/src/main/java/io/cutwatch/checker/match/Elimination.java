@@ -231,7 +231,7 @@ final class Elimination {
       }
       if (known || (quickly ? isPlainlyRuledOut(part) : isRuledOut(part))) {
         effort.spend(DROP_EFFORT);
-        part.drop();
+        part.dropThrough(limits.excludedThrough(part, latestStartWall));
         changed = true;
         if ((anyKept ? seekHead(part) : findHead(part)) && !part.isOpen() && !effort.exhausted()) {
           closed.add(part);

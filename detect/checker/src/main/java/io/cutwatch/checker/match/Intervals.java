@@ -25,6 +25,11 @@ interface Intervals {
   /** Drops a head that is not open. */
   void drop();
 
+  /** As {@link #drop}, and it may drop the intervals that end by this time too. */
+  default void dropThrough(long time) {
+    drop();
+  }
+
   /** The timeline has been searched for intervals up to this time. */
   long through();
 

@@ -194,6 +194,11 @@ final class TrackedIntervals implements Intervals {
     moveTo(end);
   }
 
+  @Override
+  public void dropThrough(long time) {
+    moveTo(Math.max(end, Math.min(time, through)));
+  }
+
   /** Leaves it with no head. Only a further change can give it one. */
   void passOpen() {
     found = false;

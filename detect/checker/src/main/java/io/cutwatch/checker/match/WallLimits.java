@@ -79,6 +79,14 @@ final class WallLimits {
         || killedBy(timeline, head.end() - 1) < startWall;
   }
 
+  /** The end of a closed head's life, if a kill rules all of that life out; or else its own. */
+  long excludedThrough(Intervals head, long startWall) {
+    Timeline timeline = head.timeline();
+    return killedBy(timeline, head.end() - 1) < startWall
+        ? timeline.lifeAfter(head.end() - 1).end()
+        : head.end();
+  }
+
   /** As {@link #excludesClosed}, were its process to have died when it was last seen. */
   boolean excludesSeenEnd(Timeline timeline, long end, long startWall) {
     long aliveWall = timeline.lastAliveBefore(end);
