@@ -12,7 +12,10 @@ import os
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from itertools import chain, compress, islice
 from typing import Any, Generic, TypeVar
+
+from .own_errors import is_own
 
 Step = partial[Any]
 """A built-in function with its arguments. It must not run Python code, wait or fail."""
@@ -39,7 +42,7 @@ def _nested(depth: int) -> list[Any]:
 
 # It goes deeper than any step, so a RecursionError cannot come half-way.
 _NEED_STACK = partial(operator.eq, _nested(6), _nested(6))
-_PAUSE_COLLECTOR, _RESUME_COLLECTOR = partial(gc.disable), partial(gc.enable)
+_RESUME_COLLECTOR = partial(gc.enable)
 
 
 class Versioned(Generic[T]):
@@ -49,7 +52,7 @@ class Versioned(Generic[T]):
         self._process = this_process()
         self._still_here = partial(_processes.__getitem__, os.getpid())
         # Whoever empties the list has the right to replace the value.
-        self._version = value, [None]
+        self._version = value, [True]
 
     def peek(self) -> T:
         return self._version[0]
@@ -62,21 +65,25 @@ class Versioned(Generic[T]):
             value, turn = self._version
             try:
                 following, steps = draft(value)
-            except (LookupError, RuntimeError, ValueError):
-                if turn:
+            except (LookupError, RuntimeError, ValueError) as error:
+                if turn or not is_own(error):
                     raise
                 continue  # What it read was changing.
             if self._commit(turn, following, steps) if steps else turn:
                 return
 
-    def _commit(self, turn: list[None], following: T, steps: list[Step]) -> bool:
-        collecting = gc.isenabled()
-        checks = [_NEED_STACK, self._still_here, partial(turn.__getitem__, 0), _PAUSE_COLLECTOR, partial(turn.pop)]
-        ending = [partial(setattr, self, "_version", (following, [None])), *[_RESUME_COLLECTOR] * collecting]
+    def _commit(self, turn: list[bool], following: T, steps: list[Step]) -> bool:
+        """The iterators are lazy, so the turn and the collector's setting are read within the one step."""
+        collecting: list[bool] = []
+        done: list[bool] = []
+        # Nothing is allocated between the two calls, so no finalizer can let another thread in.
+        pause = partial(collecting.extend, chain(islice(iter(gc.isenabled, None), 1), iter(gc.disable, None)))
+        ending = [partial(setattr, self, "_version", (following, [True])), partial(done.append, True)]
+        effects = chain.from_iterable(compress([[partial(turn.pop), *steps, *ending]], turn))
+        calls = chain([_NEED_STACK, self._still_here, pause], effects, compress([_RESUME_COLLECTOR], collecting))
         try:
-            deque(map(partial.__call__, checks + steps + ending), maxlen=0)
-            return True
-        except LookupError:
-            if collecting:
-                gc.enable()
-            return False
+            deque(map(partial.__call__, calls), maxlen=0)
+        except KeyError as error:
+            if not is_own(error):
+                raise
+        return bool(done)

@@ -9,8 +9,9 @@ import fcntl
 import os
 import struct
 import time
-from contextlib import suppress
 from pathlib import Path
+
+from .own_errors import is_own, suppress_own
 
 _GET_ATTRIBUTES, _SET_ATTRIBUTES = 0x80086601, 0x40086602
 _NO_COPY_ON_WRITE = 0x800000
@@ -20,7 +21,7 @@ _LOOK_SECONDS = 0.05
 
 def turn_off(descriptor: int) -> None:
     """The file must still be empty."""
-    with suppress(OSError):  # Other file systems refuse.
+    with suppress_own(OSError):  # Other file systems refuse.
         fcntl.ioctl(descriptor, _SET_ATTRIBUTES, struct.pack("i4x", _attributes(descriptor) | _NO_COPY_ON_WRITE))
 
 
@@ -36,7 +37,7 @@ class DiskWatch:
     def is_nearly_full(self) -> bool:
         if self._needed and time.monotonic() >= self._look_at:
             self._look_at = time.monotonic() + _LOOK_SECONDS
-            with suppress(OSError):
+            with suppress_own(OSError):
                 disk = os.statvfs(self._path)
                 self._full = disk.f_bavail * disk.f_frsize < _LEAST_FREE_BYTES
         return self._full
@@ -45,5 +46,7 @@ class DiskWatch:
 def _attributes(descriptor: int) -> int:
     try:
         return int(struct.unpack_from("i", fcntl.ioctl(descriptor, _GET_ATTRIBUTES, bytes(8)))[0])
-    except OSError:
+    except OSError as error:
+        if not is_own(error):
+            raise
         return 0

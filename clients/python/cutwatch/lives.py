@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 
 from . import writer_lock
 from .clocks import Link
+from .own_errors import is_own
 from .recorder import FlagId, Recorder
 from .stamps import UNREADABLE
 
@@ -105,6 +106,8 @@ class Child:
         try:
             opened = self._open_child()
         except OSError as error:
+            if not is_own(error):
+                raise
             if not (self._bequest.recorder and self._bequest.recorder.report_unrecorded()):
                 # No history is sure to show the loss, so fail as open_probe does. The next call tries again.
                 self._bequest = self._bequest._replace(stamp=UNREADABLE)

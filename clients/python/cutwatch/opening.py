@@ -14,6 +14,7 @@ from pathlib import Path
 from . import boot, encoding, spool_layout
 from .history import Identity
 from .name_index import NameIndex
+from .own_errors import is_own
 from .ownership import Owner
 from .probe import Probe
 from .recorder import Recorder
@@ -231,6 +232,8 @@ def _has_finished(directory: Path, run: str) -> bool:
             trace.touch(0o600)
             spool_layout.sync_directory(directory)
     except OSError as error:
+        if not is_own(error):
+            raise
         logging.getLogger("cutwatch").warning("cannot note that a probe came too late: %s", error)
     # A shipper removes the mark before it looks for the trace, so one sees what the other did.
     finished = mark.exists()

@@ -4,10 +4,11 @@ import fcntl
 import os
 import re
 import socket
-from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
+
+from .own_errors import suppress_own
 
 # Fields of /proc/PID/stat, counted from the one after the command's name.
 _STATE, _THREADS, _STARTED, _STACK = 0, 17, 19, 25
@@ -52,7 +53,7 @@ class Ownership:
 
     def claim(self) -> None:
         """A history must go on when the disk is full, and then has only its locks."""
-        with suppress(OSError):
+        with suppress_own(OSError):
             pid = int(os.readlink("/proc/self"))
             status = _status(pid)
             with open(os.open(self._owner_file, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:

@@ -8,6 +8,7 @@ from .atomic import Forked, this_process
 from .clocks import Link
 from .encoding import storable
 from .lives import Child, Life, Unrecorded, bequest_of
+from .own_errors import is_own
 from .recorder import Recorder
 from .stamps import UNREADABLE
 
@@ -62,7 +63,9 @@ class Probe:
         text = stamp or ""
         try:
             decoded = base64.b64decode(text + "=" * (-len(text) % 4), b"-_", validate=True)
-        except ValueError:
+        except ValueError as error:
+            if not is_own(error):
+                raise
             decoded = UNREADABLE
         self.accept(decoded)
 

@@ -7,6 +7,7 @@ from . import encoding
 from .atomic import Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
 from .history import GAP_UNRECORDED, Identity, Record, Sink, State, Writer
+from .own_errors import is_own
 from .stamps import UNREADABLE, OtherRun
 
 FlagId = tuple[str, str | None]
@@ -124,7 +125,9 @@ class Recorder:
                     writer.unstamped(1)
             except OtherRun:
                 writer.unstamped(1)
-            except ValueError:
+            except ValueError as error:
+                if not is_own(error):
+                    raise
                 with self._events(writer):
                     writer.event(Record.DAMAGE)
 

@@ -4,7 +4,6 @@ import os
 import struct
 import threading
 import time
-from contextlib import suppress
 from functools import partial
 from operator import setitem
 from pathlib import Path
@@ -13,6 +12,7 @@ from . import mapping, spool_layout
 from .atomic import Step
 from .copy_on_write import DiskWatch
 from .history import State
+from .own_errors import is_own, suppress_own
 from .spool_layout import (
     ARCHIVABLE,
     BLOCK,
@@ -68,7 +68,7 @@ class SpoolFile:
         self._store_now(UNRECORDED, 1)
         if not self._load(ENDING) and not self.state().ended:
             return True
-        with suppress(OSError):
+        with suppress_own(OSError):
             self._leave_archive()
         return False
 
@@ -185,7 +185,9 @@ class SpoolFile:
                         file.write(content)
                 state.spilled = (block + 1) * BLOCK
             return True
-        except OSError:
+        except OSError as error:
+            if not is_own(error):
+                raise
             return False
 
     def _length(self) -> int:

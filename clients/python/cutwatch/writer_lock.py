@@ -4,10 +4,10 @@ import fcntl
 import os
 import struct
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from . import mapping
+from .own_errors import is_own, suppress_own
 from .ownership import Owner, Ownership
 
 _TURN, _ALIVE = 0, 1
@@ -66,7 +66,7 @@ class WriterLock:
         if pin is None:
             return
         if pin:
-            with suppress(OSError):  # The claim then lapses when this process ends.
+            with suppress_own(OSError):  # The claim then lapses when this process ends.
                 self._ownership.erase()
             mapping.unpin(pin)
         if self._has_descriptor():
@@ -77,7 +77,9 @@ class WriterLock:
     def _has_descriptor(self) -> bool:
         try:
             return os.path.samestat(os.fstat(self._descriptor), self._file)
-        except OSError:
+        except OSError as error:
+            if not is_own(error):
+                raise
             return False
 
     def _take(self, show_alive: bool) -> Owner:

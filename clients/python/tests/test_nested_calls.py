@@ -132,6 +132,50 @@ class NestedCallsTest(unittest.TestCase):
         self.probe.stamp()
         self.assertFalse(gc.isenabled())
 
+    def test_the_collector_stays_as_it_is_set_during_a_call(self) -> None:
+        flag, keys = self.probe.keyed_flag("lock"), itertools.count()
+        self.addCleanup(gc.enable)
+        for before, during in (gc.disable, gc.enable), (gc.enable, gc.disable):
+            before()
+            for _ in at_each_line(lambda: flag.set(next(keys), True), during):
+                self.assertEqual(gc.isenabled(), during is gc.enable)
+                before()
+
+    def test_what_a_handler_raises_reaches_the_application_and_is_no_damage(self) -> None:
+        lock, keys = self.probe.keyed_flag("lock"), itertools.count()
+        with open_probe("b", run="r", spool=self.root, stamps="direct") as sender:
+            stamp = sender.stamp_text()
+        calls = (lambda: lock.set(next(keys), True)), (lambda: self.probe.accept_text(stamp))
+        for call, kind in itertools.product(calls, (RuntimeError, ValueError, KeyError, TimeoutError)):
+            raised: list[int] = []
+
+            def overtake_and_raise() -> None:
+                lock.set(next(keys), True)
+                raised.append(line)
+                raise kind
+
+            caught = []
+            for line in itertools.count():
+                try:
+                    if not interrupt(call, overtake_and_raise, line):
+                        break
+                except kind:
+                    caught.append(line)
+            self.assertTrue(raised)
+            self.assertEqual(caught, raised)
+        self.assertEqual(self.probe.stamp()[6] & 1, 0, "the stamp should be untainted")
+
+    def test_a_handlers_timeout_is_not_taken_for_a_full_disk(self) -> None:
+        lock = self.probe.keyed_flag("lock")
+
+        def time_out(*_: object) -> None:
+            raise TimeoutError
+
+        with mock.patch("os.open", time_out), self.assertRaises(TimeoutError):
+            for key in range(1000):
+                lock.set(key, True, note="x" * 1000)
+        self.assertFalse(self.committed()[1])
+
     def committed(self, process: str = "a") -> tuple[int, bool]:
         """The position that a sealer would find, and whether it is in a gap."""
         spools = (path.read_bytes() for path in Path(self.root).glob("*.run/*.spool"))
