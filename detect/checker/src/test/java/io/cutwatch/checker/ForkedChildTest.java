@@ -48,6 +48,22 @@ class ForkedChildTest {
         .returns(1L, CutEntry::from);
   }
 
+  @ParameterizedTest
+  @FieldSource("CONDITIONS")
+  void theRestartThatEndsItsIntervalsStartsNone(String condition) {
+    pauseTheParentAndMigrate(condition);
+    migrate(false);
+    ScriptedRun.send(a, parent);
+    ScriptedProbe child = run.fork("b", parent);
+    child.seal();
+    child.restart();
+    ScriptedRun.send(child, a);
+    migrate(true);
+
+    assertThat(run.conclude(a, parent, child).gaps()).isEmpty();
+    assertThat(run.detections).isEmpty();
+  }
+
   private void pauseTheParentAndMigrate(String condition) {
     run = new ScriptedRun(condition);
     a = run.open("a");

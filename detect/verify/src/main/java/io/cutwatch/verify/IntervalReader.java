@@ -54,6 +54,7 @@ final class IntervalReader {
   private final Set<String> flagNames = new HashSet<>();
   private int running;
   private boolean scripted;
+  private boolean forked;
   private long wallBefore;
 
   /** What the record before the cursor says, if it closes or seals the history. */
@@ -100,7 +101,8 @@ final class IntervalReader {
     String process = record.text();
     long openedWall = record.wall();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-    if ((record.argument() & OPEN_FORKED) != 0) {
+    forked = (record.argument() & OPEN_FORKED) != 0;
+    if (forked) {
       parts.values().forEach(part -> part.state.awaitBirth());
     }
     for (; cursor.hasRecord() && wantsMore(); cursor.next()) {
@@ -165,7 +167,7 @@ final class IntervalReader {
       case GAP, RESTART -> {
         for (Followed part : parts.values()) {
           finish(part, cursor);
-          part.state.forget(type == RESTART, position);
+          part.state.forget(type == RESTART && !forked, position);
         }
         endLife(cursor);
       }

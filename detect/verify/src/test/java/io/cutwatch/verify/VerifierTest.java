@@ -83,6 +83,18 @@ class VerifierTest {
   }
 
   @Test
+  void aRestartStartsNoIntervalOfAForkedChild() {
+    kind = StampKind.DIRECT;
+    set("a", true);
+    probes.put("b", ScriptedProbe.openForked("run", "b", 2, kind, probe("a").probe().stamp()));
+    probe("b").restart();
+    CutEntry a = openEntry("a", 1, 1, 2, Map.of("a", 1L));
+
+    assertThat(verify("up@a AND NOT up@b", a, openEntry("b", 2, 2, 3, Map.of("a", 1L, "b", 2L))))
+        .isEqualTo(REFUTED);
+  }
+
+  @Test
   void variablesMustBeBoundToTheCutsDistinctProcesses() {
     kind = StampKind.DIRECT;
     probe("a").probe().keyedFlag("lock").set("17", true);

@@ -36,6 +36,7 @@ final class IntervalCounter {
   private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
   private final Map<FlagKind, Set<String>> up = new HashMap<>();
   private final ByKind<Flag> flags = new ByKind<>(this::flagOf);
+  private boolean forked;
   private boolean inGap;
   private boolean lacksKeys;
 
@@ -51,7 +52,9 @@ final class IntervalCounter {
 
   /** Takes the record that the replay has just read. */
   void take(int type, Replay replay) {
-    if (type == HistoryFormat.GAP
+    if (type == HistoryFormat.OPEN) {
+      forked = (replay.record.argument() & HistoryFormat.OPEN_FORKED) != 0;
+    } else if (type == HistoryFormat.GAP
         || type == HistoryFormat.RESUME
         || type == HistoryFormat.RESTART) {
       lacksKeys =
@@ -114,7 +117,7 @@ final class IntervalCounter {
 
   /** A GAP, RESUME or RESTART, which ends every interval. */
   private void split(int type) {
-    inGap = type == HistoryFormat.GAP;
+    inGap = type == HistoryFormat.GAP || (forked && type == HistoryFormat.RESTART);
     if (type != HistoryFormat.RESUME) {
       up.clear();
     }

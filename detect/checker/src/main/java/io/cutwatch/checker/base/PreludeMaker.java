@@ -7,6 +7,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
+import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -82,6 +83,7 @@ final class PreludeMaker {
     var tables = new Tables(history, prelude.process());
     PreludeIntervals.count(parent, history, tables.uncounted(), tables);
     var intervals = new IntervalCounter(tables.shapes.values(), tables);
+    intervals.take(HistoryFormat.OPEN, replay);
     long preludeBytes = parent.length(history, 0);
     var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {

@@ -189,9 +189,10 @@ public final class Breaks {
     return count == splits.size() ? NEVER : splits.time(count);
   }
 
-  /** Whether the flags are unknown just after this time. */
+  /** Whether the flags are unknown just after this time, or a forked child is unborn or gone. */
   public boolean isInGap(long time) {
-    return lastSplitIs(HistoryFormat.GAP, time) || (forked && lastSplit(time) == 0);
+    return lastSplitIs(HistoryFormat.GAP, time)
+        || (forked && (lastSplit(time) == 0 || lastSplitIs(HistoryFormat.RESTART, time)));
   }
 
   /** Whether, just after this time, a key that seems false may be true. */
@@ -208,8 +209,11 @@ public final class Breaks {
     return count > 0 && splits.value(count - 1) == type;
   }
 
-  public long splitCount() {
-    return splits.size();
+  /**
+   * How often the flags have come to be known: at the start, and at each split that leaves them so.
+   */
+  public long freshStarts() {
+    return splits.size() - holes.size() + (forked ? -restarts.size() : 1);
   }
 
   void save(Saver out) {

@@ -120,7 +120,9 @@ final class StreamedIntervals implements Intervals {
     int flag = cursor.flag();
     if (flag == FlagNames.NONE && cursor.splits()) {
       long time = cursor.time();
-      inGap = cursor.opensGap() || Arrays.stream(literals).anyMatch(term -> term.isHiddenAt(time));
+      inGap =
+          timeline.breaks().isInGap(time)
+              || Arrays.stream(literals).anyMatch(term -> term.isHiddenAt(time));
       if (cursor.clearsFlags()) {
         Arrays.fill(raised, false);
       }

@@ -107,7 +107,7 @@ final class Tally {
         continue;
       }
       held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
-      held += term.negated() ? 1 + process.breaks().splitCount() - process.breaks().holeCount() : 0;
+      held += term.negated() ? process.breaks().freshStarts() : 0;
     }
     return new TermCount(
         term.toString(),
