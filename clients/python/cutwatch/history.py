@@ -84,6 +84,9 @@ class Sink(Protocol):
     def mark_timing(self, length: int) -> None:
         """Says that the wall clock is about to be read for a record after this length, which a pause may hold up."""
 
+    def clearing_timing(self, length: int) -> Step:
+        """The step that says that no such record will come."""
+
     def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
         """Whether this many more bytes fit and still leave room for a GAP. It may raise state.spilled."""
 

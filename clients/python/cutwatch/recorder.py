@@ -1,10 +1,10 @@
 """A process's flags and the life cycle of its history."""
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from . import encoding
-from .atomic import Step, Versioned
+from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
 from .history import GAP_UNRECORDED, Identity, Record, Sink, State, Writer
 from .own_errors import is_own
@@ -180,7 +180,16 @@ class Recorder:
             action(writer)
             return writer.finish()
 
-        self._state.update(draft)
+        try:
+            self._state.update(draft)
+        except BaseException:  # As from a signal handler.
+            with suppress(Forked):
+                self._state.update(self._forget_timing)
+            raise
+
+    def _forget_timing(self, state: State) -> tuple[State, list[Step]]:
+        """This overtakes every call under way, so each that goes on reads the clock again."""
+        return state, [] if state.closed else [self._sink.clearing_timing(state.length)]
 
     def _record(self, action: Callable[[Writer], None]) -> bool:
         """First ends any gap that can be ended. Returns False, having done nothing, after the close."""

@@ -1,8 +1,8 @@
 """A history's main file and its overflow files, as their writer sees them."""
 
+import _thread
 import os
 import struct
-import threading
 import time
 from functools import partial
 from operator import setitem
@@ -107,6 +107,9 @@ class SpoolFile:
     def mark_timing(self, length: int) -> None:
         if self._load(TIMING) <= length:
             self._words[TIMING // 8] = length + 1
+
+    def clearing_timing(self, length: int) -> Step:
+        return self._storing(TIMING, length)  # Not 0: a shipper may have read a shorter length just before.
 
     def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
         end = self._length() + size
@@ -220,6 +223,6 @@ class SpoolFile:
 
 def _fence() -> list[Step]:
     """Python has no memory fence, but an unlock followed by a lock is one."""
-    lock = threading.Lock()
-    lock.acquire()
-    return [partial(lock.release), partial(lock.acquire)]
+    # Libraries of green threads replace the other locks with Python code.
+    lock = _thread.RLock()  # type: ignore[attr-defined, unused-ignore]
+    return [partial(lock.acquire), partial(lock.release)] * 2

@@ -79,25 +79,48 @@ class NestedCallsTest(unittest.TestCase):
         signal.alarm(60)  # Turns a deadlock into a failure.
         self.addCleanup(signal.alarm, 0)
 
+    def is_timing(self) -> bool:
+        (spool,) = Path(self.root).glob("*/*.spool")
+        commit, _, timing = struct.unpack_from("<QQQ", spool.read_bytes(), 64)
+        return bool(timing > commit // 2)
+
     def test_a_call_that_has_read_the_clock_says_so(self) -> None:
         flag = self.probe.flag("up")
-        (spool,) = Path(self.root).glob("*/*.spool")
-
-        def is_timing() -> bool:
-            commit, _, timing = struct.unpack_from("<QQQ", spool.read_bytes(), 64)
-            return bool(timing > commit // 2)
-
         marked = []
 
         def clock() -> int:
-            marked.append(is_timing())
+            marked.append(self.is_timing())
             return 0
 
         for value in True, True, False:
             with mock.patch("time.time_ns", clock):
                 flag.set(value)
-            self.assertFalse(is_timing())
+            self.assertFalse(self.is_timing())
         self.assertEqual(marked, [True, True])
+
+    def test_a_call_that_is_cut_short_holds_back_no_sighting(self) -> None:
+        lock, keys = self.probe.keyed_flag("lock"), itertools.count()
+
+        def press_ctrl_c() -> None:
+            raise KeyboardInterrupt
+
+        for _ in at_each_line(lambda: lock.set(next(keys), True), press_ctrl_c):
+            self.assertFalse(self.is_timing())
+
+    def test_no_python_code_runs_inside_the_step_though_locks_are_patched(self) -> None:
+        paused = []
+
+        class GreenLock:
+            def acquire(self) -> None:
+                paused.append(not gc.isenabled())
+
+            release = acquire
+
+        with mock.patch("threading.Lock", GreenLock), mock.patch("_thread.allocate_lock", GreenLock):
+            with mock.patch("threading.RLock", GreenLock), open_probe("b", run="r", spool=self.root) as probe:
+                probe.flag("x").set(True)
+        self.assertEqual(self.committed("b"), (1, False))
+        self.assertNotIn(True, paused)
 
     def test_a_finalizer_can_lower_a_flag_and_tell_of_it(self) -> None:
         lock = self.probe.keyed_flag("lock")

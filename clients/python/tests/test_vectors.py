@@ -22,6 +22,9 @@ class MemorySink:
     def is_empty(self) -> bool:
         return True
 
+    def clearing_timing(self, length: int) -> Step:
+        return partial(int)
+
     def mark_timing(self, length: int) -> None:
         pass
 
