@@ -224,5 +224,5 @@ class SpoolFile:
 def _fence() -> list[Step]:
     """Python has no memory fence, but an unlock followed by a lock is one."""
     # Libraries of green threads replace the other locks with Python code.
-    lock = _thread.RLock()  # type: ignore[attr-defined, unused-ignore]
+    lock = vars(_thread)["RLock"]()
     return [partial(lock.acquire), partial(lock.release)] * 2

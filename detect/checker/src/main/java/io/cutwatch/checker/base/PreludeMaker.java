@@ -4,10 +4,10 @@ import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
