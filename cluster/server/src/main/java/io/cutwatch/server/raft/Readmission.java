@@ -134,7 +134,7 @@ final class Readmission {
       List<PeerState> answers = knownPeers.greet(knownPeers.contacts());
       var admission = new VoteAdmission(self, answers);
       knownPeers.learn(content.identity().group(), admission.voters());
-      boolean vouched = Files.exists(disk.vouchingFile());
+      boolean vouched = disk.vouching().isGiven();
       long seenAt = admission.witnessed();
       Optional<PeerState> leader = confirmedLeader(answers);
       if (seenAt > last.index() && (!vouched || leader.isPresent())) {

@@ -171,6 +171,7 @@ final class Supervisor implements Runnable {
       CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
       while (!replica.isDamaged()) {
         voter.maintain();
+        disk.vouching().spend();
         if (voter.equals(dispensable)) {
           throw new IOException("its snapshot is damaged");
         }

@@ -32,6 +32,7 @@ final class VoterDisk implements AutoCloseable {
   private final Path identityFile;
   private final CopyDetector anchor;
   private final MemoryMark mark;
+  private final Vouching vouching;
 
   /** This process has let the disk vote, so a claim that it left unfinished makes no copy. */
   private boolean admitted;
@@ -59,15 +60,15 @@ final class VoterDisk implements AutoCloseable {
     this.identityFile = root.resolve("identity");
     this.anchor = new CopyDetector(root);
     this.mark = new MemoryMark(root);
+    this.vouching = new Vouching(root);
   }
 
   Path storage() {
     return root.resolve("raft");
   }
 
-  /** A user makes this file to vouch for a directory whose peers will never all return. */
-  Path vouchingFile() {
-    return root.resolve("is-current");
+  Vouching vouching() {
+    return vouching;
   }
 
   RaftSnapshots snapshots(UUID group) {
@@ -117,7 +118,11 @@ final class VoterDisk implements AutoCloseable {
     Identity identity = stored.identity();
     String id = identity.seat().id();
     RaftSnapshots snapshots = snapshots(identity.group());
-    Voters vouched = Files.exists(vouchingFile()) ? remembered : Voters.NONE;
+    boolean copied = !admitted && !anchor.matches(stored.anchor(), stored.origin());
+    if (copied) {
+      vouching.dropIfOlderThan(identityFile);
+    }
+    Voters vouched = vouching.isGiven() ? remembered : Voters.NONE;
     var log = new StoredLog(log(identity), snapshots, readSnapshot.apply(snapshots), vouched);
     Optional<Ballot> written = Ballot.read(log(identity));
     // A term that Ratis failed to store is one in which it gave no vote, but entries may have it.
@@ -130,7 +135,6 @@ final class VoterDisk implements AutoCloseable {
     if (log.hasUnreadableEnd() && proof != Proof.CURRENT) {
       throw new IOException(log(identity) + ": the end of the log cannot be read");
     }
-    boolean copied = !admitted && !anchor.matches(stored.anchor(), stored.origin());
     return new Content(
         identity, ballot, log, copied || written.isEmpty() ? Proof.COPY : proof, written.isEmpty());
   }
@@ -164,7 +168,7 @@ final class VoterDisk implements AutoCloseable {
         identityFile, Codec.encode(new Stored(identity, anchor.fingerprint(), anchor.origin())));
     Directories.sync(root.resolve(".."));
     Directories.sync(root.resolve("../.."));
-    Files.deleteIfExists(vouchingFile());
+    vouching.spend();
   }
 
   /** Whether it holds a log that this cluster knows nothing of. */

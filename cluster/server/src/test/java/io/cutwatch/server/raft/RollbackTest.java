@@ -9,6 +9,9 @@ import io.cutwatch.server.transport.Acceptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -154,6 +157,31 @@ class RollbackTest extends ClusterFixture {
       cluster.start(node, false);
     }
     IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  void aWordForAVoterThatVotesAlreadyIsNotKeptForLater() throws IOException {
+    cluster.found(1);
+    cluster.seated(0);
+    vouchFor(0);
+    cluster.until(() -> Files.notExists(cluster.directory(0).resolve("voter/is-current")));
+  }
+
+  @Test
+  void aWordThatComesWithABackupDoesNotVouchForIt() throws IOException {
+    foundAndReboot();
+    vouchFor(1);
+    TestCluster.copy(cluster.directory(1), root.resolve("backup"));
+    vouchFor(0);
+    cluster.start(0, false);
+    TestCluster.copy(root.resolve("backup"), cluster.directory(1));
+    Path word = cluster.directory(1).resolve("voter/is-current");
+    Files.setLastModifiedTime(word, FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+    cluster.start(1, false);
+    cluster.until(() -> cluster.node(1).status().waitingFor().contains("its files are a copy"));
+    cluster.assertStalled(0, 1);
+    vouchFor(1);
+    cluster.assertComplete(1);
   }
 
   @Test
