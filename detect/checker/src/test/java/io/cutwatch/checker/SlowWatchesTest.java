@@ -1,0 +1,105 @@
+package io.cutwatch.checker;
+
+import static io.cutwatch.checker.ScriptedRun.send;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Legal watches whose work outgrows their history, or that wait for a bystander. */
+class SlowWatchesTest {
+  private static final long MEMORY_BYTES = 16 << 20;
+
+  @Test
+  @ExpectedToFail(
+      value = "beside another term, a count backtracks through the other group's intervals",
+      withExceptions = AssertionError.class)
+  void aCountOverGroupsThatNeverTalkTakesLinearWork() {
+    assertThat(effortOfTwoGroups(80)).isLessThan(8 * effortOfTwoGroups(20));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "variables that are not interchangeable are tried in every combination",
+      withExceptions = AssertionError.class)
+  void twiceTheVariablesTakeAtMostTwentyTimesTheWork() {
+    assertThat(effortOfVariables(8)).isLessThan(20 * effortOfVariables(4));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the records that are yet to come may have carried the end to the start",
+      withExceptions = AssertionError.class)
+  void aSenderWhoseShipperIsAwayDelaysNoMatchOfOthers() {
+    var run = new ScriptedRun("up@a AND up@b");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    ScriptedProbe away = run.openLive("away");
+    run.sight(1, a, b, away);
+    a.probe().flag("up").set(true);
+    a.probe().flag("up").set(false);
+    for (int change = 0; change < 5; change++) {
+      away.probe().flag("busy").set(change % 2 == 0);
+    }
+    send(away, b);
+    b.probe().flag("up").set(true);
+    run.sight(5_000_000, a, b);
+    int whileAway = run.detections.size();
+
+    run.sight(6_000_000, a, b, away);
+    requireDetections(run, 1);
+    assertThat(whileAway).isOne();
+  }
+
+  /** In each of two groups, three processes take turns. So three never hold at once. */
+  private static long effortOfTwoGroups(int turns) {
+    var run = new ScriptedRun(MEMORY_BYTES, "AT LEAST 3 up@* AND up@p0");
+    ScriptedProbe[] all = open(run, 6);
+    for (int turn = 0; turn < turns; turn++) {
+      for (int holder = 0; holder < all.length; holder++) {
+        all[holder].probe().flag("up").set(true);
+        all[holder].probe().flag("up").set(false);
+        send(all[holder], all[holder / 3 * 3 + (holder + 1) % 3]);
+      }
+    }
+    return effortToRuleOut(run, all);
+  }
+
+  /** Eight processes hold all flags but the last two, which only the first process raises. */
+  private static long effortOfVariables(int variables) {
+    var run =
+        new ScriptedRun(
+            MEMORY_BYTES,
+            IntStream.range(0, variables)
+                .mapToObj(i -> "f" + i + "@$v" + i)
+                .collect(joining(" AND ")));
+    ScriptedProbe[] all = open(run, 8);
+    for (ScriptedProbe probe : all) {
+      for (int flag = 0; flag < variables; flag++) {
+        probe.probe().flag("f" + flag).set(flag < variables - 2 || probe == all[0]);
+      }
+    }
+    return effortToRuleOut(run, all);
+  }
+
+  private static ScriptedProbe[] open(ScriptedRun run, int processes) {
+    return IntStream.range(0, processes)
+        .mapToObj(i -> run.open("p" + i))
+        .toArray(ScriptedProbe[]::new);
+  }
+
+  private static long effortToRuleOut(ScriptedRun run, ScriptedProbe... all) {
+    run.conclude(all);
+    requireDetections(run, 0);
+    return run.checker.effort();
+  }
+
+  private static void requireDetections(ScriptedRun run, int count) {
+    if (run.detections.size() != count) {
+      throw new IllegalStateException("the script gave " + run.detections);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.cutwatch.checker.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What stays on disk of a run that is trimmed to its end again and again. */
+class BaseGrowthTest {
+  private static final int BASES = 24;
+  private static final int KEYS_PER_BASE = 500;
+
+  private final List<Long> keptBytes = new ArrayList<>();
+
+  @BeforeEach
+  void lockKeysThatNeverComeAgain() {
+    ScriptedProbe a = ScriptedProbe.open("run", "a", 1, StampKind.DIRECT, 0);
+    ScriptedProbe b = ScriptedProbe.open("run", "b", 2, StampKind.DIRECT, 0);
+    var run = new TrimmedRun(MemoryBase.START);
+    for (int base = 0; base < BASES; base++) {
+      for (int key = base * KEYS_PER_BASE; key < (base + 1) * KEYS_PER_BASE; key++) {
+        a.probe().keyedFlag("lock").set(key, true);
+        a.probe().keyedFlag("lock").set(key, false);
+        b.probe().accept(a.probe().stamp());
+        b.probe().keyedFlag("lock").set(key, true);
+        b.probe().keyedFlag("lock").set(key, false);
+        a.probe().accept(b.probe().stamp());
+      }
+      run.checkAndTrim(a.bytes(), b.bytes());
+      keptBytes.add(run.stored.allBytes());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base keeps a count for each key that was ever held",
+      withExceptions = AssertionError.class)
+  void aRetentionBoundsTheDiskThoughKeysNeverRepeat() {
+    assertThat(keptBytes.get(BASES - 1)).isLessThan(2 * keptBytes.get(BASES / 4));
+  }
+}
