@@ -37,7 +37,7 @@ batch at a time under a lock, which also covers a batch that is sent again while
 - **The tests and 21 scenarios of the audit passed, and failover was still broken.** Timing it showed 4 s in one
   trial of ten. A paused leader woke, and began to step down under the server's lock, waiting up to 5 s for its
   appenders. An appender had just heard of the later term, and waited for that lock. With gRPC the reply came on
-  another thread. It does again. No test holds this; `LedgerMeasurement failover` shows it.
+  another thread. It does again. `PromptAppenderTest.aRefusedAppenderDoesNotWaitForTheServersLock` holds this.
 - **`ExitUtils.disableSystemExit()` looked harmless.** Loading that class replaces the JVM's handler of uncaught
   exceptions with one that only logs, to a logger that is off. Any thread of a node could die unseen. It came to
   light when a measurement ended with status 1 and no output.

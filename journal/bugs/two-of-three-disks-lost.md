@@ -10,3 +10,4 @@ So the ledger stops, and deletes nothing. A voter's files are erased only after 
 another cluster, moves them to `ledger/set-aside-TIME`.
 
 **Tests.** `LostDiskTest.aWipedNodeAndOneThatHasNothingElectNobody`, `RollbackTest.foundingOverALogThatHasLostItsIdentityKeepsThatLog`.
+Nothing reads the detections off the third disk: `TwoLostDisksTest.theDetectionsOnTheThirdDiskCanStillBeRead` is expected to fail.

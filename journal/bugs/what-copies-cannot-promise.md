@@ -4,7 +4,7 @@ Found by reading the documents against the brief; the readers were models. [Two 
 
 **Two lost disks can destroy confirmed history.** Bytes are confirmed at two copies, so that one slow or dead node delays nothing. The third follows within about 80 ms, or once its node is back.
 If those two disks are lost first, the bytes are nowhere. Confirming at three would stop all shipping whenever one node of three is down, and three lost disks would do the same.
-Whatever the other disks hold is kept, and the verdict is `incomplete`. The audit's `every-copy-gone` plays it.
+Whatever the other disks hold is kept, and the verdict is `incomplete`. The audit's `every-copy-gone` plays it, and `TwoLostDisksTest.confirmedHistoryCanStillBeRead` is expected to fail.
 
 **A spool is not synced, and has a limit.** A host that loses power loses what it had not shipped, and a long outage loses what passes the limit.
 Syncing before a call returns, or waiting for room, makes the application wait for the debugger, which the brief also forbids. With a finite disk and a cluster that is away for long enough, one of the two promises must go.
