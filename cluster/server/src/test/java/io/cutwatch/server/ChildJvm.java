@@ -1,6 +1,5 @@
 package io.cutwatch.server;
 
-import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A part of a test that needs a process of its own, to be paused or to have a small heap. */
 final class ChildJvm implements AutoCloseable {
   private static final String READY = "ready";
+  private static final String LOG = "child.log";
 
   private final Path root;
   private final Process process;
@@ -32,7 +33,7 @@ final class ChildJvm implements AutoCloseable {
     process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(root.resolve("child.log").toFile())
+            .redirectOutput(root.resolve(LOG).toFile())
             .start();
   }
 
@@ -43,8 +44,12 @@ final class ChildJvm implements AutoCloseable {
   }
 
   /** The lines that the child has given to {@link #serve}. */
-  List<String> awaitReady() throws IOException {
-    eventually("the child has started", () -> root.resolve(READY).toFile().exists());
+  List<String> awaitReady() throws IOException, InterruptedException {
+    while (!Files.exists(root.resolve(READY))) {
+      if (process.waitFor(25, TimeUnit.MILLISECONDS)) {
+        throw new IOException("the child ended: " + Files.readString(root.resolve(LOG)));
+      }
+    }
     return Files.readAllLines(root.resolve(READY));
   }
 

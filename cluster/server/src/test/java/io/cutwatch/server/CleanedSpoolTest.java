@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spool is cleaned between runs, and the next starts before its paused shipper has noticed. */
@@ -23,6 +24,7 @@ class CleanedSpoolTest extends HostFixture {
   private WatchReport watch;
 
   @BeforeEach
+  @Timeout(300)
   void cleanAndStart() throws IOException, InterruptedException {
     String store = cluster.addresses.get(0).store().toString();
     try (var shipper = new ChildJvm(ShipperProcess.class, 128, root, store)) {

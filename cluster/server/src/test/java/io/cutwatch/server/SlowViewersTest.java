@@ -27,6 +27,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,6 +40,7 @@ class SlowViewersTest {
   private int statusOnMainPort;
 
   @BeforeEach
+  @Timeout(300)
   void askOnTheMainPortMeanwhile(@TempDir Path root) throws Exception {
     Path files = root.resolve("viewers");
     ViewerFiles.create(files, List.of("localhost"));
