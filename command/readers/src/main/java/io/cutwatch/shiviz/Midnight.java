@@ -20,6 +20,11 @@ final class Midnight {
   /** A larger one is rather a long wait within one day. */
   private static final long STEP_BACK_OVER_MIDNIGHT_MICROS = TimeUnit.MINUTES.toMicros(5);
 
+  /**
+   * A log that nothing takes across midnight, and that is silent for so long there, is of one day.
+   */
+  private static final long NIGHT_MICROS = TimeUnit.HOURS.toMicros(2);
+
   private final long[] dial;
 
   /**
@@ -36,7 +41,12 @@ final class Midnight {
       if (previous != null) {
         step(previous, event);
       }
-      event.senders.stream().filter(each -> !each.isMissing()).forEach(each -> step(each, event));
+      for (Event sender : event.senders) {
+        // A longer way round is a difference between the hosts' clocks or zones.
+        if (!sender.isMissing() && forward(timeOfDay(sender), timeOfDay(event)) < DAY_MICROS / 2) {
+          step(sender, event);
+        }
+      }
     }
   }
 
@@ -70,6 +80,9 @@ final class Midnight {
     for (int i = 0; i < dial.length; i++) {
       steps += crossings[i];
       long stretch = forward(dial[Math.floorMod(i - 1, dial.length)], dial[i]);
+      if (steps == 0 && i == 0 && stretch > NIGHT_MICROS) {
+        return dial[0];
+      }
       if (steps == 0 && stretch > longest) {
         start = dial[i];
         longest = stretch;

@@ -40,6 +40,19 @@ class MidnightTest {
   }
 
   @Test
+  void hostsThatNeverTalkAndAreFarFromMidnightAreOfOneDay() {
+    String log =
+        "06:00:00 a {'a':1} up|07:00:00 a {'a':2} down|22:00:00 b {'b':1} up|22:30:00 b {'b':2} down|";
+    assertThat(verdict(log, "WITHIN 8h")).isEqualTo("never-held");
+  }
+
+  @Test
+  void aReplyFromAnotherTimeZoneHasNotWaitedADay() {
+    String log = "10:00:00 a {'a':1} up|13:00:01 b {'a':1,'b':1} up|10:00:02 a {'a':2,'b':1} down|";
+    assertThat(verdict(log, "")).isEqualTo("detected");
+  }
+
+  @Test
   void aClockThatStepsBackHasNotWaitedADay() {
     String log = "00:00:01 a {'a':1} up|23:59:59 a {'a':2} down|00:00:04 b {'b':1} up|";
     assertThat(verdict(log, "WITHIN 3s")).isEqualTo("detected");

@@ -44,9 +44,10 @@ public final class HttpStamps {
                 ? new StampedSecureExchange(stamped, secure.getSSLSession())
                 : stamped);
       } catch (IOException | RuntimeException | Error e) {
-        stamped.handlerFailed();
+        stamped.handlerEnded(true);
         throw e;
       }
+      stamped.handlerEnded(false);
     };
   }
 }

@@ -25,9 +25,11 @@ final class StampedExchange extends HttpExchange {
     this.body = headers.responseBody();
   }
 
-  /** The server is about to close the connection. */
-  void handlerFailed() {
-    headers.releaseQuietly(true);
+  /**
+   * Whoever called the handler has the real exchange, and may close it. After a failure it will.
+   */
+  void handlerEnded(boolean failed) {
+    headers.releaseQuietly(failed);
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscribers;
@@ -56,6 +57,58 @@ class ResponseBodyTest {
           }
         };
     assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamsStampIsAcceptedWhenItIsRead(boolean readsFirst) throws Exception {
+    Handover.Program program =
+        handover -> {
+          HttpHandler handler =
+              HttpStamps.handler(
+                  requireNonNull(handover.giver()), giving(handover, 5, false), timeout -> {});
+          try (Site site = Site.jdk(null, handler);
+              InputStream body =
+                  Site.client(handover.taker())
+                      .send(site.request(), HttpResponse.BodyHandlers.ofInputStream())
+                      .body()) {
+            while (body.available() == 0) {
+              Thread.sleep(5);
+            }
+            if (readsFirst) {
+              assertThat(body.readAllBytes()).isEqualTo(YOURS);
+            }
+            handover.take();
+          }
+        };
+    assertThat(Handover.verdictOf(program))
+        .isEqualTo(readsFirst ? Verdict.NEVER_HELD : Verdict.DETECTED);
+  }
+
+  @Test
+  void aResponseLeavesThoughAnOuterHandlerClosesTheExchange() throws Exception {
+    Handover.Program program =
+        handover -> {
+          HttpHandler inner =
+              exchange -> {
+                handover.release();
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(YOURS);
+              };
+          HttpHandler stamped =
+              HttpStamps.handler(requireNonNull(handover.giver()), inner, timeout -> {});
+          HttpHandler outer =
+              exchange -> {
+                try (exchange) {
+                  stamped.handle(exchange);
+                }
+              };
+          try (Site site = Site.jdk(null, outer)) {
+            assertThat(site.get(Site.client(handover.taker())).body()).isEqualTo("yours");
+            handover.take();
+          }
+        };
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.NEVER_HELD);
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> batch) {
     Map<TopicPartition, List<ConsumerRecord<K, V>>> partitions = new LinkedHashMap<>();
     boolean isEmpty = true;
+    unread.acceptAll();
     for (TopicPartition partition : batch.partitions()) {
       List<AcceptingRecord<K, V>> records =
           batch.records(partition).stream()

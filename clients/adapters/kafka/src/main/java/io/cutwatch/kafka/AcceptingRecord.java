@@ -19,6 +19,7 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
   private boolean accepted;
   private boolean wasTaken;
   private volatile boolean wasRead;
+  private volatile boolean copied;
 
   AcceptingRecord(
       ConsumerRecord<K, V> record, Consumer<Headers> acceptStampIn, UnreadRecords unread) {
@@ -47,6 +48,29 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
       }
     }
     return this;
+  }
+
+  void wasCopied() {
+    copied = true;
+  }
+
+  /** A look at where a copy's record came from takes it in hand again. */
+  private ConsumerRecord<K, V> glanced() {
+    if (copied && !wasRead) {
+      copied = false;
+      unread.taken(this);
+    }
+    return record;
+  }
+
+  @Override
+  public String topic() {
+    return glanced().topic();
+  }
+
+  @Override
+  public int partition() {
+    return glanced().partition();
   }
 
   private ConsumerRecord<K, V> read() {

@@ -38,7 +38,11 @@ final class UnreadRecords implements AutoCloseable {
       if (taken.get(i).record().equals(record)) {
         Thread taker = taken.remove(i).by();
         if (taker.equals(Thread.currentThread())) {
-          taken.subList(i, last).removeIf(later -> later.by().equals(taker));
+          List<Taken> later = taken.subList(i, last);
+          later.stream()
+              .filter(each -> each.by().equals(taker))
+              .forEach(each -> each.record().wasCopied());
+          later.removeIf(each -> each.by().equals(taker));
         }
         break;
       }
@@ -46,7 +50,8 @@ final class UnreadRecords implements AutoCloseable {
     any = !taken.isEmpty();
   }
 
-  private void acceptAll() {
+  /** Call this for each new batch too, so that no more than one is kept. */
+  void acceptAll() {
     if (any) {
       synchronized (this) {
         taken.forEach(each -> each.record().accept());

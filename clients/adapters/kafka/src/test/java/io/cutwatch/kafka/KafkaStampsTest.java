@@ -90,6 +90,21 @@ class KafkaStampsTest {
   }
 
   @Test
+  void aRecordOfACopyThatIsKnownOnlyByItsTopicIsAccepted() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            List<ConsumerRecord<String, String>> copy = new ArrayList<>();
+            poll(consumer).forEach(copy::add);
+            assertThat(copy.get(0).value()).isEqualTo("record 0");
+            assertThat(copy.get(5).topic()).isEqualTo(partition.topic());
+            handover.take();
+          }
+        });
+  }
+
+  @Test
   void aRecordThatIsActedOnUnreadIsAccepted() throws Exception {
     assertOrderedByStamps(
         handover -> {

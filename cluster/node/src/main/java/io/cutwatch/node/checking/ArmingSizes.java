@@ -1,5 +1,7 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.model.WatchSpec;
+
 /** How much heap a watch's ended armings take, in the terms of {@link WatchSizes}. */
 public final class ArmingSizes {
   /** What an arming takes whatever its condition. */
@@ -10,8 +12,13 @@ public final class ArmingSizes {
 
   private ArmingSizes() {}
 
-  /** Of so many ended armings of a watch whose globs stand for so many terms. */
-  public static long of(int ended, long globTerms) {
-    return ended * (FIXED_TERMS + globTerms * PERCENT_KEPT / 100);
+  /** Cursors count in full, since one late history wakes all ended armings at once. */
+  public static long of(int ended, WatchSpec watch, WatchSizes sizes, int processes) {
+    if (ended == 0) {
+      return 0;
+    }
+    long globTerms = sizes.ofGlobs(watch);
+    long otherTerms = sizes.of(watch, processes) - globTerms;
+    return ended * (FIXED_TERMS + otherTerms + globTerms * PERCENT_KEPT / 100);
   }
 }

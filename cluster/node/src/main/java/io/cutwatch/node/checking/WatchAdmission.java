@@ -72,7 +72,7 @@ final class WatchAdmission {
             Split.sharesOf(job, watch).isEmpty()
                 ? 0
                 : sizer.of(watch.spec(), processes)
-                    + ArmingSizes.of(watch.earlier().size(), sizer.ofGlobs(watch.spec())));
+                    + ArmingSizes.of(watch.earlier().size(), watch.spec(), sizer, processes));
   }
 
   boolean admits(RunWatch watch) {

@@ -80,7 +80,7 @@ final class ExpansionLimit {
     long addedBefore = ledger.termsEverAdded();
     Run run = ledger.run(name);
     List<String> roster = run.facts().roster();
-    long more = ArmingSizes.of(1, new WatchSizes(roster).ofGlobs(run.watch(watch).spec()));
+    long more = ArmingSizes.of(1, run.watch(watch).spec(), new WatchSizes(roster), sizeOf(roster));
     long spare =
         spareBeside(
             ledger,
@@ -125,6 +125,10 @@ final class ExpansionLimit {
     return limit - own - others;
   }
 
+  private static int sizeOf(@Nullable List<String> roster) {
+    return roster == null ? 0 : roster.size();
+  }
+
   private static boolean mayHaveGlob(WatchSpec watch) {
     return watch.condition().contains("*");
   }
@@ -133,8 +137,8 @@ final class ExpansionLimit {
     var sizes = new WatchSizes(roster);
     long sum = 0;
     for (RunWatch watch : watches) {
-      long globTerms = sizes.ofGlobs(watch.spec());
-      sum += globTerms + ArmingSizes.of(watch.earlier().size(), globTerms);
+      sum += sizes.ofGlobs(watch.spec());
+      sum += ArmingSizes.of(watch.earlier().size(), watch.spec(), sizes, sizeOf(roster));
     }
     return sum;
   }

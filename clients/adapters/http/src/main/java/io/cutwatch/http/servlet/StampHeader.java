@@ -93,6 +93,9 @@ final class StampHeader {
       Object fields = jetty.get().get().invoke(unwrapped);
       jetty.get().put().invoke(fields, Probe.STAMP_HEADER, probe.stampText());
     } catch (ReflectiveOperationException e) {
+      if (e.getCause() instanceof UnsupportedOperationException) {
+        return; // Jetty 12.0 makes the fields read-only once they have left.
+      }
       throw new IllegalStateException("cutwatch: this Jetty is not supported", e);
     }
   }

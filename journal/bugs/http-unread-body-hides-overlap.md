@@ -1,0 +1,9 @@
+# The stamp of a body that was not yet read hid an overlap
+
+Found by the tester of `adapters`, a model. [The body's stamp](W5-http-streamed-body.md) had caused it.
+
+**Cause.** It was accepted as bytes arrived, and the JDK fetches ahead for `ofInputStream`.
+
+**Fix.** For that handler it is accepted at the first read. A mapping subscriber, as of `ofLines`, may hide such a stream, so there the stamp is only counted.
+
+**Test.** `ResponseBodyTest.aStreamsStampIsAcceptedWhenItIsRead`.
