@@ -3,9 +3,11 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Gap;
+import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapCausesTest {
   @Test
@@ -20,5 +22,32 @@ class GapCausesTest {
     assertThat(run.conclude(a).gaps())
         .extracting(Gap::reason)
         .containsExactlyInAnyOrder("spool space ran out", "a message left without its stamp");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the gap for a change after the close is taken to hide receives too",
+      withExceptions = AssertionError.class)
+  void aChangeAfterTheCloseHidesNoMatchOfOtherProcesses() {
+    ScriptedRun run = new ScriptedRun("leader@a AND leader@b");
+    ScriptedProbe p = run.open("p");
+    Flag busy = p.probe().flag("busy");
+    for (int i = 0; i <= 100; i++) {
+      busy.set(i % 2 == 0);
+    }
+    // What a sealer writes for such a change, but for the cause, which a script cannot choose.
+    p.beginGap();
+    p.seal();
+    p.restart();
+    ScriptedProbe b = run.open("b");
+    ScriptedRun.send(p, b);
+    ScriptedProbe a = run.open("a");
+    a.probe().flag("leader").set(true);
+    ScriptedRun.send(a, b);
+    b.probe().flag("leader").set(true);
+    a.probe().flag("leader").set(false);
+    run.conclude(p, b, a);
+
+    assertThat(run.detections).hasSize(1);
   }
 }
