@@ -39,7 +39,7 @@ public final class WatchSizes {
   }
 
   /** Those, its own, and the worth of its cursors in a run of so many processes. */
-  long of(WatchSpec watch, int processes) {
+  public long of(WatchSpec watch, int processes) {
     List<Term> terms = termsOf(watch);
     boolean chooses =
         terms.stream()

@@ -85,7 +85,7 @@ final class ExpansionLimit {
         spareBeside(
             ledger,
             name,
-            terms(run.watches(), roster) + more,
+            terms(run.watches(), roster) + more + uncounted(ledger),
             "Earlier armings count too: remove the watch and add it again with \"since\"");
     return new Room(more, addedBefore + more + spare);
   }
@@ -123,6 +123,18 @@ final class ExpansionLimit {
               .formatted(own, others, limit, advice));
     }
     return limit - own - others;
+  }
+
+  /** What open watches take beside their globs. An ended arming must not take that from them. */
+  private static long uncounted(LedgerView ledger) {
+    long sum = 0;
+    for (Run run : ledger.runs()) {
+      var noGlobs = new WatchSizes(null);
+      for (RunWatch watch : run.concluded() ? List.<RunWatch>of() : run.watches()) {
+        sum += noGlobs.of(watch.spec(), sizeOf(run.facts().roster()));
+      }
+    }
+    return sum;
   }
 
   private static int sizeOf(@Nullable List<String> roster) {

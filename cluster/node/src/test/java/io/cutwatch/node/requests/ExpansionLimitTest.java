@@ -81,6 +81,19 @@ class ExpansionLimitTest {
   }
 
   @Test
+  void aRearmingLeavesOtherWatchesTheirCursors() {
+    Ledger ledger = LocalLedger.inMemory();
+    var limit = new ExpansionLimit(ledger::view, 900 * WatchSizes.HEAP_BYTES_PER_TERM);
+    ledger.submit(new Command.StartRun("one", ROSTER, List.of(), watches(1), 1)).join();
+    limit.checkRearming("one", "w0");
+
+    var pair = new WatchSpec("pair", "f@$a AND f@$b", null);
+    ledger.submit(new Command.AddWatches("one", List.of(pair))).join();
+
+    assertThatThrownBy(() -> limit.checkRearming("one", "w0")).hasMessageContaining("919 terms");
+  }
+
+  @Test
   void globsThatNoIndexNarrowsAreRefusedBeforeTheyReachTheLedger() {
     var limit = new ExpansionLimit(LocalLedger.inMemory()::view, Long.MAX_VALUE);
     List<WatchSpec> watches =

@@ -1,0 +1,11 @@
+# An accepted re-arming took the room of other watches
+
+Found by the tester of `limits`, a model. [The charge for ended armings](rearming-kills-node.md) had caused it.
+
+**Cause.** The limit on requests counted only globs and armings, and a node's admission counts cursors too. So the last re-armings made live watches wait.
+
+**Fix.** A re-arming is held against all that open watches take.
+
+**Still open.** It sizes every open watch each time, which takes seconds beside a run with thousands of globs.
+
+**Test.** `ExpansionLimitTest.aRearmingLeavesOtherWatchesTheirCursors`.
