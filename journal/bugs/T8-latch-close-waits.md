@@ -6,7 +6,7 @@ Found by the tester of `adapters`, a model.
 
 **Cause.** The stamps were a list in one node, so a release had to read it and then write it.
 
-**Fix.** A stamp is the name of a child, and is created without a read or a wait. A latch also reads in the background, and a timed `acquire` waits only for what is left of its time, or 1 s.
+**Fix.** A stamp is the name of a child, and is created without a read or a wait. A latch also reads in the background.
 
 **Cost.** The layout under `/cutwatch` changed, so all holders of a path need the new adapter. Other acquires still wait up to 10 s if ZooKeeper leaves just after the grant: a stamp cannot be accepted after the fact.
 

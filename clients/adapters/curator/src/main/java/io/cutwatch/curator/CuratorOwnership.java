@@ -29,7 +29,7 @@ public final class CuratorOwnership {
 
   private final Probe probe;
   private final CuratorFramework client;
-  private final ReleaseStamps stamps;
+  private final String stampRoot;
 
   /** Keeps the stamps under {@code /cutwatch}, in the client's namespace. */
   public CuratorOwnership(Probe probe, CuratorFramework client) {
@@ -43,7 +43,7 @@ public final class CuratorOwnership {
   public CuratorOwnership(Probe probe, CuratorFramework client, String stampRoot) {
     this.probe = probe;
     this.client = client;
-    this.stamps = new ReleaseStamps(probe, client, PathUtils.validatePath(stampRoot));
+    this.stampRoot = PathUtils.validatePath(stampRoot);
   }
 
   /** A new latch, whose flag is true while {@link LeaderLatch#hasLeadership} is. */
@@ -108,6 +108,7 @@ public final class CuratorOwnership {
   private Resource resource(String flag, String path) {
     String namespace = client.getNamespace();
     String key = (namespace.isEmpty() ? "" : "/" + namespace) + PathUtils.validatePath(path);
+    ReleaseStamps stamps = new ReleaseStamps(probe, client, stampRoot);
     return new Resource(path, stamps, new HoldCounts.Key(probe.keyedFlag(flag), key), COUNTS);
   }
 }

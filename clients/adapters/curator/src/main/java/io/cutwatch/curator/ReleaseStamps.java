@@ -6,12 +6,10 @@ import io.cutwatch.probe.Probe;
 import java.net.URLEncoder;
 import java.util.List;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.imps.CuratorFrameworkState;
+import org.apache.curator.framework.api.CuratorListener;
+import org.apache.curator.framework.listen.Listenable;
 import org.apache.curator.utils.ZKPaths;
-import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.KeeperException.Code;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +33,13 @@ final class ReleaseStamps {
 
   private final Probe probe;
   private final CuratorFramework client;
+  private final Listenable<CuratorListener> clientEvents;
   private final String root;
 
   ReleaseStamps(Probe probe, CuratorFramework client, String root) {
     this.probe = probe;
     this.client = client;
+    this.clientEvents = ClientEvents.of(client);
     this.root = root;
   }
 
@@ -81,49 +81,21 @@ final class ReleaseStamps {
    * before the recipe's own delete, or the client's close, frees the resource. A session that has
    * expired writes nothing, and rightly: no successor had to wait for this release.
    */
-  void leave(String path, Found found) {
+  @Nullable StampWrite leave(String path, Found found) {
     ZooKeeper session = found.session();
-    if (session != null) {
-      List<String> accepted = found.stamps();
-      write(
-          session,
-          ZKPaths.makePath(client.getNamespace(), nodeFor(path)),
-          probe.stampText(),
-          accepted == null ? List.of() : accepted);
+    if (session == null) {
+      return null;
     }
-  }
-
-  /**
-   * Curator's own background calls would be retried in no order. This one is queued again before
-   * Curator hears that the delete behind it failed too.
-   */
-  private void write(ZooKeeper session, String node, String stamp, List<String> covered) {
-    session.create(
-        ZKPaths.makePath(node, stamp),
-        new byte[0],
-        ZooDefs.Ids.READ_ACL_UNSAFE, // It has no data. The parent says who may list or delete it.
-        CreateMode.PERSISTENT,
-        (result, child, unused, name) -> {
-          Code code = Code.get(result);
-          if (code == Code.CONNECTIONLOSS) {
-            if (client.getState() == CuratorFrameworkState.STARTED) {
-              write(session, node, stamp, covered);
-            }
-          } else if (code != Code.OK && code != Code.NODEEXISTS && code != Code.SESSIONEXPIRED) {
-            LOG.log(
-                System.Logger.Level.WARNING,
-                "cutwatch: could not leave a stamp in {0} ({1}), so this handover may look like an"
-                    + " overlap",
-                node,
-                code);
-          }
-        },
-        null);
-    for (String older : covered) {
-      if (!older.equals(stamp)) {
-        session.delete(ZKPaths.makePath(node, older), -1, (result, child, unused) -> {}, null);
-      }
-    }
+    List<String> accepted = found.stamps();
+    StampWrite write =
+        new StampWrite(
+            session,
+            clientEvents,
+            ZKPaths.makePath(client.getNamespace(), nodeFor(path)),
+            probe.stampText(),
+            accepted == null ? List.of() : accepted);
+    write.start();
+    return write;
   }
 
   private String nodeFor(String path) {

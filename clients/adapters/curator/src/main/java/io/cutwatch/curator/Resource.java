@@ -1,5 +1,7 @@
 package io.cutwatch.curator;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a recipe guards: its path, and the flag that says that this process holds it. */
 final class Resource {
   private final String path;
@@ -16,18 +18,15 @@ final class Resource {
 
   /** Call this once ZooKeeper has granted the resource, before the application is told. */
   Hold acquired() {
-    return acquired(startReading(), Long.MAX_VALUE);
+    return acquired(startReading());
   }
 
   StampRead startReading() {
     return stamps.startReading(path);
   }
 
-  /**
-   * @param limitNs how much longer the application is ready to wait
-   */
-  Hold acquired(StampRead read, long limitNs) {
-    ReleaseStamps.Found found = read.await(limitNs);
+  Hold acquired(StampRead read) {
+    ReleaseStamps.Found found = read.await();
     stamps.accept(found);
     counts.add(flag);
     return new Hold(found);
@@ -37,6 +36,7 @@ final class Resource {
   final class Hold {
     private final ReleaseStamps.Found found;
     private boolean raised = true;
+    private volatile @Nullable StampWrite write;
 
     private Hold(ReleaseStamps.Found found) {
       this.found = found;
@@ -52,7 +52,15 @@ final class Resource {
     /** Call this before the recipe deletes its node. It does not wait. */
     void release() {
       lowerFlag();
-      stamps.leave(path, found);
+      write = stamps.leave(path, found);
+    }
+
+    /** Waits for the stamp of a release, if there was one. Any thread may call this. */
+    void finishStamp() {
+      StampWrite started = write;
+      if (started != null) {
+        started.finish();
+      }
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.cutwatch.curator;
 
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -8,6 +7,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.curator.framework.api.CuratorEventType;
 import org.apache.curator.framework.api.CuratorListener;
+import org.apache.curator.framework.imps.CuratorFrameworkState;
 import org.apache.curator.framework.listen.Listenable;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListener;
 import org.apache.curator.framework.state.ConnectionState;
@@ -23,33 +23,13 @@ final class SelectorListener implements LeaderSelectorListener {
   SelectorListener(LeaderSelectorListener application, Resource resource, CuratorFramework client) {
     this.application = application;
     this.resource = resource;
-    this.clientEvents = eventsOf(client);
-  }
-
-  /** What {@code usingNamespace} returns has no events, and no way to the client behind it. */
-  private static Listenable<CuratorListener> eventsOf(CuratorFramework client) {
-    try {
-      return client.getCuratorListenable();
-    } catch (UnsupportedOperationException facade) {
-      for (Class<?> type = client.getClass(); type != null; type = type.getSuperclass()) {
-        for (Field field : type.getDeclaredFields()) {
-          if (field.getName().equals("client") && field.trySetAccessible()) {
-            try {
-              return eventsOf((CuratorFramework) field.get(client));
-            } catch (IllegalAccessException e) {
-              facade.addSuppressed(e);
-            }
-          }
-        }
-      }
-      throw new IllegalStateException("cutwatch: this Curator client is not supported", facade);
-    }
+    this.clientEvents = ClientEvents.of(client);
   }
 
   @Override
   public void takeLeadership(CuratorFramework leader) throws Exception {
     Resource.Hold hold = resource.acquired();
-    Term term = new Term();
+    Term term = new Term(hold);
     clientEvents.addListener(term);
     try {
       application.takeLeadership(leader);
@@ -57,7 +37,10 @@ final class SelectorListener implements LeaderSelectorListener {
       term.returned = true;
       hold.release();
       term.stamped.countDown();
-      clientEvents.removeListener(term);
+      // A close that has begun may miss the stamp's own listener.
+      if (leader.getState() == CuratorFrameworkState.STARTED) {
+        clientEvents.removeListener(term);
+      }
     }
   }
 
@@ -74,7 +57,12 @@ final class SelectorListener implements LeaderSelectorListener {
   private static final class Term implements CuratorListener {
     private final Thread leader = Thread.currentThread();
     private final CountDownLatch stamped = new CountDownLatch(1);
+    private final Resource.Hold hold;
     private volatile boolean returned;
+
+    Term(Resource.Hold hold) {
+      this.hold = hold;
+    }
 
     @Override
     public void eventReceived(CuratorFramework client, CuratorEvent event) {
@@ -90,6 +78,7 @@ final class SelectorListener implements LeaderSelectorListener {
           interrupted = true;
         }
       }
+      hold.finishStamp();
       if (interrupted) {
         Thread.currentThread().interrupt();
       }

@@ -16,15 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One reading of a recipe's stamps. A failure is logged and never thrown. Thread-safe. */
 final class StampRead {
-  private static final Duration MOST_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  /** Even an acquire with no time to spare waits for the server's answers. */
-  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE_IF_INTERRUPTED = Duration.ofSeconds(1);
 
   private static final System.Logger LOG = System.getLogger("io.cutwatch.curator");
 
   /** The client's retries may be endless, so they do not run on the application's threads. */
-  private static final ExecutorService THREADS =
+  static final ExecutorService THREADS =
       Executors.newCachedThreadPool(ThreadUtils.newGenericThreadFactory("cutwatch-curator"));
 
   private final String node;
@@ -57,10 +56,9 @@ final class StampRead {
   }
 
   /** An interrupt shortens the wait, and is kept for the caller. */
-  ReleaseStamps.Found await(long applicationLimitNs) {
+  ReleaseStamps.Found await() {
     long startNs = System.nanoTime();
-    long patienceNs =
-        Math.max(LEAST_PATIENCE.toNanos(), Math.min(applicationLimitNs, MOST_PATIENCE.toNanos()));
+    long patienceNs = PATIENCE.toNanos();
     boolean interrupted = false;
     try {
       while (true) {
@@ -70,7 +68,7 @@ final class StampRead {
           return new ReleaseStamps.Found(session, found);
         } catch (InterruptedException e) {
           interrupted = true;
-          patienceNs = LEAST_PATIENCE.toNanos();
+          patienceNs = PATIENCE_IF_INTERRUPTED.toNanos();
         }
       }
     } catch (ExecutionException | TimeoutException e) {

@@ -57,7 +57,7 @@ final class StampedLatch extends LeaderLatch {
   private synchronized void lead(StampRead read) {
     if (read.equals(reading)) {
       reading = null;
-      latest = resource.acquired(read, 0);
+      latest = resource.acquired(read);
       leading = true;
       announced = true;
       application.forEach(LeaderLatchListener::isLeader);

@@ -23,27 +23,25 @@ final class StampedLock implements InterProcessLock {
   @Override
   public void acquire() throws Exception {
     lock.acquire();
-    enter(Long.MAX_VALUE);
+    enter();
   }
 
-  /** Curator takes a null unit for no limit. */
+  /** As in Curator, the time limits the wait for other holders, and not for the server. */
   @Override
   public boolean acquire(long time, @Nullable TimeUnit unit) throws Exception {
-    long startNs = System.nanoTime();
     boolean acquired = lock.acquire(time, unit);
     if (acquired) {
-      long limitNs = unit == null ? Long.MAX_VALUE : Math.max(0, unit.toNanos(time));
-      enter(limitNs - (System.nanoTime() - startNs));
+      enter();
     }
     return acquired;
   }
 
-  private void enter(long limitNs) {
+  private void enter() {
     Entered outer = owners.get(owner());
     owners.put(
         owner(),
         outer == null
-            ? new Entered(resource.acquired(resource.startReading(), limitNs), 1)
+            ? new Entered(resource.acquired(), 1)
             : new Entered(outer.hold(), outer.depth() + 1));
   }
 

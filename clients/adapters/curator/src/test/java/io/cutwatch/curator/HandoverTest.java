@@ -2,22 +2,27 @@ package io.cutwatch.curator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderSelector;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
+import org.apache.curator.framework.recipes.locks.InterProcessLock;
+import org.apache.curator.framework.recipes.locks.InterProcessMutex;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leaderships that end while the server is away, or as the client closes. */
 @Timeout(120)
@@ -43,6 +48,69 @@ class HandoverTest {
       assertThat(b.await(60, TimeUnit.SECONDS)).isTrue();
       assertThat(b.hasLeadership()).isTrue();
       assertThat(Overlaps.found(run, "leader")).isEmpty();
+    }
+  }
+
+  @Test
+  void aClientThatClosesBeforeItsStampIsWrittenStillHandsOver() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      CuratorFramework client = server.client();
+      LeaderLatch a = latch(run, "a", client);
+      a.await();
+      LeaderLatch b = latch(run, "b", server.client());
+      server.ignore(client);
+      a.close();
+      server.closeAndDisconnect(client);
+      b.await();
+      assertThat(Overlaps.found(run, "leader")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stamp is lost with the session, and the successor cannot tell",
+      withExceptions = AssertionError.class)
+  void aReleaseInAnOutageThatOutlastsTheSessionIsNoOverlap() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      CuratorFramework client = server.client();
+      LeaderLatch a = latch(run, "a", client);
+      a.await();
+      LeaderLatch b = latch(run, "b", server.client());
+      server.ignore(client);
+      a.close();
+      server.expire(client);
+      b.await();
+      assertThat(run.finish().watches().get(0).verdict()).isNotEqualTo(Verdict.DETECTED);
+    }
+  }
+
+  @Test
+  void aStallThatOutlastsATimedAcquireLeavesNoGap() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      FutureTask<Boolean> stall =
+          new FutureTask<>(
+              () -> {
+                Thread.sleep(1500);
+                server.disconnect(client);
+                return true;
+              });
+      InterProcessLock stallsOnceGranted =
+          new InterProcessMutex(client, PATH) {
+            @Override
+            public boolean acquire(long time, TimeUnit unit) throws Exception {
+              boolean acquired = super.acquire(time, unit);
+              server.ignore(client);
+              new Thread(stall).start();
+              return acquired;
+            }
+          };
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, stallsOnceGranted);
+      assertThat(lock.acquire(1, TimeUnit.SECONDS)).isTrue();
+      stall.get();
+      lock.release();
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 

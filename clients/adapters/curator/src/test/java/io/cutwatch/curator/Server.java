@@ -93,6 +93,20 @@ final class Server implements AutoCloseable {
         client, () -> connections.closeSession(session, ServerCnxn.DisconnectReason.UNKNOWN));
   }
 
+  /** Closes an ignored client, and cuts its connection once that close waits. */
+  void closeAndDisconnect(CuratorFramework client) throws Exception {
+    long session = sessionOf(client);
+    Thread closing = new Thread(client::close);
+    closing.start();
+    while (closing.getState() == Thread.State.RUNNABLE
+        || closing.getState() == Thread.State.BLOCKED) {
+      Thread.sleep(1);
+    }
+    connections.closeSession(session, ServerCnxn.DisconnectReason.UNKNOWN);
+    closing.join();
+    server.expire(session);
+  }
+
   private static long sessionOf(CuratorFramework client) throws Exception {
     return client.getZookeeperClient().getZooKeeper().getSessionId();
   }

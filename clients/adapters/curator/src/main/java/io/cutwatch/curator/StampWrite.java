@@ -1,0 +1,143 @@
+package io.cutwatch.curator;
+
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.CuratorEvent;
+import org.apache.curator.framework.api.CuratorEventType;
+import org.apache.curator.framework.api.CuratorListener;
+import org.apache.curator.framework.listen.Listenable;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
+
+/**
+ * One stamp on its way to ZooKeeper. The client's close waits for it, since a successor cannot tell
+ * a lost stamp from a holder that outlived its session. Thread-safe.
+ */
+final class StampWrite implements CuratorListener {
+  private static final System.Logger LOG = System.getLogger("io.cutwatch.curator");
+
+  /** A stamp has no data. Its parent says who may list or delete it. */
+  private static final List<ACL> ACCESS = ZooDefs.Ids.READ_ACL_UNSAFE;
+
+  private final ZooKeeper session;
+  private final Listenable<CuratorListener> clientEvents;
+  private final String node;
+  private final String stamp;
+  private final List<String> covered;
+  private final long deadlineNs;
+  private final CountDownLatch settled = new CountDownLatch(1);
+
+  StampWrite(
+      ZooKeeper session,
+      Listenable<CuratorListener> clientEvents,
+      String node,
+      String stamp,
+      List<String> covered) {
+    this.session = session;
+    this.clientEvents = clientEvents;
+    this.node = node;
+    this.stamp = stamp;
+    this.covered = covered;
+    this.deadlineNs =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(session.getSessionTimeout());
+  }
+
+  void start() {
+    clientEvents.addListener(this);
+    queue();
+  }
+
+  /**
+   * Curator's own background calls would be retried in no order. This one is queued again before
+   * Curator hears that the delete behind it failed too.
+   */
+  private void queue() {
+    session.create(
+        ZKPaths.makePath(node, stamp),
+        new byte[0],
+        ACCESS,
+        CreateMode.PERSISTENT,
+        (result, child, unused, name) -> {
+          if (needsRetryAfter(Code.get(result))) {
+            queue();
+          }
+        },
+        null);
+    for (String older : covered) {
+      if (!older.equals(stamp)) {
+        session.delete(ZKPaths.makePath(node, older), -1, (result, child, unused) -> {}, null);
+      }
+    }
+  }
+
+  @Override
+  public void eventReceived(CuratorFramework client, CuratorEvent event) {
+    if (event.getType() == CuratorEventType.CLOSING) {
+      finish();
+    }
+  }
+
+  /** Waits until the stamp is written, or a session's length after the release. */
+  void finish() {
+    StampRead.THREADS.execute(this::writeDirectly);
+    boolean interrupted = false;
+    while (settled.getCount() > 0) {
+      try {
+        if (!settled.await(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+          settle(Code.OPERATIONTIMEOUT);
+        }
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Needs no callback: the thread that closes may be ZooKeeper's event thread, or block it. */
+  private void writeDirectly() {
+    boolean needed = settled.getCount() > 0;
+    while (needed) {
+      try {
+        session.create(ZKPaths.makePath(node, stamp), new byte[0], ACCESS, CreateMode.PERSISTENT);
+        needed = needsRetryAfter(Code.OK);
+      } catch (KeeperException e) {
+        needed = needsRetryAfter(e.code());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+    }
+  }
+
+  private boolean needsRetryAfter(Code code) {
+    if (code != Code.CONNECTIONLOSS || !session.getState().isAlive()) {
+      settle(code);
+    }
+    return settled.getCount() > 0;
+  }
+
+  private synchronized void settle(Code code) {
+    if (settled.getCount() == 0) {
+      return;
+    }
+    if (code != Code.OK && code != Code.NODEEXISTS && code != Code.SESSIONEXPIRED) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "cutwatch: could not leave a stamp in {0} ({1}), so this handover may look like an"
+              + " overlap",
+          node,
+          code);
+    }
+    settled.countDown();
+    clientEvents.removeListener(this);
+  }
+}
