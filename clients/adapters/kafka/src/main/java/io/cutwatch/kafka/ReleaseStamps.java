@@ -71,7 +71,8 @@ final class ReleaseStamps {
     }
     List<TopicPartition> partitions = List.copyOf(assigned);
     AtomicReference<Map<TopicPartition, List<String>>> found = new AtomicReference<>();
-    errands.run(() -> attempt(() -> takeOver(partitions, found)), assignmentPatience);
+    long givesUpNs = System.nanoTime() + assignmentPatience.toNanos();
+    errands.run(() -> attempt(() -> takeOver(partitions, found, givesUpNs)), assignmentPatience);
     Map<TopicPartition, List<String>> read = found.get();
     if (read == null) {
       LOG.log(
@@ -91,14 +92,21 @@ final class ReleaseStamps {
     return accepted;
   }
 
+  /**
+   * The wait for a late stamp ends when the assignment gives up. Nobody would accept the stamp
+   * after that, and this consumer's own release would queue behind the wait.
+   */
   private void takeOver(
-      List<TopicPartition> partitions, AtomicReference<Map<TopicPartition, List<String>>> found)
+      List<TopicPartition> partitions,
+      AtomicReference<Map<TopicPartition, List<String>>> found,
+      long givesUpNs)
       throws ExecutionException, InterruptedException {
     held.addAll(partitions);
     Map<TopicPartition, List<String>> first = group.read(partitions);
     Map<TopicPartition, List<String>> latest = first;
     found.set(toAccept(first, latest));
-    long deadlineNs = System.nanoTime() + LATE_STAMP_PATIENCE.toNanos();
+    long nowNs = System.nanoTime();
+    long deadlineNs = nowNs + Math.min(LATE_STAMP_PATIENCE.toNanos(), givesUpNs - nowNs);
     while (hasAnothersMark(latest) && deadlineNs - System.nanoTime() > 0) {
       Thread.sleep(BETWEEN_READS.toMillis());
       latest = group.read(partitions);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A list of words for each partition. They are kept in the offset metadata of a second group that
  * has no members, so the application's own offsets stay untouched. For one thread at a time.
  */
-final class StampGroup {
+class StampGroup {
   private static final String BOOTSTRAP = AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
   private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(2);
   private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(30);
