@@ -6,10 +6,8 @@ Found by the tester of `adapters`, a model.
 
 **Cause.** The listener was closed only after the cancellation's notice.
 
-**Fix.** It is closed after 100 ms at most, on the call's executor, while the notice goes on.
+**Still open.** A call that has reached no server is cancelled at once. Any other waits for its notice, for 2 s at most.
 
-**Not taken.** Closing it at once: a program that then shuts its channel down would lose the notice to a healthy server.
+**Tried and undone.** Closing the listener after 100 ms, which gave a [false alarm](grpc-cancel-then-shutdown-false-alarm.md).
 
-**Cost.** Up to 100 ms.
-
-**Test.** `WaitingTest.aCancellationIsReportedWhileItsNoticeIsStillOut`.
+**Test.** `WaitingTest.aCancellationIsReportedWhileItsNoticeIsStillOut`, which is expected to fail.

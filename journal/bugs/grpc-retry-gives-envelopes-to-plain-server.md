@@ -6,8 +6,8 @@ Found by the tester of `adapters`, a model.
 
 **Cause.** Envelopes were agreed once for each call, but retries and hedges happen beneath the interceptor.
 
-**Fix.** A stream tracer gives each attempt its own id. A message is enclosed only while the attempt that agreed is the only one open, which is decided each time that gRPC marshals it. A retry's headers carry the last stamp sent, and it asks about envelopes again.
+**Fix.** A stream tracer gives each attempt its own id. A message is enclosed only while the attempt that agreed is the only one open, which is decided each time that gRPC marshals it. A retry's headers carry [the stamps of what is replayed](grpc-retry-hides-overlap.md), and it asks about envelopes again.
 
-**Cost.** Replayed messages share one stamp, and are counted. A hedged stream's requests have no stamps while two attempts are open.
+**Cost.** A hedged stream's requests have no stamps while two attempts are open.
 
 **Test.** `RetryTest`.

@@ -30,7 +30,7 @@ final class Attempts extends ClientStreamTracer.Factory {
   @Override
   public ClientStreamTracer newClientStreamTracer(
       ClientStreamTracer.StreamInfo info, Metadata headers) {
-    Attempt attempt = new Attempt();
+    Attempt attempt = new Attempt(new Room(info.getCallOptions().getMaxOutboundMessageSize()));
     open.add(attempt);
     onBegin.accept(attempt, headers);
     return attempt;
@@ -50,7 +50,16 @@ final class Attempts extends ClientStreamTracer.Factory {
   /** Hears of its end from the transport, which does not wait for the application to read. */
   final class Attempt extends ClientStreamTracer {
     private final long id = ThreadLocalRandom.current().nextLong();
+    private final Room room;
     private volatile boolean connected;
+
+    private Attempt(Room room) {
+      this.room = room;
+    }
+
+    Room room() {
+      return room;
+    }
 
     long id() {
       return id;

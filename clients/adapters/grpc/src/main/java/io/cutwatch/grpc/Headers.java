@@ -23,13 +23,9 @@ final class Headers {
   /** Returns a copy, because an application may share the metadata of its errors between calls. */
   static Metadata stamped(Metadata metadata, byte[] stamp) {
     Metadata copy = copy(metadata);
-    putStamp(copy, stamp);
+    copy.discardAll(STAMP);
+    copy.put(STAMP, stamp);
     return copy;
-  }
-
-  static void putStamp(Metadata metadata, byte[] stamp) {
-    metadata.discardAll(STAMP);
-    metadata.put(STAMP, stamp);
   }
 
   /** Removes the stamp, so that an application that forwards metadata does not pass it on. */

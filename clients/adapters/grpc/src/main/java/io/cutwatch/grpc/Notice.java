@@ -20,8 +20,11 @@ import java.nio.ByteBuffer;
  * @param message how many of the call's requests come before the one that this stamps
  */
 record Notice(Kind kind, long call, long message, byte[] stamp) {
+  static final int MOST_OVERHEAD = 1 + 2 * Long.BYTES;
+
   /** What the client is about to do. */
   enum Kind {
+    /** Its stamp is only padding, to see whether a message of that size arrives. */
     SEND_ENVELOPES('E'),
     /** Send a message that has no room for an envelope. */
     MESSAGE('M'),
@@ -46,7 +49,7 @@ record Notice(Kind kind, long call, long message, byte[] stamp) {
   private static final class Marshaller implements MethodDescriptor.Marshaller<Notice> {
     @Override
     public InputStream stream(Notice notice) {
-      ByteBuffer bytes = ByteBuffer.allocate(1 + 2 * Long.BYTES + notice.stamp.length);
+      ByteBuffer bytes = ByteBuffer.allocate(MOST_OVERHEAD + notice.stamp.length);
       bytes.put(notice.kind.code).putLong(notice.call);
       if (notice.kind == Kind.MESSAGE) {
         bytes.putLong(notice.message);

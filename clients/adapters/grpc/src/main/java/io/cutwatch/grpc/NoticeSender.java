@@ -21,7 +21,7 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private static final int TRIES_WITHOUT_PAUSE = 32;
 
   private static final long PAUSE_STEP_MILLIS = 5;
-  private static final int MOST_BYTES = 4 << 20;
+  static final int MOST_BYTES = 4 << 20;
 
   private final Channel channel;
   private final MethodDescriptor<Notice, Notice> method;
@@ -34,25 +34,7 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private boolean echoed;
 
   /** The call's own options and headers take a notice through the same checks and routing. */
-  record Route(Channel channel, String service, CallOptions options, Metadata headers) {
-    /**
-     * Runs the task where gRPC would call the call's listener. A channel does not show its
-     * executor, but uses it to close a call whose context is cancelled, which sends nothing.
-     */
-    void onCallExecutor(Runnable task) {
-      Context.CancellableContext cancelled = Context.ROOT.withCancellation();
-      cancelled.cancel(null);
-      ClientCall.Listener<Notice> listener =
-          new ClientCall.Listener<>() {
-            @Override
-            public void onClose(Status status, Metadata trailers) {
-              task.run();
-            }
-          };
-      cancelled.run(
-          () -> channel.newCall(Notice.methodOf(service), options).start(listener, new Metadata()));
-    }
-  }
+  record Route(Channel channel, String service, CallOptions options, Metadata headers) {}
 
   private NoticeSender(
       Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<Boolean> whenDone) {

@@ -52,8 +52,12 @@ record Outgoing(Supplier<InputStream> bytes) {
       return crossesMultiple(1000, stamp) || crossesMultiple(1024, stamp);
     }
 
+    long sizeWith(byte[] stamp) {
+      return (long) message.length + overhead(stamp);
+    }
+
     private boolean crossesMultiple(int step, byte[] stamp) {
-      return (message.length - 1) / step != (message.length - 1L + overhead(stamp)) / step;
+      return (message.length - 1) / step != (sizeWith(stamp) - 1) / step;
     }
 
     Outgoing bare() {

@@ -15,9 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -34,13 +32,6 @@ import org.jspecify.annotations.Nullable;
  * If it is half-closed by then and all its stamps are equal, it leaves as one request does.
  */
 final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
-  /**
-   * The longest that the application waits to hear of its own cancellation. It is not told at once,
-   * since it may then shut the channel down, and the notice with it.
-   */
-  private static final Executor AFTER_A_CANCELLATION =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
-
   private final Probe probe;
   private final MethodDescriptor<Q, R> method;
   private final CallOptions options;
@@ -49,6 +40,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Context context = Context.current();
   private final Context.CancellationListener onContextCancelled = unused -> contextCancelled();
   private final Attempts attempts = new Attempts(this::attemptBegan, this::attemptEnded);
+  private final SentStamps sent = new SentStamps();
   private final ClientCall<Object, Object> wire;
   private final Outbox outbox = new Outbox(this::stepFailed);
 
@@ -59,13 +51,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private volatile boolean streams;
 
   private volatile byte @Nullable [] streamStartStamp;
-  private volatile byte @Nullable [] lastSentStamp;
   private volatile @Nullable StampedResponses<R> responses;
   private volatile @Nullable Runnable cancelAfterNotice;
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private @Nullable Attempt agreed;
-  private long messagesSent;
   private volatile boolean started;
   private volatile boolean halfClosedOnWire;
   private volatile boolean cancelled;
@@ -132,7 +122,6 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     requestsBeforeStart.forEach(wire::request);
   }
 
-  /** What gRPC replays has no envelopes, so a later attempt's headers cover it. */
   private void attemptBegan(Attempt attempt, Metadata itsHeaders) {
     if (streams && !halfClosedOnWire && attempt.isSole() && !mustAsk.get()) {
       outbox.hold();
@@ -140,9 +129,8 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     }
     new CallTag(attempt.id(), isUnary() ? CallTag.Opens.NOTHING : CallTag.Opens.ALL, streams)
         .putIn(itsHeaders, method);
-    byte[] replayed = lastSentStamp;
-    if (replayed != null) {
-      Headers.putStamp(itsHeaders, replayed);
+    if (streams) {
+      sent.putIn(itsHeaders);
     }
   }
 
@@ -184,15 +172,32 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void sendInTurn(Q message, byte[] stamp) {
-    lastSentStamp = stamp;
-    long number = messagesSent++;
+    long number = sent.add(stamp);
     Attempt to = agreed;
     if (to == null || !to.isSole()) {
       wire.sendMessage(message);
       return;
     }
     Outgoing.Contents contents = Outgoing.Contents.of(method.getRequestMarshaller(), message);
-    if (contents.mayNotFitWith(stamp)) {
+    long size = contents.sizeWith(stamp);
+    if (!contents.mayNotFitWith(stamp) || !to.room().isUnknownFor(size)) {
+      sendWithStamp(to, number, contents, stamp);
+      return;
+    }
+    outbox.hold();
+    sendNotice(
+        to,
+        new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[(int) size]),
+        arrived ->
+            resume(
+                () -> {
+                  to.room().learn(size, arrived);
+                  sendWithStamp(to, number, contents, stamp);
+                }));
+  }
+
+  private void sendWithStamp(Attempt to, long number, Outgoing.Contents contents, byte[] stamp) {
+    if (contents.mayNotFitWith(stamp) && !to.room().holds(contents.sizeWith(stamp))) {
       announce(
           to,
           new Notice(Notice.Kind.MESSAGE, to.id(), number, stamp),
@@ -233,7 +238,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void halfCloseInTurn(byte[] stamp) {
-    lastSentStamp = stamp;
+    sent.add(stamp);
     Runnable halfClose =
         () -> {
           halfClosedOnWire = true;
@@ -305,8 +310,6 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
           List<Attempt> reached = attempts.connected();
           if (!reached.isEmpty()) {
             announceCancellation(reached, stamp, cancelOnWire);
-            AFTER_A_CANCELLATION.execute(
-                () -> closeEarly(Status.CANCELLED.withDescription(message).withCause(cause)));
             return;
           }
           if (responses != null) {
@@ -317,6 +320,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         });
   }
 
+  /** The listener hears only afterwards: it may shut the channel down, and the notice with it. */
   private void announceCancellation(List<Attempt> reached, byte[] stamp, Runnable cancelOnWire) {
     cancelAfterNotice = cancelOnWire;
     AtomicInteger out = new AtomicInteger(reached.size());
@@ -330,12 +334,6 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
               outbox.now(cancelOnWire);
             }
           });
-    }
-  }
-
-  private void closeEarly(Status status) {
-    if (cancelAfterNotice != null) {
-      route().onCallExecutor(() -> closed(status, new Metadata()));
     }
   }
 

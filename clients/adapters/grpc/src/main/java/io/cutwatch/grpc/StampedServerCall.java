@@ -51,6 +51,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
 
   Listener<Object> start(ServerCallHandler<Q, R> handler, Metadata headers) {
     probe.accept(Headers.takeStamp(headers));
+    SentStamps replayed = SentStamps.takeFrom(headers);
     if (tag != null) {
       long id = tag.id();
       openCalls.put(id, this);
@@ -58,7 +59,8 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
       Context.current().addListener(ended -> openCalls.remove(id, this), Runnable::run);
     }
     try {
-      return new Requests(handler.startCall(this, headers));
+      return new Requests(
+          handler.startCall(this, headers), tag == null ? new SentStamps() : replayed);
     } catch (RuntimeException e) {
       throw closeAfterFailure(Status.fromThrowable(e)) ? e : HandlerFailures.withStamp(e, probe);
     } catch (Error e) {
@@ -162,16 +164,19 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     private final Listener<Q> application;
     private final boolean coveredByHeaders =
         tag == null ? method.getType().clientSendsOneMessage() : !tag.streams();
+    private final SentStamps replayed;
     private long messagesReceived;
 
-    Requests(Listener<Q> application) {
+    Requests(Listener<Q> application, SentStamps replayed) {
+      this.replayed = replayed;
       this.application = application;
     }
 
     @Override
     @SuppressWarnings("unchecked")
     public void onMessage(Object received) {
-      byte[] announced = stampsOfBareRequests.remove(messagesReceived++);
+      long step = messagesReceived++;
+      byte[] announced = stampsOfBareRequests.remove(step);
       if (received instanceof Envelope envelope) {
         probe.accept(envelope.stamp());
         Q message = (Q) Objects.requireNonNull(envelope.message(), "an envelope with no request");
@@ -179,7 +184,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
         return;
       }
       if (!coveredByHeaders) {
-        probe.accept(announced);
+        probe.accept(announced != null ? announced : replayed.of(step));
       }
       deliver(() -> application.onMessage((Q) received));
     }
@@ -187,7 +192,8 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     @Override
     public void onHalfClose() {
       if (!coveredByHeaders) {
-        probe.accept(halfCloseStamp);
+        byte[] announced = halfCloseStamp;
+        probe.accept(announced != null ? announced : replayed.of(messagesReceived));
       }
       deliver(application::onHalfClose);
     }

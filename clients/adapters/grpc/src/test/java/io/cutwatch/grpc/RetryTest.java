@@ -19,6 +19,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.util.MutableHandlerRegistry;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -29,8 +30,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An upload fails after its first message, and gRPC replays it to another server. */
+/** An upload fails, and gRPC replays it to another server. */
 @Timeout(60)
 class RetryTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(CLIENT_STREAMING);
@@ -58,7 +60,7 @@ class RetryTest {
   @Test
   void aServerWithoutTheAdapterGetsNoEnvelope() throws Exception {
     try (TestRun run = TestRun.start(List.of())) {
-      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {});
+      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, "one");
     }
   }
 
@@ -78,9 +80,48 @@ class RetryTest {
                 handover.giver(),
                 handover.taker(),
                 Script.on(releasedBefore, handover::release),
-                Script.on(takenAt, handover::take)),
+                Script.on(takenAt, handover::take),
+                "one"),
         verdict,
-        List.of("the replayed message, which the headers cover").size());
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "two, two, NEVER_HELD",
+    "half-close, half-close, NEVER_HELD",
+    "two, one, DETECTED",
+    "half-close, two, DETECTED"
+  })
+  void eachReplayedStepHasItsOwnStamp(String releasedBefore, String takenAt, Verdict verdict)
+      throws Exception {
+    assertOutcome(
+        handover ->
+            upload(
+                handover.giver(),
+                handover.giver(),
+                handover.taker(),
+                Script.on(releasedBefore, handover::release),
+                Script.on(takenAt, handover::take),
+                "half-close"),
+        verdict,
+        0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the headers have room for only the first stamps",
+      withExceptions = AssertionError.class)
+  void aLongReplayKeepsItsLastStamp() {
+    SentStamps sent = new SentStamps();
+    byte[] stamp = new byte[16];
+    for (byte step = 0; step < 100; step++) {
+      stamp[0] = step;
+      sent.add(stamp.clone());
+    }
+    Metadata headers = new Metadata();
+    sent.putIn(headers);
+    assertThat(SentStamps.takeFrom(headers).of(99)).isEqualTo(stamp);
   }
 
   private static void upload(
@@ -88,7 +129,8 @@ class RetryTest {
       Probe firstServer,
       @Nullable Probe secondServer,
       Consumer<String> beforeStep,
-      Consumer<String> atSecond)
+      Consumer<String> atSecond,
+      String failsAt)
       throws Exception {
     BlockingQueue<String> heard = new LinkedBlockingQueue<>();
     ServerServiceDefinition second =
@@ -103,7 +145,7 @@ class RetryTest {
                 METHOD,
                 Script.server(
                     (event, call) -> {
-                      if (event.equals("one")) {
+                      if (event.equals(failsAt)) {
                         services.addService(
                             secondServer == null
                                 ? second
@@ -130,12 +172,18 @@ class RetryTest {
           Script.start(channel.newCall(METHOD, CallOptions.DEFAULT), event -> {});
       beforeStep.accept("one");
       call.sendMessage("one");
-      assertThat(List.of(heard.take(), heard.take())).containsExactly("headers", "one");
+      List<String> steps = new ArrayList<>();
+      while (failsAt.equals("one") && steps.size() < 2) {
+        steps.add(heard.take());
+      }
       beforeStep.accept("two");
       call.sendMessage("two");
       beforeStep.accept("half-close");
       call.halfClose();
-      assertThat(List.of(heard.take(), heard.take())).containsExactly("two", "half-close");
+      while (steps.size() < 4) {
+        steps.add(heard.take());
+      }
+      assertThat(steps).containsExactly("headers", "one", "two", "half-close");
       call.cancel("done", null);
       assertThat(heard.take()).isEqualTo("cancel");
     } finally {

@@ -1,0 +1,34 @@
+package io.cutwatch.grpc;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of how large an attempt's requests may be. A server does not tell its limit, but
+ * has the same one for a notice, so a notice of the size in question finds out. Not thread-safe.
+ */
+final class Room {
+  private long fits;
+  private long tooLarge = NoticeSender.MOST_BYTES - Notice.MOST_OVERHEAD;
+
+  Room(@Nullable Integer clientsLimit) {
+    if (clientsLimit != null) {
+      tooLarge = Math.min(tooLarge, clientsLimit + 1L);
+    }
+  }
+
+  boolean isUnknownFor(long bytes) {
+    return bytes > fits && bytes < tooLarge;
+  }
+
+  boolean holds(long bytes) {
+    return bytes <= fits;
+  }
+
+  void learn(long bytes, boolean arrived) {
+    if (arrived) {
+      fits = bytes;
+    } else {
+      tooLarge = bytes;
+    }
+  }
+}
