@@ -56,7 +56,7 @@ public record Log(Trace trace, int eventCount, List<String> gaps, List<String> u
       Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
       List<Event> order = causality.order();
       if (reader.hasDaylessTimes()) {
-        Midnight.pass(order);
+        Midnight.pass(order, watches.stream().anyMatch(w -> w.condition().wallKeyword() != null));
       }
       order.forEach(playback::play);
       return new Log(playback.finish(), reader.events().size(), causality.gaps(), unmatched);

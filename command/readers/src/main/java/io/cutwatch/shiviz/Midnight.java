@@ -32,7 +32,7 @@ final class Midnight {
    */
   private final int[] crossings;
 
-  private Midnight(List<Event> events) {
+  private Midnight(List<Event> events, boolean comparesHosts) {
     dial = events.stream().mapToLong(Midnight::timeOfDay).sorted().distinct().toArray();
     crossings = new int[dial.length + 1];
     Map<Integer, Event> latest = new HashMap<>();
@@ -42,21 +42,28 @@ final class Midnight {
         step(previous, event);
       }
       for (Event sender : event.senders) {
-        // A longer way round is a difference between the hosts' clocks or zones.
-        if (!sender.isMissing() && forward(timeOfDay(sender), timeOfDay(event)) < DAY_MICROS / 2) {
+        if (!sender.isMissing() && (comparesHosts || !mayHaveChangedZone(sender, event))) {
           step(sender, event);
         }
       }
     }
   }
 
-  /** Moves the times after midnight to the next day. Each event must come after its causes. */
-  static void pass(List<Event> order) {
+  /**
+   * Moves the times after midnight to the next day. Each event must come after its causes.
+   *
+   * @param comparesHosts a watch compares the hosts' times, and so takes them to be of one zone
+   */
+  static void pass(List<Event> order, boolean comparesHosts) {
     List<Event> events = order.stream().filter(event -> !event.isMissing()).toList();
     if (!events.isEmpty()) {
-      long start = new Midnight(events).start();
+      long start = new Midnight(events, comparesHosts).start();
       events.forEach(event -> event.micros = start + forward(start, timeOfDay(event)));
     }
+  }
+
+  private static boolean mayHaveChangedZone(Event sender, Event receiver) {
+    return forward(timeOfDay(sender), timeOfDay(receiver)) >= DAY_MICROS / 2;
   }
 
   private void step(Event from, Event to) {
@@ -90,8 +97,8 @@ final class Midnight {
     }
     if (start < 0) {
       throw new BadInputException(
-          "--time-format has no date, and the log's times go round the whole day; give a format"
-              + " and an expression that have the date");
+          "--time-format has no date, and the log's times go round the whole day, or are of"
+              + " several time zones; give a format and an expression that have the date and zone");
     }
     return start;
   }

@@ -53,6 +53,20 @@ class MidnightTest {
   }
 
   @Test
+  void aMessageMayWaitOvernight() {
+    String log =
+        "17:00:00 a {'a':1} up|18:00:00 a {'a':2} x|18:00:05 a {'a':3} down|08:00:00 b {'a':2,'b':1} up|08:00:09 b {'a':2,'b':2} down|";
+    assertThat(verdict(log, "WITHIN 10h")).isEqualTo("never-held");
+    assertThat(verdict(log, "WITHIN 14h")).isEqualTo("detected");
+  }
+
+  @Test
+  void timesOfTwoZonesAreRefusedOnlyWhereAWatchComparesThem() {
+    String log = "10:00:00 a {'a':1} up|13:00:01 b {'a':1,'b':1} up|10:00:02 a {'a':2,'b':1} down|";
+    assertThatThrownBy(() -> verdict(log, "WITHIN 1s")).hasMessageContaining("time zones");
+  }
+
+  @Test
   void aClockThatStepsBackHasNotWaitedADay() {
     String log = "00:00:01 a {'a':1} up|23:59:59 a {'a':2} down|00:00:04 b {'b':1} up|";
     assertThat(verdict(log, "WITHIN 3s")).isEqualTo("detected");
