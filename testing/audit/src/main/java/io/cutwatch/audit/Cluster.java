@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -178,13 +179,26 @@ final class Cluster {
     await(what, "status", status -> status.path("runs").valueStream().anyMatch(ours));
   }
 
-  /** Repeats the change, on one node after another, until one says that it is durable. */
+  long lastSequence() throws Exception {
+    return ask("report?limit=1&run=" + run).path("last_sequence").asLong();
+  }
+
   void change(String what, Object body) throws Exception {
+    change("POST", what, body);
+  }
+
+  void delete(String what) throws Exception {
+    change("DELETE", what, Map.of());
+  }
+
+  /** Repeats the change, on one node after another, until one says that it is durable. */
+  private void change(String method, String what, Object body) throws Exception {
     String key = UUID.randomUUID().toString();
     String path = what + (what.contains("?") ? "&run=" : "?run=") + run;
     long asked = Time.micros();
-    Time.await(path, () -> members.stream().anyMatch(node -> http.post(node, path, key, body)));
-    recorder.write("change", "", asked, List.of(path, body));
+    Time.await(
+        path, () -> members.stream().anyMatch(node -> http.change(node, method, path, key, body)));
+    recorder.write("change", "", asked, List.of(method, path, body));
   }
 
   JsonNode recordReport(Server node) throws Exception {

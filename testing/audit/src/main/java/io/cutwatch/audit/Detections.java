@@ -5,6 +5,7 @@ import static io.cutwatch.audit.Findings.Promise.EARLIEST_CUT;
 import static io.cutwatch.audit.Findings.Promise.EXACT_CLOCKS;
 import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
 import static io.cutwatch.audit.Findings.Promise.NO_FALSE_ALARM;
+import static io.cutwatch.audit.Findings.Promise.NO_STALE_ANSWER;
 import static io.cutwatch.audit.Findings.Promise.PROOF_HOLDS;
 import static java.util.Objects.requireNonNullElse;
 
@@ -82,7 +83,9 @@ final class Detections {
     expected.plants.forEach(
         (watch, plants) -> {
           BitSet keys = plantsFound.getOrDefault(watch, new BitSet());
-          findings.require(keys.equals(plants.keys()), NEVER_DROPPED, watch, keys.cardinality());
+          boolean whole =
+              keys.equals(plants.keys()) || expected.removedAtSequence.containsKey(watch);
+          findings.require(whole, NEVER_DROPPED, watch, keys.cardinality());
         });
     int hidden = 0;
     for (Map.Entry<String, List<Answer>> watch : truth.answers().entrySet()) {
@@ -120,7 +123,11 @@ final class Detections {
 
   private void compareWithPlants(JsonNode detection, Plants plants) {
     int key = detection.path("bindings").path("k").asInt();
-    BitSet keys = plantsFound.computeIfAbsent(detection.path("watch").asText(), w -> new BitSet());
+    String watch = detection.path("watch").asText();
+    BitSet keys = plantsFound.computeIfAbsent(watch, w -> new BitSet());
+    long last = expected.removedAtSequence.getOrDefault(watch, Long.MAX_VALUE);
+    findings.require(
+        detection.path("sequence").asLong() <= last, NO_STALE_ANSWER, "removed", detection);
     findings.require(plants.keys().get(key), NO_FALSE_ALARM, detection);
     findings.require(!keys.get(key), EACH_ONCE, detection);
     keys.set(key);

@@ -28,7 +28,7 @@ final class Disks {
 
   /** Gives the server a disk of its own, which can be frozen. */
   static void mountFreezable(Stage stage, Server server) throws Exception {
-    String image = server.directory() + ".image";
+    String image = image(server);
     Shell.run("mkfs.ext4", "-q", image, size(stage, 512));
     mount(stage, server, "-o", "loop", image);
   }
@@ -56,6 +56,25 @@ final class Disks {
     } finally {
       Shell.run("fsfreeze", "--unfreeze", server.directory());
     }
+  }
+
+  /** For servers that have been killed, and whose disks are {@link #mountFreezable freezable}. */
+  static void loseUnsynced(List<Server> servers) throws IOException, InterruptedException {
+    for (Server server : servers) {
+      Shell.run("xfs_io", "-x", "-c", "shutdown", server.directory());
+    }
+    for (Server server : servers) {
+      // A mount namespace that was made meanwhile keeps the old image mounted, with its cache.
+      String image = image(server);
+      Shell.run("umount", "--lazy", server.directory());
+      Shell.run("cp", image, image + ".copy");
+      Shell.run("mv", image + ".copy", image);
+      Shell.run("mount", "-o", "loop", image, server.directory());
+    }
+  }
+
+  private static String image(Server server) {
+    return server.directory() + ".image";
   }
 
   /** The files with content whose path below the server's directory matches the expression. */

@@ -68,6 +68,9 @@ final class Expectations {
   /** By watch, the matches of programs that keep no diary. */
   final Map<String, Plants> plants = new HashMap<>();
 
+  /** By planted watch that was removed, the run's last sequence number just afterwards. */
+  final Map<String, Long> removedAtSequence = new HashMap<>();
+
   /** What the product is known to get wrong here. Unlike all the above, it must show. */
   @Nullable KnownIssue knownIssue;
 

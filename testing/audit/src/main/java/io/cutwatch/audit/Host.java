@@ -33,7 +33,7 @@ final class Host {
   }
 
   void startShipper() throws IOException {
-    shipper.start(boot);
+    shipper.start();
   }
 
   /** As {@link Server#use}, for the shipper and for the probes of new processes. */
@@ -61,16 +61,22 @@ final class Host {
             "-c",
             script,
             id.toString());
+    shipper.runUnder(boot);
   }
 
   Process run(Class<?> main, List<String> arguments) throws IOException {
-    List<String> command = new ArrayList<>(boot);
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of("-XX:-UsePerfData", "-cp", classPath));
     command.add(main.getName());
     command.addAll(arguments);
-    ProcessBuilder builder = new ProcessBuilder(command);
+    return run(command);
+  }
+
+  Process run(List<String> command) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(boot));
+    builder.command().addAll(command);
     builder.environment().putAll(environment);
     Path log = Path.of(shipper.directory() + ".application.log");
     return builder.redirectError(Redirect.appendTo(log.toFile())).start();

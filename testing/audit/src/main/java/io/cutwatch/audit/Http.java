@@ -69,9 +69,10 @@ record Http(@Nullable SSLSocketFactory tls) {
   }
 
   /** Whether the node said that the change is durable. */
-  boolean post(Server node, String path, String key, Object body) {
+  boolean change(Server node, String method, String path, String key, Object body) {
     try {
       HttpURLConnection request = open(node, path);
+      request.setRequestMethod(method);
       request.setRequestProperty("Idempotency-Key", key);
       request.setRequestProperty("Content-Type", "application/json");
       request.setDoOutput(true);

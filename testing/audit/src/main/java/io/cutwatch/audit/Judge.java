@@ -77,7 +77,8 @@ final class Judge {
   }
 
   private void checkVerdicts(JsonNode report) {
-    int watches = truth.answers().size() + expected.plants.size();
+    int watches =
+        truth.answers().size() + expected.plants.size() - expected.removedAtSequence.size();
     findings.require(report.path("watches").size() == watches, RIGHT_VERDICT, "watches", report);
     for (JsonNode watch : report.path("watches")) {
       List<Expectations.Gap> due = expected.gapsOf(watch.path("name").asText());

@@ -2,6 +2,7 @@ package io.cutwatch.audit;
 
 import io.cutwatch.audit.NodeFaults.Loss;
 import io.cutwatch.os.Directories;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("all-killed", s -> new NodeFaults(s).killAll(20)),
           new Scenario(
               "ten-minutes-down", Kind.LONG, Shape.USUAL, s -> new NodeFaults(s).killAll(600)),
+          isolated("power-lost", s -> new PowerCuts(s).allAtOnce()),
           plain("every-copy-gone", s -> new NodeFaults(s).loseEveryCopy()),
           plain("members-change", s -> new NodeFaults(s).changeMembers()),
           plain("process-killed", s -> new HostFaults(s).killProcesses()),
@@ -148,6 +150,17 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           "members-change",
           "chaos");
 
+  /** These are played again with {@link Permits} and {@link Notifications}. */
+  private static final List<String> VARIED =
+      List.of(
+          "node-killed",
+          "node-paused",
+          "node-wiped",
+          "node-cut-off",
+          "all-killed",
+          "power-lost",
+          "shipper-killed");
+
   private static final List<String> ONE_NODE = List.of("node-killed", "node-paused", "node-wiped");
 
   static final List<Scenario> ALL =
@@ -163,6 +176,12 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
                   "spread-", Shape.spread(4), List.of("upgrade-live", "damaged-in-gap", "deaths")),
               replay("trimmed-", Shape.TRIMMED, List.of("deaths", "upgrade-live")),
               replay("retained-", Shape.TRIMMED_LOOSELY, List.of("deaths", "upgrade-live")),
+              replay("varied-", Shape.USUAL, VARIED).map(s -> s.after(Scenario::vary)),
+              replay("varied-spread-", Shape.spread(4), ONE_NODE).map(s -> s.after(Scenario::vary)),
+              replay("varied-trimmed-", Shape.TRIMMED, ONE_NODE).map(s -> s.after(Scenario::vary)),
+              replay("skewed-", Shape.USUAL, ONE_NODE).map(s -> s.after(WrongClocks::set)),
+              replay("skewed-trimmed-", Shape.TRIMMED, ONE_NODE)
+                  .map(s -> s.after(WrongClocks::set)),
               replay("full-", Shape.USUAL.atFullRateFor(90), AT_FULL_RATE),
               replay("full-trimmed-", Shape.TRIMMED.atFullRateFor(90), ONE_NODE),
               replay("full-spread-", Shape.spread(4).atFullRateFor(90), List.of("node-killed")))
@@ -184,6 +203,19 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
         .filter(scenario -> scenario.name().equals(name))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException("no scenario is called " + name));
+  }
+
+  private Scenario after(Script preparation) {
+    Script both =
+        stage -> {
+          preparation.play(stage);
+          script.play(stage);
+        };
+    return new Scenario(name, kind, shape, both);
+  }
+
+  private static void vary(Stage stage) throws IOException {
+    stage.companions.addAll(List.of(new Permits(stage), new Notifications(stage)));
   }
 
   private static void flood(Stage stage) throws Exception {

@@ -24,6 +24,7 @@ final class Server {
   private volatile @Nullable Process process;
   private @Nullable Path release;
   private String javaOptions = "";
+  private List<String> wrapper = List.of();
   private long peakResidentKib;
 
   /** The name of a node is its address, and that of a shipper is its host's. */
@@ -62,11 +63,12 @@ final class Server {
     javaOptions = options;
   }
 
-  void start(String... more) throws IOException {
-    start(List.of(), more);
+  /** For its next starts: a command that ends by executing its arguments. */
+  void runUnder(List<String> command) {
+    wrapper = command;
   }
 
-  void start(List<String> wrapper, String... more) throws IOException {
+  void start(String... more) throws IOException {
     ProcessBuilder builder = Launcher.command(arguments.toArray(String[]::new));
     builder.environment().merge("CUTWATCH_JAVA_OPTS", javaOptions, (a, b) -> a + " " + b);
     if (release != null) {

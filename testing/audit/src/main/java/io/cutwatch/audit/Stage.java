@@ -36,6 +36,7 @@ final class Stage {
   final Expectations expected = new Expectations();
   final List<String> roster = new ArrayList<>(NAMES);
   final List<Host> hosts = new ArrayList<>();
+  final List<Companion> companions = new ArrayList<>();
   final Path directory;
   final Shape shape;
   final String stamps;
@@ -132,6 +133,9 @@ final class Stage {
     request.putAll(Map.of("roster", roster, "watches", Watches.request(watches)));
     cluster.change("runs", request);
     cluster.members().forEach(recorder::follow);
+    for (Companion companion : companions) {
+      companion.runStarted();
+    }
     for (int i = 0; i < NAMES.size(); i++) {
       start(NAMES.get(i), hosts.get(i / 2));
     }
@@ -183,6 +187,11 @@ final class Stage {
     return now;
   }
 
+  /** Adds to the record what came by another way than the recorder's own requests. */
+  void record(String kind, String source, Object body) {
+    recorder.write(kind, source, Time.micros(), body);
+  }
+
   /** Lets at least this long pass, and up to half a second more, as the seed says. */
   void pass(double seconds) throws InterruptedException {
     Time.pass(seconds + random.nextDouble() / 2);
@@ -190,6 +199,9 @@ final class Stage {
 
   /** Plants the split brains, ends the application and finishes the run. */
   void finish() throws Exception {
+    for (Companion companion : companions) {
+      companion.beforeFinish();
+    }
     act("usurp");
     for (Life life : alive().toList()) {
       life.order("usurp");
@@ -230,6 +242,9 @@ final class Stage {
       finishPromptly();
     }
     awaitVerdicts();
+    for (Companion companion : companions) {
+      companion.afterVerdicts();
+    }
     if (lateWatchesMicros == 0) {
       expected.lateWatchesCameLast = true;
       addLateWatches();
@@ -300,8 +315,16 @@ final class Stage {
   private void verify() throws Exception {
     int status = cluster.command("verify", run);
     boolean whole = expected.gaps.isEmpty() && !shape.isTrimmed();
-    boolean proved = status == 0 || (status == 3 && !whole);
+    // The detections of a removed watch are unproven, so the others are then verified apart.
+    Set<String> removed = expected.removedAtSequence.keySet();
+    boolean proved = status == 0 || (status == 3 && !(whole && removed.isEmpty()));
     findings.require(proved, PROOF_HOLDS, "verify exited with", status);
+    if (whole && !removed.isEmpty()) {
+      for (String watch : cluster.ask("watches?run=" + run).findValuesAsText("name")) {
+        status = cluster.command("verify", run, "--watch", watch);
+        findings.require(status == 0, PROOF_HOLDS, "verify exited with", status, watch);
+      }
+    }
     if (shape.isTrimmed() && expected.gaps.isEmpty()) {
       // Its match is of the run's last second, which is kept.
       status = cluster.command("verify", run, "--watch", "two-leads");
