@@ -19,7 +19,7 @@ PERIOD = 29
 LINGERING = {1: {"py-x"}, 2: {"py-y"}, 3: {"py-x", "py-y"}, 4: {"py-z"}}
 
 # Each watch's condition, and the places of the keys that match it.
-WATCHES = {
+WATCHES: dict[str, tuple[str, set[int]]] = {
     "two-permits": ("AT LEAST 2 permit[$k]@py-*", {1, 2, 3}),
     "three-permits": ("AT LEAST 3 permit[$k]@py-*", {3}),
     "four-permits": ("AT LEAST 3 permit[$k]@py-* AND permit[$j]@py-z AND $j != $k", set()),
