@@ -2,6 +2,8 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
@@ -14,10 +16,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Processes a to d each take a lock many times, one after another, and never talk. */
+/** Processes a to d each lead and take a lock many times, one after another, and never talk. */
 class TrimGapsTest {
-  private static final WatchSpec CLASH = new WatchSpec("clash", "lock@$x AND lock@$y", null);
-  private static final int STEPS_EACH = 41;
+  private static final WatchSpec CLASH =
+      new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
+  private static final WatchSpec SPLIT = new WatchSpec("split", "lead@$x AND lead@$y", null);
+  private static final int STEPS_EACH = 81;
   private static final long AFTER_ALL_MICROS = 1_000;
 
   private final Scenario scenario = turns("a", "b", "c", "d");
@@ -35,8 +39,25 @@ class TrimGapsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing is kept for a stranger", withExceptions = AssertionError.class)
   void aStrangerMatchesAnIntervalThatWasTrimmed() {
+    host.addWatch(SPLIT);
+    playTurns(0, 2);
+    host.finish(Runs.facts(recording).get(2));
+    assertThat(found)
+        .extracting(detection -> String.join("", detection.bindings().values()))
+        .containsExactlyInAnyOrder("ab", "ac", "ad", "bc", "bd", "cd");
+    assertThat(found)
+        .flatExtracting(Detection::cut)
+        .extracting(CutEntry::interval)
+        .containsOnly(1L);
+    assertThat(host.conclusions(SPLIT.name())).flatExtracting(Conclusion::gaps).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base keeps no interval of a key",
+      withExceptions = AssertionError.class)
+  void aStrangerMatchesATrimmedIntervalOfAKey() {
     host.addWatch(CLASH);
     playTurns(0, 1);
     host.finish(Runs.facts(recording).get(2));
@@ -92,10 +113,9 @@ class TrimGapsTest {
     List<Step> steps = new ArrayList<>();
     for (String process : processes) {
       for (int step = 1; step <= STEPS_EACH; step++) {
+        FlagId flag = step % 2 == 0 ? new FlagId("lead", null) : new FlagId("lock", "1");
         Step.Op op =
-            step == STEPS_EACH
-                ? new Step.End()
-                : new Step.SetFlag(new FlagId("lock", null), step % 2 == 1);
+            step == STEPS_EACH ? new Step.End() : new Step.SetFlag(flag, (step - 1) % 4 < 2);
         steps.add(new Step(process, op, (long) steps.size()));
       }
     }

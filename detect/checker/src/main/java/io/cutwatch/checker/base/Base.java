@@ -87,6 +87,15 @@ public final class Base {
     return entry == null ? NONE_OMITTED : entry.omitted();
   }
 
+  /**
+   * Null if they are unknown: the history is a forked child's, has a gap or damage, or was in a
+   * base before format 4.
+   */
+  public @Nullable FirstHolds firstHolds(long history) {
+    Contents.HistoryEntry entry = contents.histories().get(history);
+    return entry == null ? FirstHolds.NONE : entry.firstHolds();
+  }
+
   /** {@code flag} is the history's own number for the flag's name. */
   public static int indexOfChanges(int flag, boolean keyed, boolean raised) {
     return 4 * flag + (keyed ? 2 : 0) + (raised ? 0 : 1);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a base's bytes, which says what the rest is.
@@ -36,7 +37,7 @@ record Contents(
   static final Contents EMPTY =
       new Contents(true, 0, false, Map.of(), Counts.NONE, Map.of(), Map.of());
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /**
    * One history's part of a base.
@@ -44,10 +45,16 @@ record Contents(
    * @param tables the numbers of its tables of {@link Counts}, by the text of their {@link
    *     PartShape}
    * @param omitted see {@link Base#omittedChanges}
+   * @param firstHolds see {@link Base#firstHolds}
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record HistoryEntry(
-      Cutoff cutoff, long preludeAt, int preludeBytes, Map<String, Long> tables, long[] omitted) {}
+      Cutoff cutoff,
+      long preludeAt,
+      int preludeBytes,
+      Map<String, Long> tables,
+      long[] omitted,
+      @Nullable FirstHolds firstHolds) {}
 
   /** For each term, how many of the changes that make it hold are in no prelude, nor omitted. */
   record WatchEntry(long id, WatchCoverage coverage, List<Long> uncountedByTerm) {}
@@ -132,6 +139,11 @@ record Contents(
     entry.tables().forEach((shape, table) -> out.text(shape).number(table));
     out.number(entry.omitted().length);
     Arrays.stream(entry.omitted()).forEach(out::number);
+    FirstHolds first = entry.firstHolds();
+    out.flag(first != null);
+    if (first != null) {
+      first.write(out);
+    }
   }
 
   private static HistoryEntry history(Unpacking in, LongSupplier table, long version) {
@@ -152,7 +164,8 @@ record Contents(
     }
     long[] omitted = new long[version < 3 ? 0 : in.count()];
     Arrays.setAll(omitted, index -> in.number());
-    return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted);
+    FirstHolds first = version >= 4 && in.flag() ? FirstHolds.read(in) : null;
+    return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted, first);
   }
 
   private static void put(Packing out, WatchEntry entry) {

@@ -86,12 +86,16 @@ final class PreludeMaker {
     intervals.take(HistoryFormat.OPEN, replay);
     long preludeBytes = parent.length(history, 0);
     var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
+    var first = new FirstHoldsMaker(parent.firstHolds(history), replay.record);
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
       tables.inPrelude = replay.offset() <= preludeBytes;
       intervals.take(type, replay);
       omitted.take(replay, 1);
       prelude.take(type);
-      prelude.skipReceives();
+      first.take(type, replay, tables.inPrelude);
+      if (!first.wantsReceive()) {
+        prelude.skipReceives();
+      }
     }
     byte[] condensed = prelude.finish();
     for (Replay kept = Replay.of(condensed); kept.next() != INCOMPLETE; ) {
@@ -110,7 +114,7 @@ final class PreludeMaker {
             last.wall(),
             Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
     return new Contents.HistoryEntry(
-        cutoff, offset, condensed.length, tables.numbers, omitted.changes);
+        cutoff, offset, condensed.length, tables.numbers, omitted.changes, first.finish());
   }
 
   /** One history's tables of {@link Counts}. A shape gets its table with its first count. */

@@ -54,6 +54,7 @@ final class FixedMatcher implements Matcher {
 
   @Override
   public boolean step(long nowNanos, Watermark watermark) {
+    done = done || (watch.origin().latecomers().areMatched() && watch.isDetected(instance));
     if (isSettled() || !watch.hasRoom()) {
       return false;
     }

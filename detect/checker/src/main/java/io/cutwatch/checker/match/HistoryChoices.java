@@ -97,11 +97,20 @@ final class HistoryChoices {
         : own.stream().anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
   }
 
-  private void combine(List<String> names, boolean counts) {
+  static boolean hasTooManyCasts(RunIndex run, List<String> names) {
+    return countCasts(run, names) > MAX_CASTS;
+  }
+
+  private static long countCasts(RunIndex run, List<String> names) {
     long count = 1;
     for (String name : names) {
       count = Math.min(MAX_CASTS + 1, count * run.named(name).size());
     }
+    return count;
+  }
+
+  private void combine(List<String> names, boolean counts) {
+    long count = countCasts(run, names);
     if (counts || count > MAX_CASTS) {
       casts.add(List.of());
       return;

@@ -44,6 +44,7 @@ final class Origin {
   private final Participants participants;
   private Base base;
   private WatchCoverage coverage;
+  private Latecomers latecomers;
   private Strangers strangers;
   private IntervalNumbers numbers;
 
@@ -63,13 +64,18 @@ final class Origin {
   void moveTo(Base later) {
     base = later;
     coverage = base.coverage(arming);
-    strangers = new Strangers(run, handoffs, base, arming, coverage, participants);
+    latecomers = new Latecomers(run, base, arming, condition);
+    strangers = new Strangers(run, handoffs, base, arming, participants, latecomers);
     numbers = new IntervalNumbers(base, condition);
     floors = new long[0];
   }
 
   Base base() {
     return base;
+  }
+
+  Latecomers latecomers() {
+    return latecomers;
   }
 
   Participants participants() {

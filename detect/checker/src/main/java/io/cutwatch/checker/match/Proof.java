@@ -55,10 +55,8 @@ public final class Proof {
     sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
     for (int i = 0; i < sorted.size(); i++) {
       Timeline timeline = sorted.get(i).timeline();
-      String label = timeline.process();
-      if (hasName(sorted, i - 1, label) || hasName(sorted, i + 1, label)) {
-        label += "#" + HistoryIds.format(timeline.history());
-      }
+      String name = timeline.process();
+      String label = label(timeline, hasName(sorted, i - 1, name) || hasName(sorted, i + 1, name));
       long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
       members.add(new Member(sorted.get(i), label, until));
     }
@@ -77,6 +75,11 @@ public final class Proof {
       }
     }
     return begun;
+  }
+
+  /** What a cut calls the process. */
+  static String label(Timeline process, boolean besideNamesake) {
+    return process.process() + (besideNamesake ? "#" + HistoryIds.format(process.history()) : "");
   }
 
   private static boolean hasName(List<Intervals> heads, int index, String name) {

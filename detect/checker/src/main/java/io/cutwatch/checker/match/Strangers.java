@@ -9,6 +9,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * Looks at the processes that a base did not reckon with: those that are new, that have newly
  * declared a watched flag, or that are back after a long absence. The first interval of such a
- * <em>stranger</em> must follow all that was trimmed, or the watch may have missed a match.
+ * <em>stranger</em> must follow all that was trimmed, or the watch may have missed a match. The
+ * base decides the matches of {@link Latecomers}, so their flags are left out.
  */
 final class Strangers {
   private static final long NO_START = -1;
@@ -39,6 +41,7 @@ final class Strangers {
   private final Arming arming;
   private final WatchCoverage coverage;
   private final Participants participants;
+  private final Latecomers latecomers;
   private final BitSet cleared = new BitSet();
   private final BitSet reported = new BitSet();
   private final Set<Gap> missed = new LinkedHashSet<>();
@@ -50,6 +53,7 @@ final class Strangers {
   private long[] lookedThrough = {};
 
   private boolean undecided;
+  private boolean leftOutLatecomers;
   private long lookedVersion = -1;
 
   Strangers(
@@ -57,12 +61,13 @@ final class Strangers {
       Handoffs handoffs,
       Base base,
       Arming arming,
-      WatchCoverage coverage,
-      Participants participants) {
+      Participants participants,
+      Latecomers latecomers) {
     this.run = run;
     followers = new CutFollowers(run, handoffs, base, participants);
     this.arming = arming;
-    this.coverage = coverage;
+    coverage = base.coverage(arming);
+    this.latecomers = latecomers;
     this.participants = participants;
     this.base = base;
   }
@@ -79,6 +84,10 @@ final class Strangers {
       lookedVersion = run.version();
       missed.clear();
       undecided = false;
+      if (leftOutLatecomers && !latecomers.areMatched()) {
+        lookedThrough = new long[0];
+      }
+      leftOutLatecomers = latecomers.areMatched();
       coverNewTimelines();
       for (Timeline process : run.opened()) {
         if (process.known() > lookedThrough[process.number()]) {
@@ -136,9 +145,12 @@ final class Strangers {
       if (moot
           || !isStranger(process)
           || reported.get(process.number())
+          || latecomers.fillsEveryTerm(process)
           || isPastTrimmed(process)) {
         vouched.put(
             process.history(), bounds.isGone(process) ? process.known() : WatchCoverage.FOR_GOOD);
+      } else if (!latecomers.flagsOf(process).isEmpty()) {
+        vouched.put(process.history(), process.known());
       } else if (coverage.vouched().containsKey(process.history())) {
         vouched.put(process.history(), vouchedThrough(process));
       }
@@ -187,7 +199,8 @@ final class Strangers {
     if (participants.holdsUnraised(process)) {
       return Math.max(0, after);
     }
-    List<Integer> flags = participants.raisedFlags(process);
+    List<Integer> flags = new ArrayList<>(participants.raisedFlags(process));
+    flags.removeAll(latecomers.flagsOf(process));
     if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {
       return NO_START;
     }

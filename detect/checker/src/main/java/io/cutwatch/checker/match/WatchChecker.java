@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ public final class WatchChecker {
   private final WatchContext context;
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
+  private final Map<List<Timeline>, LatecomerMatcher> latecomerMatchers = new HashMap<>();
   private @Nullable HistoryChoices historyChoices;
   private long steppedVersion = -1;
   private boolean counting;
@@ -94,9 +96,14 @@ public final class WatchChecker {
     context.beginTurn();
     steppedVersion = run.version();
     boolean busy = false;
-    for (Matcher matcher : matchers.values()) {
+    for (var each : matchers.entrySet()) {
       effort.allow(allowedEffort);
-      busy |= matcher.step(nowNanos, run.watermark());
+      if (latecomersOf(each.getKey()).advance()) {
+        effort.allow(allowedEffort);
+        busy |= each.getValue().step(nowNanos, run.watermark());
+      } else {
+        busy |= context.hasRoom();
+      }
     }
     effort.allow(allowedEffort);
     counting = false;
@@ -107,6 +114,15 @@ public final class WatchChecker {
       freeIfDormant();
     }
     return busy || counting;
+  }
+
+  private LatecomerMatcher latecomersOf(List<Timeline> cast) {
+    return latecomerMatchers.computeIfAbsent(
+        cast, first -> new LatecomerMatcher(context, patternOf(cast)));
+  }
+
+  private boolean hasMatchedLatecomers() {
+    return matchers.keySet().stream().allMatch(cast -> latecomersOf(cast).isSettled());
   }
 
   /** Each waking costs a check from the start, so it lingers twice as long after each. */
@@ -204,6 +220,7 @@ public final class WatchChecker {
           }
         });
     matchers.keySet().retainAll(casts);
+    latecomerMatchers.keySet().retainAll(casts);
   }
 
   private Pattern patternOf(List<Timeline> cast) {
@@ -222,6 +239,7 @@ public final class WatchChecker {
   public boolean isSettled() {
     return steppedVersion == run.version()
         && !counting
+        && hasMatchedLatecomers()
         && matchers.values().stream().allMatch(Matcher::isSettled);
   }
 
@@ -254,6 +272,9 @@ public final class WatchChecker {
     }
     effort.allow(allowedEffort);
     String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
+    if (!hasMatchedLatecomers()) {
+      return null;
+    }
     if (!awaited.isEmpty()) {
       bounds.keepAll("it waits for " + awaited);
     } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(bounds))) {

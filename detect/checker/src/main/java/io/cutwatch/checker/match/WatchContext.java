@@ -186,10 +186,8 @@ final class WatchContext {
 
   /** {@code elsewhere}: gaps of processes outside the cut, in which an earlier match may hide. */
   void report(Instance instance, Map<String, String> bindings, Proof proof, List<Gap> elsewhere) {
-    shard.effort().spend(DETECTION_EFFORT);
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
-    markDetected(instance);
     boolean fromFloor = proof.heads().get(0) instanceof TrackedIntervals;
     var found =
         new Detection(
@@ -201,7 +199,13 @@ final class WatchContext {
             Proof.overlapOnWallClock(run, cut),
             limits.whileAlive() ? true : null,
             gapsBefore(proof.heads(), elsewhere));
-    Detection stored = Notes.cutUntil(findings::fits, origin().amend(found, instance, fromFloor));
+    report(instance, origin().amend(found, instance, fromFloor));
+  }
+
+  void report(Instance instance, Detection found) {
+    shard.effort().spend(DETECTION_EFFORT);
+    markDetected(instance);
+    Detection stored = Notes.cutUntil(findings::fits, found);
     if (stored == null) {
       hadOversized = true;
     } else {

@@ -13,7 +13,7 @@ class ContentsTest {
     Contents migrated = read(formatOne(7));
     var entry =
         new Contents.HistoryEntry(
-            new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of(), new long[0]);
+            new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of(), new long[0], null);
     assertThat(migrated)
         .usingRecursiveComparison()
         .isEqualTo(
@@ -23,6 +23,16 @@ class ContentsTest {
         .usingRecursiveComparison()
         .ignoringFields("wholeCounts")
         .isEqualTo(migrated);
+  }
+
+  @Test
+  void formatThreeOpensWholeAndKnowsNoFirstIntervals() {
+    byte[] three = {3, 0, 0, 0, 0, 0, 1, 5, 1, 'a', 40, 30, 20, 2, 9, 0, 0, 0, 1, 7, 0};
+    var cutoff = new Cutoff(5, "a", 40, 30, 20, 1, 9);
+    assertThat(read(Arrays.copyOf(three, three.length + Long.BYTES)).histories())
+        .usingRecursiveComparison()
+        .isEqualTo(
+            Map.of(5L, new Contents.HistoryEntry(cutoff, 0, 0, Map.of(), new long[] {7}, null)));
   }
 
   private static byte[] formatOne(int hiddenThrough) {

@@ -1,0 +1,210 @@
+package io.cutwatch.checker.match;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.FirstHolds;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.RunIndex.FirstRaise;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports one pattern's matches of {@link Latecomers} with the first intervals that the watch's
+ * base has passed. It goes before the pattern's {@link Matcher}, which could find only later ones.
+ * It saves nothing: going through them again finds the instances detected.
+ */
+final class LatecomerMatcher {
+  private static final int PAIR_EFFORT = 100;
+
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Pattern pattern;
+  private final List<Search> searches = new ArrayList<>();
+  private @Nullable Base watchBase;
+  private @Nullable Base indexBase;
+
+  LatecomerMatcher(WatchContext watch, Pattern pattern) {
+    this.watch = watch;
+    this.pattern = pattern;
+    run = watch.run();
+  }
+
+  /** Works until the effort or the room is spent. Returns whether it has reported all it can. */
+  boolean advance() {
+    if (isSettled()) {
+      return true;
+    }
+    if (!hasSameBases()) {
+      watchBase = watch.origin().base();
+      indexBase = run.base();
+      searches.clear();
+    }
+    List<FirstRaise> rises = watch.origin().latecomers().all();
+    while (searches.size() < rises.size()) {
+      searches.add(new Search(rises.get(searches.size())));
+    }
+    return searches.stream().allMatch(Search::advance);
+  }
+
+  boolean isSettled() {
+    Latecomers latecomers = watch.origin().latecomers();
+    return !latecomers.areMatched()
+        || latecomers.all().isEmpty()
+        || (hasSameBases()
+            && searches.size() == latecomers.all().size()
+            && searches.stream().noneMatch(Search::hasWork));
+  }
+
+  private boolean hasSameBases() {
+    return watch.origin().base().equals(watchBase) && run.base().equals(indexBase);
+  }
+
+  /** One latecomer's way through the other processes. */
+  private final class Search {
+    final FirstRaise rise;
+    final Timeline process;
+    @Nullable StreamedIntervals interval;
+    int othersSeen;
+
+    Search(FirstRaise rise) {
+      this.rise = rise;
+      process = rise.timeline();
+    }
+
+    /** No matcher can use an interval that is open in a prelude, until it has read all of that. */
+    boolean hasWork() {
+      return othersSeen < run.opened().size() && process.known() >= watch.origin().floor(process);
+    }
+
+    boolean advance() {
+      for (; hasWork(); othersSeen++) {
+        Timeline other = run.opened().get(othersSeen);
+        List<Atom> atoms = pattern.atoms();
+        if (!match(atoms.get(0), other, atoms.get(1))
+            || !match(atoms.get(1), other, atoms.get(0))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** False if it is to be tried again. */
+    private boolean match(Atom own, Timeline other, Atom theirs) {
+      FirstHolds inCut = watch.origin().base().firstHolds(other.history());
+      FirstHolds.Hold hold = inCut == null ? null : inCut.byFlag().get(theirs.flagName());
+      if (own.flag() != rise.flag() || other == process || hold == null || hold.end() == null) {
+        return true;
+      }
+      if (watch.shard().effort().exhausted() || !watch.hasRoom()) {
+        return false;
+      }
+      var binding = new Binding(pattern);
+      if (binding.bind(own, process, "") && binding.bind(theirs, other, "")) {
+        var instance = new Instance(pattern, binding);
+        if (isDue(instance, hold)) {
+          CutEntry late = entryOf(binding.ground(own));
+          if (late == null) {
+            return false;
+          }
+          report(instance, binding, late, other, hold);
+        }
+      }
+      watch.shard().effort().spend(PAIR_EFFORT);
+      return true;
+    }
+
+    private boolean isDue(Instance instance, FirstHolds.Hold hold) {
+      return watch.owns(instance.idHigh())
+          && !watch.isDetected(instance)
+          && !watch.endedBefore(process, rise.time())
+          && !watch.assignment().arming().endedBefore(hold.startWall())
+          && !watch.yieldsToRival(instance);
+    }
+
+    /** Null while the search for the interval's end goes on. */
+    private @Nullable CutEntry entryOf(Literal term) {
+      if (interval == null) {
+        interval = new StreamedIntervals(List.of(term), watch, new DroppedIntervals(1), 0);
+      }
+      if (!interval.findHead() || interval.isPaused()) {
+        return null;
+      }
+      Proof alone = watch.startProof(List.of(interval));
+      return alone.number() ? alone.cut().get(0) : null;
+    }
+
+    private void report(
+        Instance instance, Binding binding, CutEntry late, Timeline other, FirstHolds.Hold hold) {
+      String label = labelOf(process, other);
+      var own =
+          new CutEntry(
+              label,
+              late.history(),
+              1,
+              late.from(),
+              late.until(),
+              Map.of(label, late.from()),
+              false,
+              late.open(),
+              late.exited(),
+              late.startMicros(),
+              late.endMicros(),
+              late.note(),
+              late.unstamped());
+      CutEntry theirs = trimmedEntry(other, hold, label);
+      List<CutEntry> cut =
+          LeastBinding.BY_NAME.compare(process, other) < 0
+              ? List.of(own, theirs)
+              : List.of(theirs, own);
+      watch.report(
+          instance,
+          new Detection(
+              watch.assignment().spec().name(),
+              instance.id(),
+              LeastBinding.of(pattern, instance, binding),
+              cut,
+              null,
+              Proof.overlapOnWallClock(run, cut),
+              null,
+              List.of()));
+    }
+
+    /** Its start may have heard of whatever the latecomer's process has in the cut. */
+    private CutEntry trimmedEntry(Timeline other, FirstHolds.Hold hold, String lateLabel) {
+      String label = labelOf(other, process);
+      Map<String, Long> clock = new LinkedHashMap<>(Map.of(label, hold.from()));
+      long mayHaveHeard =
+          hold.heardNothing() ? 0 : watch.origin().base().cutoff(process.history()).position();
+      if (mayHaveHeard > 0) {
+        clock.put(lateLabel, mayHaveHeard);
+      }
+      FirstHolds.End end = requireNonNull(hold.end());
+      return new CutEntry(
+          label,
+          HistoryIds.format(other.history()),
+          1,
+          hold.from(),
+          end.position(),
+          clock,
+          mayHaveHeard > 0,
+          false,
+          end.exited(),
+          Gaps.wall(hold.startWall()),
+          Gaps.wall(end.wall()),
+          hold.note(),
+          other.unstamped());
+    }
+  }
+
+  private static String labelOf(Timeline process, Timeline beside) {
+    return Proof.label(process, process.process().equals(beside.process()));
+  }
+}
