@@ -1,13 +1,28 @@
 # A match that depends on the last moments of a process is ruled out with no gap
 
-A documented limit. **Open.**
+A documented limit. **Mended in part.**
 
-**How it shows.** A holder is last seen, another starts 20 ms later, and the holder is killed 20 ms after that. Under `WHILE ALIVE` the watch ends `never-held`.
+**How it showed.** A shipper looks ten times a second, so a death is known only to lie between two looks. Two processes overlapped for 450 ms that were seen, and one died in the next 100 ms.
+`FOR 500ms` ended `never-held`. So did `WITHIN 2s` for a start 2 s after such a stretch, and `--since` for a time inside it.
 
-**Cause.** A shipper looks ten times a second, so a death is known only to lie between two looks. An unseen stretch of over a second is a gap. A shorter one counts as time spent dead.
+**Cause.** An unseen stretch of over a second was a gap, and any shorter one counted as time spent dead.
 
-**Why it stays.** The execution in which the holder is killed 10 ms before the other starts leaves the same records, so neither verdict is right for both. A gap for both would be honest. But a lock
-that the system frees at its holder's death is taken over within that stretch every time, and no crash test of one could pass. Looking more often only moves the limit.
+**Fix.** A match that depends on the stretch is a gap, however short that is. One assumption is left, for takeovers: a start inside a short stretch counts as coming after the death.
+The oracle has the same rule.
+
+**Cost.** A run ends `incomplete` if the moment that a watch needs falls in the 0.1 s around a death. That includes a re-arming at the moment of a kill.
+
+**Test.** `LastMomentsTest`, and `DeathsTest` against the oracle.
+
+## A takeover: open
+
+A holder is last seen at 0 ms and found dead at 100 ms. Another process starts at 20 ms. These two executions leave the same records:
+
+1. The holder is killed at 19 ms, and the other gets the lock that the system frees. The program is correct, and its crash test must end `never-held`.
+2. The holder is killed at 40 ms. The two overlapped, and `never-held` is false.
+
+A gap for both would fail every crash test of a file lock, a port or a database session, since those are always taken over inside the stretch.
+Being told of the death at once, by a blocking lock, would not separate them: the same exit wakes the shipper and the successor, in either order.
 Nor can any record correct the clocks of hosts that differ: the wall-clock limits are defined by the processes' own clocks.
 
-**Test.** `OpenLimitsTest.anOverlapJustBeforeAKillIsNotRuledOut`, expected to fail.
+**Test.** `OpenLimitsTest.anOverlapJustBeforeAKillIsNotRuledOut`, expected to fail. `LastMomentsTest.aLockThatTheDeathFreesCanBeTakenOverAtOnce` has the first execution.

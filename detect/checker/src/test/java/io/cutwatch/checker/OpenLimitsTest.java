@@ -36,7 +36,7 @@ class OpenLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "up to a second before a death counts as time spent dead",
+      value = "a start between the last sighting and the death reads as a takeover",
       withExceptions = AssertionError.class)
   void anOverlapJustBeforeAKillIsNotRuledOut() {
     var run = new ScriptedRun("up@a AND up@b WHILE ALIVE");

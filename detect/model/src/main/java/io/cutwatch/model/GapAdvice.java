@@ -78,6 +78,7 @@ final class GapAdvice {
           rule(
               "it died unseen.*",
               "Keep a shipper running beside each process, so that it sees the time of death."
+                  + " It looks ten times a second, so no verdict can turn on a finer time."
                   + FOR_GOOD),
           rule(
               "its host restarted before .*",

@@ -35,8 +35,14 @@ public record Interval(
    * @param restartStep the index of that restart, or {@link Integer#MAX_VALUE}
    * @param killed it died without closing its probe
    * @param aliveMicros its latest time
+   * @param takeoverMicros a start after this time is a takeover, which follows the death
    */
-  public record Life(int restartStep, boolean killed, @Nullable Long aliveMicros) {
+  public record Life(
+      int restartStep, boolean killed, @Nullable Long aliveMicros, long takeoverMicros) {
+    Life(int restartStep, boolean killed, @Nullable Long aliveMicros) {
+      this(restartStep, killed, aliveMicros, Long.MAX_VALUE);
+    }
+
     boolean endsBefore(long micros) {
       return aliveMicros == null || aliveMicros < micros;
     }
@@ -48,6 +54,11 @@ public record Interval(
 
   /** Its process is killed at this time, which ends the interval unless that ended by itself. */
   Interval killedAt(long micros) {
+    return killedAt(micros, Long.MAX_VALUE);
+  }
+
+  /** The same, but it dies before any start that comes after {@code takeoverMicros}. */
+  Interval killedAt(long micros, long takeoverMicros) {
     return new Interval(
         process,
         number,
@@ -59,7 +70,7 @@ public record Interval(
         endMicros,
         endedByItself ? aliveMicros : Long.valueOf(micros),
         endedByItself,
-        new Life(life.restartStep, true, micros),
+        new Life(life.restartStep, true, micros, takeoverMicros),
         openedMicros);
   }
 
@@ -70,7 +81,13 @@ public record Interval(
         && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
             || (watch.forMicros() != null && endsBefore(start + watch.forMicros()))
             || (watch.whileAlive() && !endedByItself && endsBefore(start))
-            || (watch.whileAlive() && life.killed && life.endsBefore(start)));
+            || (watch.whileAlive() && life.killed && life.endsBefore(start))
+            || (start > life.takeoverMicros && needsLifeAtStart(watch)));
+  }
+
+  private boolean needsLifeAtStart(Watch watch) {
+    boolean noSlack = watch.forMicros() != null || Long.valueOf(0).equals(watch.withinMicros());
+    return watch.whileAlive() || (noSlack && !endedByItself);
   }
 
   /** Where no interval of a cut has a start, FOR counts from when its first process opened. */

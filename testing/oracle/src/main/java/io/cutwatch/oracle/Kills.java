@@ -14,7 +14,7 @@ import java.util.Set;
  * other step is a sighting, so a step with none is one that the shipper did not see.
  */
 final class Kills {
-  private static final long NEGLIGIBLE_MICROS = 1_000_000;
+  private static final long MAX_TAKEOVER_MICROS = 1_000_000;
   private static final long NEVER_SEEN = Long.MIN_VALUE / 2;
 
   private record Kill(int step, long lastSeenMicros, long foundMicros) {}
@@ -58,14 +58,16 @@ final class Kills {
     return interval.killedAt(alive);
   }
 
+  /** It lasts until its process was found dead, or taken over from in a short unseen stretch. */
   Interval atMost(Interval interval, Set<String> processes) {
-    if (isKilled(interval)) {
-      Kill kill = killOf(interval);
-      if (kill.foundMicros - kill.lastSeenMicros > NEGLIGIBLE_MICROS) {
-        return interval.killedAt(kill.foundMicros);
-      }
+    Interval known = asKnown(interval, processes);
+    if (!isKilled(interval)) {
+      return known;
     }
-    return asKnown(interval, processes);
+    Kill kill = killOf(interval);
+    return kill.foundMicros - kill.lastSeenMicros > MAX_TAKEOVER_MICROS
+        ? interval.killedAt(kill.foundMicros)
+        : interval.killedAt(kill.foundMicros, requireNonNull(known.life().aliveMicros()));
   }
 
   private boolean isKilled(Interval interval) {

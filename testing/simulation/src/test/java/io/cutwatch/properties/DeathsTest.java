@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Live processes are killed, often while no shipper looks. A match is reported if it is certain, is
- * a gap if it depends on a long unseen stretch, and is otherwise ruled out.
+ * a gap if it depends on an unseen stretch and is no takeover, and is otherwise ruled out.
  */
 class DeathsTest {
   static final Faults KILLS =

@@ -83,7 +83,17 @@ final class Deaths {
     if (lifetime.mayBeLater() != Answer.NO) {
       return lifetime.mayBeLater();
     }
-    return death.isUncertain() || mayHaveHeardInBase(stretch, parts) ? Answer.LOST : Answer.NO;
+    boolean takenOver = isTakeover(death, lifetime, startWall);
+    return takenOver && !mayHaveHeardInBase(stretch, parts) ? Answer.NO : Answer.LOST;
+  }
+
+  /**
+   * A lock that the system frees at its holder's death is taken over before a shipper finds that
+   * death. So a start in a short unseen stretch counts as coming after the death, or no crash test
+   * of such a lock could pass. Nothing else is assumed of that stretch.
+   */
+  private boolean isTakeover(Death death, KnownLifetime lifetime, long startWall) {
+    return !death.isUncertain() && limits.needLifeAtStart() && startWall > lifetime.aliveMicros();
   }
 
   /**

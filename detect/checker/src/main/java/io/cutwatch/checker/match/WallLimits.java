@@ -50,6 +50,11 @@ final class WallLimits {
     return whileAlive;
   }
 
+  /** Whether a death at any moment before the latest start rules out the interval that it ends. */
+  boolean needLifeAtStart() {
+    return whileAlive || slackMicros <= 0;
+  }
+
   /** The wall time of a point, if it matters to these limits. */
   long wallAt(Timeline timeline, long time) {
     return (hasSlack() || whileAlive) && time > 0 ? timeline.wallAt(time) : HistoryFormat.NO_WALL;
