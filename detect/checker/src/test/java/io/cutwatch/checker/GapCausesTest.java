@@ -7,7 +7,6 @@ import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapCausesTest {
   @Test
@@ -25,18 +24,32 @@ class GapCausesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the gap for a change after the close is taken to hide receives too",
-      withExceptions = AssertionError.class)
   void aChangeAfterTheCloseHidesNoMatchOfOtherProcesses() {
+    ScriptedRun run = overlapAfterALateChange(false);
+
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.conclusions.get(0).gaps())
+        .extracting(Gap::reason)
+        .containsExactly("a call of the probe could not be recorded");
+  }
+
+  @Test
+  void recordsThatWereLostBeforeTheCloseStillHideIt() {
+    assertThat(overlapAfterALateChange(true).detections).isEmpty();
+  }
+
+  private static ScriptedRun overlapAfterALateChange(boolean spoolWasFull) {
     ScriptedRun run = new ScriptedRun("leader@a AND leader@b");
-    ScriptedProbe p = run.open("p");
+    ScriptedProbe p = run.openLive("p");
+    if (spoolWasFull) {
+      p.beginGap();
+    }
     Flag busy = p.probe().flag("busy");
     for (int i = 0; i <= 100; i++) {
       busy.set(i % 2 == 0);
     }
-    // What a sealer writes for such a change, but for the cause, which a script cannot choose.
-    p.beginGap();
+    p.probe().close();
+    busy.set(false);
     p.seal();
     p.restart();
     ScriptedProbe b = run.open("b");
@@ -47,7 +60,6 @@ class GapCausesTest {
     b.probe().flag("leader").set(true);
     a.probe().flag("leader").set(false);
     run.conclude(p, b, a);
-
-    assertThat(run.detections).hasSize(1);
+    return run;
   }
 }

@@ -3,6 +3,8 @@ package io.cutwatch.verify;
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP_AT_END;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
@@ -26,6 +28,9 @@ final class Moment {
 
   private boolean tainted;
 
+  /** The last record is a GAP that stands for no receive. */
+  private boolean inEmptyGap;
+
   /** The position of the latest event. The two differ where records are missing. */
   long leastPosition;
 
@@ -41,6 +46,7 @@ final class Moment {
     copy.missingUpTo = missingUpTo;
     copy.untaintedUpTo = untaintedUpTo;
     copy.tainted = tainted;
+    copy.inEmptyGap = inEmptyGap;
     copy.leastPosition = leastPosition;
     copy.wall = wall;
     return copy;
@@ -63,9 +69,10 @@ final class Moment {
       heard[peer] = Math.max(heard[peer], record.sentAt());
     } else if (type == DAMAGE) {
       damagedAt = record.time();
-    } else if (type == SKIP) {
+    } else if (type == SKIP && !inEmptyGap) {
       missing(cursor, record.time());
     }
+    inEmptyGap = type == GAP && record.argument() == GAP_AT_END;
     tainted |= type == DAMAGE || type == TAINT;
     // A taint that came during a gap is recorded just after the SKIP.
     if (!tainted && type != SKIP) {

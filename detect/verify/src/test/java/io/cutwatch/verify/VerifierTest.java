@@ -260,6 +260,25 @@ class VerifierTest {
         .isEqualTo(UNPROVEN);
   }
 
+  @Test
+  void aChangeAfterASendersCloseLeavesAMatchProven() {
+    kind = StampKind.DIRECT;
+    set("a", true, false);
+    set("c", true, false, true);
+    probe("c").probe().close();
+    set("c", false);
+    probe("c").seal();
+    probe("c").restart();
+    relay("c", "b");
+    set("b", true);
+    assertThat(
+            verify(
+                BOTH_UP,
+                entry("a", 1, 1, 2, Map.of("a", 1L)),
+                openEntry("b", 1, 1, 2, Map.of("b", 1L))))
+        .isEqualTo(VERIFIED);
+  }
+
   @ParameterizedTest
   @EnumSource
   void aWideCutIsCheckedByItsJoin(StampKind kind) {

@@ -95,11 +95,17 @@ public final class HistoryFormat {
 
   public static final int GAP_NO_SPACE = 0;
 
-  /** A call came after the close, was cut short, or was made where it could not be recorded. */
+  /** A call was cut short, or was made where it could not be recorded. */
   public static final int GAP_UNRECORDED = 1;
 
   /** A message left with no stamp, for lack of room in its buffer. */
   public static final int GAP_STAMP_LOST = 2;
+
+  /**
+   * Written as a history ends, for a change after an earlier close or in a child with no spool. The
+   * stamps that follow such a change are unreadable, so this gap stands for no receive.
+   */
+  public static final int GAP_AT_END = 3;
 
   /** The probe has forgotten some true keys, so no key is known to be false. */
   public static final int RESUME_KEYS_MISSING = 1;

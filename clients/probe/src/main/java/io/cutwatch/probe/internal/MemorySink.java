@@ -16,6 +16,8 @@ final class MemorySink implements HistorySink {
   @SuppressWarnings("NullAway.Init")
   private Tail tail;
 
+  private boolean unrecorded;
+
   @Override
   public ByteBuffer map() {
     return bytes;
@@ -74,14 +76,16 @@ final class MemorySink implements HistorySink {
 
   @Override
   public boolean beginEnding() {
-    return false;
+    return unrecorded;
   }
 
   @Override
   public void rollBack() {}
 
   @Override
-  public void setUnrecorded(boolean unrecorded) {}
+  public void setUnrecorded(boolean now) {
+    unrecorded = now;
+  }
 
   @Override
   public void markStampLost() {}

@@ -137,7 +137,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
             closed = true;
             sink.overdraw(true);
             if (sink.beginEnding()) {
-              enterGap(GAP_UNRECORDED);
+              enterGap(HistoryFormat.GAP_AT_END);
               sink.setUnrecorded(false);
             }
             leaveGap();

@@ -83,6 +83,8 @@ public final class ScriptedProbe {
 
   /** The same for a process that was last seen at the present wall time, and found dead later. */
   public void seal(long deadByMicros) {
+    // A shipper seals a closed history again if a flag has changed since.
+    probe.closed &= !sink.beginEnding();
     probe.seal(deadByMicros);
   }
 

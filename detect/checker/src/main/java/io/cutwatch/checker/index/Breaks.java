@@ -60,11 +60,22 @@ public final class Breaks {
     boolean inPart = type == HistoryFormat.RESUME && argument == HistoryFormat.RESUME_KEYS_MISSING;
     splits.add(time, inPart ? RESUME_IN_PART : type);
     if (type == HistoryFormat.GAP) {
+      addHole(time, argument);
+    }
+  }
+
+  /** One that stands for no receive hides just what the hole before it does. */
+  private void addHole(long time, long cause) {
+    long previous = holeCount() - 1;
+    if (cause == HistoryFormat.GAP_AT_END) {
+      holes.add(time, previous < 0 ? 0 : holes.value(previous));
+      soundBefore.add(time, previous < 0 ? 0 : soundBefore.value(previous));
+    } else {
       holes.add(time, NEVER);
       soundBefore.add(time, 0);
-      causes.add(time, argument);
-      firstHole = Math.min(firstHole, time);
     }
+    causes.add(time, cause);
+    firstHole = Math.min(firstHole, time);
   }
 
   /** A SKIP that follows no GAP, as in a base's prelude, loses nothing. */
