@@ -14,7 +14,17 @@ It is late, and not lost: it comes when that clock reaches the match's start, or
 - Wait for at most a second. That breaks the same promise, and lets a timeout decide an answer.
 - Order by Lamport time. An idle process then never passes any point, even with a true clock.
 
-An order that all checkers share must come from the histories, and today nothing in them shows an idle process to have passed a moment of another host. A real fix would record each host's offset from
-one clock in its histories, which is a new format.
+**Why no order of today's records will do.** `a` and `b` are on one host, `c` and `d` on another, and nobody sends.
+
+1. `a` and `b` break the count. Five minutes later `c` and `d` do, and their clock is five minutes slow.
+2. `c` and `d` break it. Five minutes later `a` and `b` do, and their clock is five minutes slow.
+
+Both leave the same histories. A checker that does not wait reports `a` and `b` in the first and `c` and `d` in the second, while one that starts afterwards must give one answer for both.
+A fix would have to record each host's offset from one clock in its histories, which is a new format.
 
 **Test.** `OpenLimitsTest.aSlowClockDelaysNoCountedCut`, expected to fail.
+
+## The wait named nobody: mended
+
+A process on a lost host holds the match in the same way. `abandon --host` does not end that before the finish, since a checker does not know which histories the host had. `status` said only that the watch
+waited for "every process". It now names one, and `abandon --process`, which does end the wait. The test is `SilentMemberTest`.

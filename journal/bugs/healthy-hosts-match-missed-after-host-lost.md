@@ -30,6 +30,17 @@ Recording the first send after each change of a flag would decide this example, 
 
 **Test.** `OpenLimitsTest.aMatchOfHealthyProcessesSurvivesTheLossOfASender`, expected to fail.
 
+## A process that starts after the loss: open
+
+With `direct` stamps, a new process begins at Lamport time 0, below the lost records. `new` raises and lowers `x`. `b` has heard from the lost `c`, and raises `x`. These leave the same records:
+
+1. `new` starts after `c` was lost, and sends nothing. The intervals match.
+2. `new` ran before that, on a host whose clock is fast, and sent to `c`. They do not match.
+
+Only wall clocks tell them apart, and a detection must not rest on those. A new probe would have to begin above every Lamport time of the run, which nothing on its host knows.
+
+**Test.** `OpenLimitsTest.aProcessThatStartsAfterAHostWasLostMatchesAtOnce`, expected to fail.
+
 ## With a retention: open
 
 A prelude has no receives, and its SKIP has no argument. So lost records in trimmed history are taken to precede every later start, and a match that the whole history

@@ -6,7 +6,8 @@ Found by the tester of `engine`, a model.
 
 **Cause.** `Numbering` counted the part's intervals from the run's start in one call, and spent no effort.
 
-**Fix.** The count spends effort, stops with the turn, and goes on in the next. So does the search for a part's next interval among terms that alternate, except under `AT LEAST`.
+**Fix.** The count spends effort, stops with the turn, and goes on in the next. So does the search for a part's next interval among terms that alternate, under `AT LEAST` too.
+Only the survey for a base still makes that search in one call, for a counted match that waits.
 
 **Cost.** The detection itself comes no sooner.
 

@@ -54,9 +54,6 @@ class BoundedTurnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a sweep seeks a part's next interval in one call, and counts nothing",
-      withExceptions = AssertionError.class)
   void termsThatAlternateBesideACountAreSearchedInTurns() {
     var run = new ScriptedRun(16 << 20, "x@a AND y@a AND AT LEAST 1 z@b*");
     ScriptedProbe a = run.open("a");
@@ -66,11 +63,19 @@ class BoundedTurnsTest {
 
     b.probe().flag("z").set(true);
     run.ship(b);
-    run.settle();
+    long longestTurn = 0;
+    for (int turn = 0; turn < 1_000; turn++) {
+      long spent = run.checker.effort();
+      run.checker.step(0);
+      longestTurn = Math.max(longestTurn, run.checker.effort() - spent);
+    }
 
     assertThat(run.checker.effort() - before)
         .as("effort, which alone ends a turn")
-        .isGreaterThan(20_000);
+        .isGreaterThan(20_000)
+        .isGreaterThan(10 * longestTurn);
+    run.conclude(a, b);
+    assertThat(run.detections.get(0).cut()).map(CutEntry::interval).containsExactly(1L, 1L);
   }
 
   private static void alternate(ScriptedRun run, ScriptedProbe a, ScriptedProbe b) {

@@ -17,6 +17,7 @@ final class CandidateCursor {
     this.scope = scope;
     this.source = source;
     part = goal.sources().intervals(source);
+    part.paceBy(goal.tools().watch.shard().effort());
     Newcomer member = goal.tools().member;
     for (Candidate each : scope.forced()) {
       member.arrive(each.span().timeline, each.span().start);
@@ -32,6 +33,10 @@ final class CandidateCursor {
   @Nullable Candidate next(int number) {
     WatchContext watch = goal.tools().watch;
     watch.shard().effort().spend((long) Join.LOOKUP_EFFORT * scope.forced().size());
+    part.resume();
+    if (!part.findHead() && part.isPaused()) {
+      return null;
+    }
     done = !part.findHead() || Sweep.Start.of(source, part).compareTo(goal.last()) >= 0;
     if (done) {
       return null;

@@ -63,15 +63,21 @@ final class CandidateSources {
     return new TrackedIntervals(source.part, index, source.through);
   }
 
-  /** With its head, if it has one, at the first interval that starts at this moment or later. */
+  /** Without the intervals that ended before this moment. */
   TrackedIntervals from(SweepPosition moment, Source source) {
     TrackedIntervals part = intervals(source);
     part.moveTo(part.lastChange(time -> SweepPosition.of(source.process, time).isBefore(moment)));
+    return part;
+  }
+
+  /** Moves to the first interval that starts at this moment or later, and says if it found one. */
+  static boolean seek(TrackedIntervals part, SweepPosition moment) {
+    part.resume();
     boolean more = part.findHead();
-    while (more && SweepPosition.of(source.process, part.start()).isBefore(moment)) {
+    while (more && SweepPosition.of(part.timeline(), part.start()).isBefore(moment)) {
       more = pass(part);
     }
-    return part;
+    return more;
   }
 
   /** Moves past the head, even an open one, and returns whether there is another. */
@@ -122,6 +128,20 @@ final class CandidateSources {
         || (watch.run().all().stream()
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
             && all().allMatch(source -> isKnownThrough(wall, source)));
+  }
+
+  /** In plain words, what a match whose last start is at this wall time waits for. */
+  String awaitedFor(long wall) {
+    String whom =
+        all()
+            .filter(source -> !source.process.isScripted() && !isKnownThrough(wall, source))
+            .map(source -> "process " + source.process.process())
+            .findFirst()
+            .map(
+                process ->
+                    process + " to be seen after a match, or given up by `abandon --process`")
+            .orElse("every process to get past a match");
+    return whom + ", in case it has an earlier match";
   }
 
   /** A trace's processes appear in no order, but the trace soon ends. */

@@ -109,7 +109,8 @@ final class QuotaDecider implements Decisions {
     long through = context.indexedThrough().applyAsLong(process);
     var part = new TrackedIntervals(demand.partOn(process), context.index(), through);
     part.moveTo(part.lastExcluded(newcomer));
-    return part.findHead() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
+    part.paceBy(effort);
+    return part.findHead() || part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
   }
 
   @Override
@@ -155,7 +156,7 @@ final class QuotaDecider implements Decisions {
       retries.wakeAt(pendingInstance, awaited == null ? null : tools.elimination.unseen());
       waitingFor =
           own.awaitsOthers()
-              ? "every process to get past a match, in case one has an earlier match"
+              ? own.candidateSources().awaitedFor(rest.wall())
               : awaited == null ? "" : "more history from " + awaited.describe();
     }
     sweep = done ? null : own;
@@ -172,6 +173,7 @@ final class QuotaDecider implements Decisions {
     SweepPosition from = placeOf(pendingInstance);
     if (hasMatch(pendingInstance) && !candidateSources.isKnownThrough(from.wall())) {
       retries.park(pendingInstance);
+      waitingFor = candidateSources.awaitedFor(from.wall());
       return null;
     }
     return new Sweep(tools, candidateSources, from, counts, positive);
@@ -259,9 +261,10 @@ final class QuotaDecider implements Decisions {
   private void noteUntried(long pendingInstance, Map<Timeline, Long> untried) {
     var instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
     var candidateSources = new CandidateSources(context, demands.of(instance));
+    SweepPosition place = placeOf(pendingInstance);
     for (CandidateSources.Source source : candidateSources.all().toList()) {
-      TrackedIntervals part = candidateSources.from(placeOf(pendingInstance), source);
-      if (part.findHead()) {
+      TrackedIntervals part = candidateSources.from(place, source);
+      if (CandidateSources.seek(part, place)) {
         untried.merge(source.process(), Math.max(0, part.start() - 1), Math::min);
       }
     }

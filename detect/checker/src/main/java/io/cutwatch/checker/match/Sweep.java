@@ -36,6 +36,10 @@ final class Sweep {
 
   private record Cursor(Start start, TrackedIntervals part) {}
 
+  /** A source whose next start, which is not before this moment, has yet to be found. */
+  private record Seeking(
+      SweepPosition moment, CandidateSources.Source source, TrackedIntervals part) {}
+
   private final LastStartSearch.Tools tools;
   private final WatchContext watch;
   private final CandidateSources candidateSources;
@@ -46,6 +50,7 @@ final class Sweep {
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparing(Cursor::start));
 
+  private @Nullable Seeking seeking;
   private @Nullable LastStartSearch lastStartSearch;
   private LastStartSearch.@Nullable Match best;
   private @Nullable SweepPosition retryFrom;
@@ -77,9 +82,13 @@ final class Sweep {
   boolean advance() {
     while (!finished && !watch.shard().effort().exhausted()) {
       Cursor next = cursors.peek();
-      if (unqueued.hasNext()) {
+      if (seeking != null) {
+        queue(seeking);
+      } else if (unqueued.hasNext()) {
         CandidateSources.Source source = unqueued.next();
-        queue(source, candidateSources.from(from, source));
+        TrackedIntervals part = candidateSources.from(from, source);
+        part.paceBy(watch.shard().effort());
+        queue(new Seeking(from, source, part));
       } else if (next == null) {
         finished = true;
       } else if (lastStartSearch == null) {
@@ -91,9 +100,14 @@ final class Sweep {
     return finished;
   }
 
-  private void queue(CandidateSources.Source source, TrackedIntervals part) {
-    if (part.findHead()) {
+  private void queue(Seeking sought) {
+    CandidateSources.Source source = sought.source;
+    TrackedIntervals part = sought.part;
+    seeking = null;
+    if (CandidateSources.seek(part, sought.moment)) {
       cursors.add(new Cursor(Start.of(source, part), part));
+    } else if (part.isPaused()) {
+      seeking = sought;
     } else if (awaitsResumes && part.lack() == TrackedIntervals.Lack.KNOWLEDGE) {
       retryFrom =
           SweepPosition.earlier(retryFrom, SweepPosition.of(source.process(), source.through()));
@@ -133,7 +147,7 @@ final class Sweep {
     } else if (match == null) {
       cursors.remove();
       CandidateSources.pass(current.part);
-      queue(current.start.source, current.part);
+      queue(new Seeking(moment, current.start.source, current.part));
     } else if (canonical && !isSafe(match, moment)) {
       best = null;
       finished = true;
@@ -160,6 +174,9 @@ final class Sweep {
     Cursor next = cursors.peek();
     if (unqueued.hasNext()) {
       return from;
+    }
+    if (seeking != null) {
+      return SweepPosition.earlier(retryFrom, seeking.moment);
     }
     return finished || next == null
         ? retryFrom

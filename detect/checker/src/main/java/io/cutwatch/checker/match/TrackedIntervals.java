@@ -68,10 +68,17 @@ final class TrackedIntervals implements Intervals {
     pace = effort;
   }
 
-  /** To go on, move to {@link #from}. */
+  /** To go on, {@link #resume}. */
   @Override
   public boolean isPaused() {
     return paused;
+  }
+
+  /** Lets a search that has paused go on. */
+  void resume() {
+    if (paused) {
+      moveTo(from);
+    }
   }
 
   void moveTo(long time) {
