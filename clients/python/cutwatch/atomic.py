@@ -4,11 +4,15 @@ Python can run a signal handler or a finalizer between any two of its instructio
 call a probe, wait for a thread that does, fork or exit. So a call only drafts its effects, as calls
 of built-in functions. Another built-in function then makes them all, and no Python code runs
 meanwhile. A call that is interrupted has had no effect, and one that is overtaken starts again.
+
+Without the interpreter's lock, other threads do run meanwhile. But the effects begin by taking the
+turn and end by giving a new one, so every draft that may have seen a part of them starts again.
 """
 
 import gc
 import operator
 import os
+import sysconfig
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -43,6 +47,13 @@ def _nested(depth: int) -> list[Any]:
 # It goes deeper than any step, so a RecursionError cannot come half-way.
 _NEED_STACK = partial(operator.eq, _nested(6), _nested(6))
 _RESUME_COLLECTOR = partial(gc.enable)
+# Such a build collects only between instructions, and its threads would race for the collector's setting.
+_FREE_THREADED = bool(sysconfig.get_config_var("Py_GIL_DISABLED"))
+
+
+def _new_turn() -> dict[None, bool]:
+    """Whoever empties it has the right to replace the value. Unlike a list's, its pop fails with no error."""
+    return {None: True}
 
 
 class Versioned(Generic[T]):
@@ -51,8 +62,7 @@ class Versioned(Generic[T]):
     def __init__(self, value: T) -> None:
         self._process = this_process()
         self._still_here = partial(_processes.__getitem__, os.getpid())
-        # Whoever empties the list has the right to replace the value.
-        self._version = value, [True]
+        self._version = value, _new_turn()
 
     def peek(self) -> T:
         return self._version[0]
@@ -72,15 +82,16 @@ class Versioned(Generic[T]):
             if self._commit(turn, following, steps) if steps else turn:
                 return
 
-    def _commit(self, turn: list[bool], following: T, steps: list[Step]) -> bool:
+    def _commit(self, turn: dict[None, bool], following: T, steps: list[Step]) -> bool:
         """The iterators are lazy, so the turn and the collector's setting are read within the one step."""
         collecting: list[bool] = []
         done: list[bool] = []
         # Nothing is allocated between the two calls, so no finalizer can let another thread in.
         pause = partial(collecting.extend, chain(islice(iter(gc.isenabled, None), 1), iter(gc.disable, None)))
-        ending = [partial(setattr, self, "_version", (following, [True])), partial(done.append, True)]
-        effects = chain.from_iterable(compress([[partial(turn.pop), *steps, *ending]], turn))
-        calls = chain([_NEED_STACK, self._still_here, pause], effects, compress([_RESUME_COLLECTOR], collecting))
+        ending = [partial(setattr, self, "_version", (following, _new_turn())), partial(done.append, True)]
+        effects = chain.from_iterable(compress([[*steps, *ending]], map(turn.pop, [None], [False])))
+        opening = [_NEED_STACK, self._still_here] if _FREE_THREADED else [_NEED_STACK, self._still_here, pause]
+        calls = chain(opening, effects, compress([_RESUME_COLLECTOR], collecting))
         try:
             deque(map(partial.__call__, calls), maxlen=0)
         except KeyError as error:

@@ -11,6 +11,7 @@ import tempfile
 import threading
 import unittest
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from types import FrameType
@@ -236,6 +237,20 @@ class NestedCallsTest(unittest.TestCase):
 
             for _ in at_each_line(change, join_worker):
                 pass
+
+    def test_threads_that_race_for_a_step_all_get_theirs(self) -> None:
+        """It is a free-threaded interpreter that makes them meet within one."""
+        lock = self.probe.keyed_flag("lock")
+
+        def flip(key: int) -> None:
+            for change in range(4_000):
+                lock.set(key, change % 2 == 0)
+
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(flip, range(4)))
+
+        self.assertEqual(self.committed("a"), (16_000, False))
+        self.assertTrue(gc.isenabled())
 
     def test_a_history_goes_on_whole_after_a_keyboard_interrupt_anywhere(self) -> None:
         def press_ctrl_c() -> None:
