@@ -120,7 +120,7 @@ final class VoterDisk implements AutoCloseable {
     RaftSnapshots snapshots = snapshots(identity.group());
     boolean copied = !admitted && !anchor.matches(stored.anchor(), stored.origin());
     if (copied) {
-      vouching.dropIfOlderThan(identityFile);
+      vouching.dropIfOlderThan(identityFile, anchor.newestBirth(identityFile));
     }
     Voters vouched = vouching.isGiven() ? remembered : Voters.NONE;
     var log = new StoredLog(log(identity), snapshots, readSnapshot.apply(snapshots), vouched);

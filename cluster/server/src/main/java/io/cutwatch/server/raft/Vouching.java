@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,12 +34,25 @@ final class Vouching {
     }
   }
 
-  /** Removes a word that was given before this other file was copied here. */
-  void dropIfOlderThan(Path copied) throws IOException {
-    var arrived = (FileTime) Files.getAttribute(copied, "unix:ctime");
-    if (isGiven() && Files.getLastModifiedTime(file).compareTo(arrived) < 0) {
+  /**
+   * Removes a word that was given before this other file was copied here.
+   *
+   * @param born when the newest file of the copy was made, if that is known
+   */
+  void dropIfOlderThan(Path copied, @Nullable FileTime born) throws IOException {
+    if (!isGiven()) {
+      return;
+    }
+    FileTime given = Files.getLastModifiedTime(file);
+    // A change of owner or mode since the word has reset the change times, its own included.
+    FileTime arrived = born != null && !changeTime(file).equals(given) ? born : changeTime(copied);
+    if (given.compareTo(arrived) < 0) {
       spend();
       LOG.warn("{} came with a copy and was removed. To vouch for the copy, create it anew", file);
     }
+  }
+
+  private static FileTime changeTime(Path path) throws IOException {
+    return (FileTime) Files.getAttribute(path, "unix:ctime");
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.Directories;
@@ -14,14 +15,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that are older than they look, while the only voter that could tell is away. */
 class RollbackTest extends ClusterFixture {
+  private byte[] markOfTheImage = {};
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDiskSetBackInPlaceWaitsForTheMissingVoter(boolean rebooted) throws IOException {
@@ -185,6 +190,70 @@ class RollbackTest extends ClusterFixture {
   }
 
   @Test
+  void aWordForARestoredDiskOutlastsAChangeOfOwner() throws Exception {
+    foundAndReboot();
+    CopyDetectorTest.run(root, "cp -a node-1 backup && rm -r node-1 && cp -a backup node-1");
+    assumeTrue(
+        new CopyDetector(cluster.directory(1).resolve("voter")).origin() != null,
+        "this JVM or file system has no birth times");
+    vouchFor(0);
+    vouchFor(1);
+    CopyDetectorTest.run(root, "chown -R $(id -u):$(id -g) node-1");
+    cluster.start(0, false);
+    cluster.start(1, false);
+    cluster.assertComplete(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "touch voter/is-current && sleep 0.02 && cp -a voter ../old && rm -r voter && cp -a ../old voter",
+        "touch voter/is-current && sleep 0.02 && cp -a voter ../old && cp -a ../old/. voter"
+      })
+  void aChangeOfOwnerDoesNotSaveAWordThatCameWithABackup(String restore) throws Exception {
+    cluster.found(1);
+    cluster.stop(0);
+    CopyDetectorTest.run(cluster.directory(0), restore + " && chown -R $(id -u):$(id -g) voter");
+    try (var disk = new VoterDisk(cluster.directory(0).resolve("voter"))) {
+      disk.inspect(RaftSnapshots::check, Voters.NONE);
+      assertThat(disk.vouching().isGiven()).isFalse();
+    }
+  }
+
+  /** As a snapshot of a running virtual machine would, this brings back the mark too. */
+  @Test
+  @ExpectedToFail(
+      value = "a machine that is set back with its memory is just as it was when it was current",
+      withExceptions = AssertionError.class)
+  void aMachineThatIsSetBackWithItsMemoryLosesNoCommit() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    var disk = new VoterDisk(cluster.directory(1).resolve("voter"));
+    Files.write(MemoryMark.file(disk.identity().seat().id()), markOfTheImage);
+    assertNothingIsLostIfTheOthersGoOn();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing on the two disks shows that the word is wrong",
+      withExceptions = AssertionError.class)
+  void aWrongWordLosesNoCommit() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.reboot(1);
+    vouchFor(1);
+    assertNothingIsLostIfTheOthersGoOn();
+  }
+
+  /** Waiting for node 0 would pass too. */
+  private void assertNothingIsLostIfTheOthersGoOn() {
+    cluster.start(1, false);
+    cluster.start(2, false);
+    var answers = cluster.node(1).barrier().thenApply(done -> true);
+    if (answers.completeOnTimeout(false, 60, TimeUnit.SECONDS).join()) {
+      cluster.assertComplete(1);
+    }
+  }
+
+  @Test
   void aBackupThatIsStartedAtAnotherAddressIsKept() throws IOException {
     cluster.found(3);
     cluster.assertComplete(1);
@@ -226,6 +295,8 @@ class RollbackTest extends ClusterFixture {
     cluster.stop(2, 1);
     Path storage = cluster.directory(1).resolve("voter/raft");
     TestCluster.copy(storage, root.resolve("image"));
+    String id = new VoterDisk(cluster.directory(1).resolve("voter")).identity().seat().id();
+    markOfTheImage = Files.readAllBytes(MemoryMark.file(id));
     cluster.start(1, false);
     cluster.record(1, 100);
     cluster.assertComplete(0);
