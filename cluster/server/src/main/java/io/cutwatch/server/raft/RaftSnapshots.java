@@ -191,7 +191,7 @@ final class RaftSnapshots implements StateMachineStorage {
     if (configuration != null) {
       CheckedFile.write(draft.resolve(CONFIGURATION), configuration.toByteArray());
     }
-    sync(draft); // RocksDB only links to its files, and those that were downloaded are not synced.
+    sync(draft);
     Files.move(draft, directory(position), StandardCopyOption.ATOMIC_MOVE);
     Directories.sync(root);
     publish(position);

@@ -271,6 +271,13 @@ public final class DiskTable implements Table {
           }
           return db;
         });
+    try {
+      for (Path file : Directories.list(target)) {
+        Directories.sync(file); // RocksDB has not synced those that came with a restore.
+      }
+    } catch (IOException e) {
+      throw failure(e); // A second sync of the same file would succeed, and write nothing.
+    }
   }
 
   /**

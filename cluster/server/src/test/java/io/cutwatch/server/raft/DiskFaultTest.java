@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.cutwatch.ledger.Command;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -101,18 +103,39 @@ class DiskFaultTest extends ClusterFixture {
   /** An observer does not sync what it downloads, and a snapshot only links to a table's files. */
   @Test
   void aSnapshotOfADownloadedTableSurvivesALossOfPower() throws IOException {
-    Path disk = root.resolve("disk");
-    disks = new LoopDisks(root.resolve("pool"));
-    disks.add(disk);
+    Path disk = addDisk();
     var snapshots = new RaftSnapshots(Files.createDirectory(disk.resolve("sm")));
     var position = new Position(1, 0);
     try (var submitter = new Submitter((request, entry) -> new CompletableFuture<>(), () -> {});
-        var table = new DiskTable(root.resolve("table"));
         var replica = new Replica(disk.resolve("scratch"), submitter)) {
-      Path saved = root.resolve("saved");
-      table.putAll(List.of(Map.entry(new byte[] {1}, new byte[] {2})));
-      table.save(saved);
-      CheckedFile.write(saved.resolve(Replica.CATALOG), replica.state().saveCatalog());
+      TestCluster.copy(savedLike(replica), disk.resolve("download"));
+      replica.restore(position.index(), disk.resolve("download"));
+      assertThat(snapshots.take(position, replica, null)).isTrue();
+      disks.cutPower();
+    }
+    disks.remount();
+    assertThatNoException().isThrownBy(() -> snapshots.verify(position));
+  }
+
+  /** Linux reports a failed write to one sync, and the next has nothing left to write. */
+  @Test
+  void noSnapshotRestsOnAFileWhoseSyncHasFailed() throws IOException {
+    Path disk = addDisk();
+    var snapshots = new RaftSnapshots(Files.createDirectory(disk.resolve("sm")));
+    var position = new Position(1, 0);
+    try (var submitter = new Submitter((request, entry) -> new CompletableFuture<>(), () -> {});
+        var replica = new Replica(disk.resolve("scratch"), submitter)) {
+      Path saved = savedLike(replica);
+      disks.exhaustPool();
+      TestCluster.copy(saved, disk.resolve("download"));
+      disks.failToWriteBack(disk.resolve("download"));
+      disks.replenishPool();
+      replica.restore(position.index(), disk.resolve("download"));
+      assertThatException().isThrownBy(() -> snapshots.take(position, replica, null));
+
+      assertThat(snapshots.take(position, replica, null)).isFalse();
+
+      replica.clearIfDamaged();
       TestCluster.copy(saved, disk.resolve("download"));
       replica.restore(position.index(), disk.resolve("download"));
       assertThat(snapshots.take(position, replica, null)).isTrue();
@@ -120,6 +143,25 @@ class DiskFaultTest extends ClusterFixture {
     }
     disks.remount();
     assertThatNoException().isThrownBy(() -> snapshots.verify(position));
+  }
+
+  private Path addDisk() throws IOException {
+    disks = new LoopDisks(root.resolve("pool"));
+    disks.add(root.resolve("disk"));
+    return root.resolve("disk");
+  }
+
+  /** Another node's snapshot. */
+  private Path savedLike(Replica replica) throws IOException {
+    Path saved = root.resolve("saved");
+    byte[] value = new byte[1 << 20];
+    new Random(1).nextBytes(value);
+    try (var table = new DiskTable(root.resolve("table"))) {
+      table.putAll(List.of(Map.entry(new byte[] {1}, value)));
+      table.save(saved);
+    }
+    CheckedFile.write(saved.resolve(Replica.CATALOG), replica.state().saveCatalog());
+    return saved;
   }
 
   private Position endOfLog(int node) throws IOException {

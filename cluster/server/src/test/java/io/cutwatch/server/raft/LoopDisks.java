@@ -65,6 +65,15 @@ final class LoopDisks implements AutoCloseable {
     resizePool("$(df -k --output=used . | tail -1 | tr -d ' ')k");
   }
 
+  /**
+   * Writes a directory's tables while the pool is exhausted, as the kernel does by itself after a
+   * while. That leaves an error for each file's next sync.
+   */
+  void failToWriteBack(Path directory) throws IOException {
+    // A direct read waits for the write, and unlike a sync it does not use the error up.
+    run(directory, "for file in *.sst; do dd if=$file of=/dev/null iflag=direct bs=4M; done; true");
+  }
+
   /** As a lack of memory would. What a failed sync did not write is then unreadable. */
   void evictCache() throws IOException {
     for (Path mount : mounts) {
