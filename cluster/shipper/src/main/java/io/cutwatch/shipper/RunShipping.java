@@ -18,7 +18,7 @@ final class RunShipping {
   static final String DELETED = "its spool was deleted before the history had ended";
 
   /** After this long a history is listed though unconfirmed, so that the gap can name it. */
-  private static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
+  static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
 
   private static final int MAX_HISTORIES_PER_REQUEST = 1_000;
   private static final int MAX_IDS_PER_REQUEST = 20_000;
@@ -173,9 +173,8 @@ final class RunShipping {
       if (shipment.isChanging()) {
         shipment.checkProcess(dispatcher.clock.wallMicros());
       }
-      // A spool that is being opened may yet become a history, however long that takes.
-      if ((shipment.isChanging() && shipment.length == 0)
-          || (patient && (shipment.isChanging() || shipment.confirmed() < entry.getValue()))) {
+      // A spool that is being opened may yet begin or go on, however long its process is paused.
+      if (shipment.isChanging() || (patient && shipment.confirmed() < entry.getValue())) {
         return;
       }
     }

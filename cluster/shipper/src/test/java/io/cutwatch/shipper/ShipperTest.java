@@ -12,6 +12,7 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.Credential;
@@ -22,8 +23,11 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,6 +138,26 @@ class ShipperTest {
 
       probe.close();
       assertThat(shipper.retire(PATIENCE)).isTrue();
+    }
+  }
+
+  /** It has seen that the run is not finished, and is paused before it writes its RESTART. */
+  @Test
+  void aHistoryIsNotListedAsEndedWhileARestartHoldsIt() throws Exception {
+    record("a", 1).close();
+    Path lockFile = files(spool(), ".*\\.spool\\.lock").get(0);
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        FileChannel locks = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
+      FileLock restart = locks.lock(0, 2, false);
+      try (Shipper unused = ship(cluster, null)) {
+        cluster.setRun(RunState.FINISHED, "host");
+        await("the finish mark", () -> !files(spool(), SpoolRun.FINISHED_FILE).isEmpty());
+        Thread.sleep(RunShipping.CONFIRMATION_PATIENCE_MILLIS + 2_000);
+        assertThat(listed(cluster)).isEmpty();
+
+        restart.release();
+        await("the list", () -> !listed(cluster).isEmpty());
+      }
     }
   }
 
