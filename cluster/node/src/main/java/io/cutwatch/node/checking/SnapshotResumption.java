@@ -8,6 +8,7 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.scratch.DamagedSnapshotException;
+import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
@@ -137,6 +138,10 @@ final class SnapshotResumption implements Resumption {
       throw cannotOpen;
     } catch (IOException | UncheckedIOException e) {
       LOG.log(Level.WARNING, "The snapshot of {0} is unusable: {1}", job.describe(), e);
+    }
+    if (own != null && !Loader.isOfThisVersion(own.state())) {
+      LOG.log(Level.INFO, "The snapshot of {0} is of another release", job.describe());
+      own = null;
     }
     if (own == null || own.cluster() != config.ledger().clusterId()) {
       workspace.erase();

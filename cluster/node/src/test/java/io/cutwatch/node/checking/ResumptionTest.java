@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.BaseMaker;
@@ -37,6 +38,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -213,6 +215,29 @@ class ResumptionTest {
     time.pass(Duration.ofSeconds(1));
     assertThat(Directories.list(JOB.directory(node.directory))).hasSize(2);
     assertClash(7, 3);
+  }
+
+  @Test
+  void aSnapshotOfAnEarlierReleaseIsReplacedWithNoFailure() throws IOException {
+    var old = new Node("old", Donors.NONE);
+    takeTurns(100);
+    old.storeSnapshot();
+    old.checks = false;
+    time.pass(Duration.ofSeconds(1));
+    Manifest stored = requireNonNull(old.workspace().load());
+    int body = stored.state().length - Integer.BYTES;
+    var checksum = new CRC32C();
+    checksum.update(ByteBuffer.wrap(stored.state()).putInt(0, 1).array(), 0, body);
+    ByteBuffer.wrap(stored.state()).putInt(body, (int) checksum.getValue());
+    new Workspace(JOB.directory(root.resolve("upgraded"))).store(stored);
+
+    var upgraded = new Node("upgraded", Donors.NONE);
+    for (int step = 0; step < 1_000; step++) {
+      time.pass(Duration.ofMillis(1));
+      assertThat(upgraded.checkers.health()).allMatch(checking -> checking.problem() == null);
+    }
+
+    assertClash(7, 2);
   }
 
   private void takeTurns(int keys) {

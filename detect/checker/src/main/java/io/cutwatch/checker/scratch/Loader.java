@@ -18,6 +18,11 @@ public final class Loader {
     }
   }
 
+  /** False for a state that another release saved. */
+  public static boolean isOfThisVersion(byte[] state) {
+    return state.length >= Integer.BYTES && ByteBuffer.wrap(state).getInt() == Saver.VERSION;
+  }
+
   public long nextLong() {
     long zigzag = 0;
     for (int shift = 0, next = -1; next < 0; shift += 7) {
