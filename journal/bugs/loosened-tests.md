@@ -20,3 +20,6 @@ The audit gained a mark for scenarios that are [expected to fail](../../docs/aud
 | `DamageTest` waited 0.9 s of simulated time (`7fd36b68`) | The original 0.3 s was shorter than the checker's designed wait of 0.5 s. It now waits 0.6 s |
 | The simulation waited for a trailing checker before a base (`6342d8fb`) | The wait is gone, and 5,000 seeds pass. Seeds play other schedules than they did then, so the one that failed was not replayed |
 | The key benchmark got a reply (`70ee35a9`) | Kept. Without it every interval of the taker could still match, so none may be trimmed |
+| `ForgottenHostTest`'s cut-off shipper could register again before it was cut off (`3013ec85`) | The host is now forgotten while no store runs, and the list must be empty |
+| `DecodedHistory` let any gap, and then anything, follow a closing mark | Only a sealer's three records may: a gap for an unrecorded change, a skip and a seal |
+| Python's test of an interrupted close ignored the header's first 64 bytes | It compares every byte, and demands the unrecorded mark |

@@ -15,7 +15,7 @@ from unittest import mock
 
 from cutwatch import Probe, open_probe, spool_layout
 from cutwatch.spool_file import SpoolFile
-from cutwatch.spool_layout import COMMIT
+from cutwatch.spool_layout import UNRECORDED
 
 UNREADABLE = b"\xff"
 
@@ -194,7 +194,8 @@ class ProbeTest(unittest.TestCase):
         flag = probe.flag("x")
         with mock.patch.object(SpoolFile, "close", side_effect=KeyboardInterrupt):
             self.assertRaises(KeyboardInterrupt, probe.close)
-        closed = self.histories()[0].read_bytes()[COMMIT:]
+        expected = bytearray(self.histories()[0].read_bytes())
+        expected[UNRECORDED] = 1
         flag.set(True)
         probe.close()
-        self.assertTrue(self.histories()[0].read_bytes()[COMMIT:] == closed, "a record follows the closing mark")
+        self.assertTrue(self.histories()[0].read_bytes() == expected, "only the unrecorded mark may follow the close")

@@ -40,13 +40,21 @@ final class DecodedHistory {
     String previous = "";
     while (in.hasRemaining()) {
       long head = varint();
-      String record = head % 2 == 0 ? heard(head / 2) : other((int) (head % 32 / 2), head / 32);
+      String record = next(head);
+      boolean ended = previous.equals("closed") || previous.equals("sealed");
+      boolean sealsAgain =
+          ended && record.equals("gap") && head / 32 == HistoryFormat.GAP_UNRECORDED;
       if (previous.isEmpty() != record.startsWith("open")
           || previous.equals("gap") != record.equals("skip")
-          || (previous.equals("closed") || previous.equals("sealed"))
-              && !record.equals("restart")
-              && !record.equals("gap")) {
+          || (ended && !record.equals("restart") && !sealsAgain)) {
         throw new AssertionError(record + " cannot follow " + previous);
+      }
+      if (sealsAgain) {
+        // Only a sealer may add a gap to an ended history, and it records nothing else.
+        records.add(record);
+        records.add(next(varint()));
+        record = next(varint());
+        assertThat(List.of(last(1).get(0), record)).containsExactly("skip", "sealed");
       }
       records.add(record);
       previous = record;
@@ -63,6 +71,10 @@ final class DecodedHistory {
 
   List<String> last(int count) {
     return records.subList(records.size() - count, records.size());
+  }
+
+  private String next(long head) {
+    return head % 2 == 0 ? heard(head / 2) : other((int) (head % 32 / 2), head / 32);
   }
 
   private String heard(long peer) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.node.Patience;
+import io.cutwatch.server.raft.RaftLedger;
+import io.cutwatch.server.raft.RaftLedgerConfig;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,10 +20,8 @@ class ForgottenHostTest {
   void anIdleShipperThatWasOnlyCutOffRegistersAgain(@TempDir Path root) throws Exception {
     try (var cluster = new TestCluster(root, 1, null)) {
       cluster.startShipper();
-      HostId forgotten = cluster.ledger(0).view().hosts().get(0);
-      cluster.ledger(0).submit(new Command.ForgetHost("host", List.of())).join();
-      assertThat(cluster.ledger(0).view().hosts()).doesNotContain(forgotten);
       cluster.stop(0);
+      forgetWithNoStore(cluster);
       cluster.start(0, NodeConfig.Start.RESTART);
       cluster.client.runs(); // It has replayed its log.
       awaitHost(cluster);
@@ -33,6 +34,17 @@ class ForgottenHostTest {
       cluster.startShipper();
       cluster.ledger(0).submit(new Command.ForgetHost("host", List.of())).join();
       awaitHost(cluster);
+    }
+  }
+
+  /** The ledger runs alone, so the shipper can neither hear of this nor undo it. */
+  private static void forgetWithNoStore(TestCluster cluster) {
+    Address node = cluster.addresses.get(0);
+    Path directory = cluster.directory(0).resolve("ledger");
+    try (var ledger =
+        RaftLedger.start(new RaftLedgerConfig(node, node, directory, false, List.of(), null))) {
+      ledger.submit(new Command.ForgetHost("host", List.of())).join();
+      assertThat(ledger.view().hosts()).isEmpty();
     }
   }
 

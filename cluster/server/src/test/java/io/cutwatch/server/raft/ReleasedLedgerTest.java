@@ -74,7 +74,11 @@ class ReleasedLedgerTest extends ClusterFixture {
   }
 
   private RaftLedger open() {
-    var ledger = RaftLedger.start(new RaftLedgerConfig(WRITTEN_BY, root, false, List.of(), null));
+    // The files fix only its name. Listening there would collide with another build on this
+    // machine.
+    Address listen = cluster.address(0);
+    var config = new RaftLedgerConfig(WRITTEN_BY, listen, root, false, List.of(), null);
+    var ledger = RaftLedger.start(config, to -> listen.ledger());
     cluster.done(ledger.barrier());
     return ledger;
   }
