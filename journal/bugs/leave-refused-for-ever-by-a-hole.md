@@ -6,6 +6,6 @@ Found by the tester of `hosts`, a model. [The guard on leaving](leaves-in-a-row-
 
 **Fix.** If all members answer, a leave waits only for the bytes up to the first that none of them has. While one is silent it may have that byte, so the leave still waits.
 
-**What is left.** `status` goes on counting such a history as a missing copy, until its run is deleted.
+**What is left.** `status` goes on counting such a history as a missing copy, until it is [abandoned](missing-copies-ignore-the-ledger.md).
 
 **Tests.** `LeaveTest.aHoleThatNobodyCanFillKeepsNoNodeFromLeaving` and `CopyTest`.

@@ -27,6 +27,7 @@ public final class LocalPeer implements Peer {
   private final DiskForecast disk = new DiskForecast();
   private final DataDirectory data;
   private final Histories histories;
+  private final LedgerView ledger;
   private final Checkers checkers;
   private final JobSnapshots snapshots;
   private final Insights insights;
@@ -43,6 +44,7 @@ public final class LocalPeer implements Peer {
       LedgerView ledger,
       Function<String, List<Needs.Hold>> holds,
       Supplier<NodeHealth.Quorum> quorum) {
+    this.ledger = ledger;
     this.holds = holds;
     this.snapshots = snapshots;
     this.insights = insights;
@@ -61,12 +63,14 @@ public final class LocalPeer implements Peer {
   @Override
   public NodeHealth health() {
     Runtime jvm = Runtime.getRuntime();
+    StoreStatus store = histories.status();
+    int missing = new MissingCopies(ledger, store).knownToStore();
     return new NodeHealth(
         quorum.get(),
         jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        NodeHealth.Store.of(histories.status()),
+        new NodeHealth.Store(store.diskBytes(), missing, store.problem()),
         checkers.health());
   }
 
@@ -74,7 +78,11 @@ public final class LocalPeer implements Peer {
   public Inventory inventory() {
     StoreStatus store = histories.status();
     return new Inventory(
-        store.hosts(), store.doubts(), data.checkerBytes(), disk.secondsUntilFull());
+        store.hosts(),
+        store.doubts(),
+        new MissingCopies(ledger, store).all(histories),
+        data.checkerBytes(),
+        disk.secondsUntilFull());
   }
 
   @Override

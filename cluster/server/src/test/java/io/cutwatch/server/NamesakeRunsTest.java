@@ -5,9 +5,12 @@ import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.shipper.Shipper;
 import java.io.File;
@@ -151,6 +154,69 @@ class NamesakeRunsTest extends HostFixture {
 
     assertThat(cluster.run(RUN).facts().losses())
         .anyMatch(loss -> loss.cause().contains("restored"));
+  }
+
+  @Test
+  void whatALiveProcessShippedAfterTheBackupIsAGapOfThatProcess() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    try (Probe probe = open(RUN, "spool", "a")) {
+      awaitHistories(RUN, 1);
+      backUp();
+      probe.flag("leader").set(true);
+      try (SpoolReader spool = directory().histories().get(0).open()) {
+        long length = spool.length();
+        eventually("it is released", () -> released() >= length);
+      }
+      cluster.stop(0);
+      restore();
+      probe.flag("leader").set(false);
+      live(RUN, "spool", "b", true);
+    }
+    finish(RUN);
+    awaitListsBut(RUN, 0);
+    eventually("a's copy is missing", () -> missingCopies() == 1);
+    eventually(
+        "a gap names it",
+        () ->
+            cluster.client.report(RUN, 0).watches().get(0).gaps().stream()
+                .anyMatch(gap -> gap.process().equals("a")));
+
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
+
+    assertLostOnlyThrough(finalWatch(RUN), "abandoned");
+    assertThat(missingCopies()).isZero();
+  }
+
+  @Test
+  void listedHistoriesThatNoStoreHasAreMissingCopies() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+    finalWatch(RUN);
+    awaitNoSpools();
+    assertThat(missingCopies()).isZero();
+    cluster.stop(0);
+    Directories.deleteTree(cluster.directory(0).resolve("store"));
+    cluster.start(0, NodeConfig.Start.RESTART);
+    assertThat(cluster.client.runs()).hasSize(1);
+
+    eventually("both are missing", () -> missingCopies() == 2);
+    cluster.client.deleteRun(RUN);
+    assertThat(missingCopies()).isZero();
+  }
+
+  private long missingCopies() {
+    return cluster.client.status().nodes().get(0).missingCopies();
+  }
+
+  private long released() {
+    try (SpoolReader spool = directory().histories().get(0).open()) {
+      return spool.released();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void finishOnAnEarlierCluster() throws InterruptedException {

@@ -23,7 +23,7 @@ import java.util.TreeSet;
  */
 final class Repairer {
   /** How much is missing of the histories that belong here. */
-  record Missing(int histories, long bytes) {}
+  record Missing(int histories, long bytes, List<StoreStatus.Lack> lacks) {}
 
   /** After this long without an answer, another peer may be asked for the same bytes. */
   private static final long HEDGE_MILLIS = 500;
@@ -208,6 +208,7 @@ final class Repairer {
   Missing missing() {
     int histories = 0;
     long bytes = 0;
+    List<StoreStatus.Lack> lacks = new ArrayList<>();
     for (Partition partition : store.catalog.partitions()) {
       if (partition.belongsHere) {
         Map<Long, Long> missing = new HashMap<>();
@@ -222,10 +223,13 @@ final class Repairer {
         }
         partition.coverage.withHoles().forEach(history -> missing.putIfAbsent(history, 0L));
         inDamagedFiles(partition).forEach(history -> missing.putIfAbsent(history, 0L));
+        missing.forEach(
+            (history, offered) ->
+                lacks.add(new StoreStatus.Lack(partition.run.name, history, offered > 0)));
         histories += missing.size() + partition.segments.suspects.size();
         bytes += missing.values().stream().mapToLong(Long::longValue).sum();
       }
     }
-    return new Missing(histories, bytes);
+    return new Missing(histories, bytes, lacks);
   }
 }

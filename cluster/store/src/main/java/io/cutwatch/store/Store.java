@@ -385,6 +385,7 @@ public final class Store {
         histories,
         missing.histories(),
         missing.bytes(),
+        new StoreStatus.Share(catalog.ownGroups(), missing.lacks()),
         problem,
         doubts,
         shippers.status());

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All the runs, partitions and streams of a store. For its thread, except where noted. */
@@ -63,6 +65,13 @@ final class StoreCatalog {
 
   Placement placement() {
     return placement;
+  }
+
+  Set<Integer> ownGroups() {
+    return IntStream.range(0, Placement.GROUPS)
+        .filter(group -> placement.belongsOn(member, group))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   /** The run must not be deleted. */

@@ -163,7 +163,14 @@ public final class StoreServer implements AutoCloseable {
     Throwable failure = failure();
     if (failure != null) {
       return new StoreStatus(
-          0, 0, 0, 0, "the store has stopped: " + failure, StoreStatus.Doubts.NONE, List.of());
+          0,
+          0,
+          0,
+          0,
+          StoreStatus.Share.NONE,
+          "the store has stopped: " + failure,
+          StoreStatus.Doubts.NONE,
+          List.of());
     }
     return CompletableFuture.supplyAsync(store::status, thread)
         .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)

@@ -1,6 +1,7 @@
 package io.cutwatch.store;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missingCopies histories that belong here, of which confirmed bytes are missing
  * @param missingBytes how many confirmed bytes they lack
+ * @param share what belongs here, and which of it is missing
  * @param problem why it takes no writes just now, such as a full disk
  * @param doubts why more may be missing than it can tell
  * @param hosts the shippers that are connected
@@ -17,9 +19,24 @@ public record StoreStatus(
     int histories,
     int missingCopies,
     long missingBytes,
+    Share share,
     @Nullable String problem,
     Doubts doubts,
     List<Host> hosts) {
+  /**
+   * The groups that belong on a store, and their histories of which it knows bytes to be missing.
+   */
+  public record Share(Set<Integer> groups, List<Lack> lacks) {
+    public static final Share NONE = new Share(Set.of(), List.of());
+  }
+
+  /**
+   * A history of which bytes are missing.
+   *
+   * @param offered another store has some of them
+   */
+  public record Lack(String run, long history, boolean offered) {}
+
   /**
    * What a store has not been able to look at.
    *

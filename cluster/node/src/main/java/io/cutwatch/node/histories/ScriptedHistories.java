@@ -83,6 +83,7 @@ public final class ScriptedHistories implements Histories {
         runs.values().stream().mapToInt(Map::size).sum(),
         0,
         0,
+        StoreStatus.Share.NONE,
         null,
         StoreStatus.Doubts.NONE,
         List.of());

@@ -22,11 +22,7 @@ public record NodeHealth(
   public record Quorum(boolean inTouch, boolean leader, String waitingFor) {}
 
   /** As in {@link StoreStatus}. */
-  public record Store(long diskBytes, int missingCopies, @Nullable String problem) {
-    public static Store of(StoreStatus status) {
-      return new Store(status.diskBytes(), status.missingCopies(), status.problem());
-    }
-  }
+  public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}
 
   /**
    * One of its checkers.

@@ -22,12 +22,14 @@ public interface Peer {
    *
    * @param hosts the shippers that are connected to it
    * @param doubts what its store has not been able to look at
+   * @param missingCopies as in its health, and those that only the ledger's lists show
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    */
   record Inventory(
       List<StoreStatus.Host> hosts,
       StoreStatus.Doubts doubts,
+      int missingCopies,
       long checkerDiskBytes,
       @Nullable Long diskFullSeconds) {}
 

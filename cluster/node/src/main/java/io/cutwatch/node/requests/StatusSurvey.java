@@ -84,7 +84,7 @@ final class StatusSurvey {
         node.diskFreeBytes(),
         inventory == null ? null : inventory.diskFullSeconds(),
         node.heapUsedBytes(),
-        node.store().missingCopies(),
+        inventory == null ? node.store().missingCopies() : inventory.missingCopies(),
         node.checkers().stream().map(StatusSurvey::job).sorted(JOB_ORDER).toList(),
         problems);
   }

@@ -1,0 +1,93 @@
+package io.cutwatch.node;
+
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.histories.Histories;
+import io.cutwatch.store.Copy;
+import io.cutwatch.store.StoreStatus;
+import io.cutwatch.wire.Placement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
+/**
+ * Counts the histories of which this node should hold more. A store knows only of its holes and of
+ * what other stores have. The ledger knows what hosts have listed, and what is lost for good.
+ */
+final class MissingCopies {
+  private final LedgerView ledger;
+  private final StoreStatus store;
+  private final Map<String, LongPredicate> lostByRun = new HashMap<>();
+
+  MissingCopies(LedgerView ledger, StoreStatus store) {
+    this.ledger = ledger;
+    this.store = store;
+  }
+
+  /** The store's own count, less the lost histories of which no other store has more. */
+  int knownToStore() {
+    long settled =
+        store.share().lacks().stream()
+            .filter(lack -> !lack.offered() && isLost(lack.run(), lack.history()))
+            .count();
+    return store.missingCopies() - (int) settled;
+  }
+
+  /** With those that are shorter here than they were listed. It looks at every history. */
+  int all(Histories histories) {
+    Map<String, Set<Long>> counted = new HashMap<>();
+    store.share().lacks().forEach(lack -> of(counted, lack.run()).add(lack.history()));
+    int missing = knownToStore();
+    for (Run run : ledger.runs()) {
+      // A retention lets stores give up bytes that the lists still count.
+      if (run.retention() == null && !run.facts().listed().isEmpty()) {
+        missing += shorterThanListed(run, histories, of(counted, run.name()));
+      }
+    }
+    return missing;
+  }
+
+  private int shorterThanListed(Run run, Histories histories, Set<Long> counted) {
+    Map<Long, Long> lengths = new HashMap<>();
+    for (Copy copy : histories.copies(run.name())) {
+      lengths.put(copy.history(), copy.length());
+    }
+    return (int)
+        run.facts().listed().stream()
+            .filter(listed -> lengths.getOrDefault(listed.history(), 0L) < listed.length())
+            .map(RunFacts.Listed::history)
+            .filter(history -> store.share().groups().contains(Placement.groupOf(history)))
+            .filter(history -> !counted.contains(history) && !isLost(run.name(), history))
+            .count();
+  }
+
+  private static Set<Long> of(Map<String, Set<Long>> byRun, String run) {
+    return byRun.computeIfAbsent(run, name -> new HashSet<>());
+  }
+
+  private boolean isLost(String run, long history) {
+    return lostByRun.computeIfAbsent(run, this::lostIn).test(history);
+  }
+
+  /** The loss of a host names no history. Once every list is in, the verdicts wait for none. */
+  private LongPredicate lostIn(String name) {
+    RunFacts facts = ledger.findRun(name).map(Run::facts).orElse(null);
+    if (facts == null) {
+      return history -> false;
+    }
+    boolean allListed = facts.finished() && facts.unconfirmedHosts().isEmpty();
+    Set<Long> named = new HashSet<>();
+    for (RunFacts.Loss loss : facts.losses()) {
+      if (loss.history() != null) {
+        named.add(loss.history());
+      } else if (allListed && loss.process().equals(Gap.WHOLE_RUN)) {
+        return history -> true;
+      }
+    }
+    return named::contains;
+  }
+}
