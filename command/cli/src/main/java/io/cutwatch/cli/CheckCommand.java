@@ -105,10 +105,10 @@ final class CheckCommand implements Callable<Integer> {
     List<WatchSpec> specs = since.applyTo(watches);
     Progress progress = new Progress();
     IntConsumer reading = line -> progress.update(() -> "reading line " + Units.number(line));
-    if (log != null && log.timeFormat == null && since.time != null) {
-      throw new BadInputException("--since needs the log's times: give --time-format");
-    }
-    Trace trace = log == null ? readTrace(watches, reading) : log.read(files, watches, reading);
+    Trace trace =
+        log == null
+            ? readTrace(watches, reading)
+            : log.read(files, watches, since.micros(), reading);
     List<PlayedHistory> histories =
         TracePlayer.play(
             trace,

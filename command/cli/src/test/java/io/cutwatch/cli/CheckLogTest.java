@@ -63,6 +63,31 @@ class CheckLogTest {
         .contains("leader[17]");
   }
 
+  @Test
+  void sinceGivesNoDateToTimesThatHaveNone() throws IOException {
+    assertThat(checkSince("2030-01-05T11:00:00Z").expect(2).err()).contains("1970-01-01T");
+    checkSince("1970-01-01T11:00:00Z").expect(1);
+    checkSince("1970-01-01T13:00:00Z").expect(0);
+  }
+
+  private Outcome checkSince(String time) throws IOException {
+    String log =
+        """
+        12:00:01 a {"a":1} acquired 7
+        12:00:02 b {"b":1} acquired 7
+        12:00:03 a {"a":2} released 7
+        12:00:04 b {"b":2} released 7
+        """;
+    return Outcome.of(
+        "check",
+        file("both.log", log),
+        "--regex=(?<time>\\S+) (?<host>\\S+) (?<clock>{.*}) (?<event>.*)",
+        "--time-format=HH:mm:ss",
+        "--since=" + time,
+        "--flags=" + file("flags.yaml", FLAGS),
+        "--watches=" + file("watches.yaml", "two: lock[$k]@$a AND lock[$k]@$b"));
+  }
+
   private Outcome check(String logOfB) throws IOException {
     return Outcome.of(
         "check",

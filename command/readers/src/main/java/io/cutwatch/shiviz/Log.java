@@ -22,8 +22,10 @@ import java.util.function.IntConsumer;
  * @param trace has the flags that the watches use, and suits only those watches
  * @param gaps a sentence, with a file and line, for each stretch of events that the log lacks
  * @param unmatched a sentence, with a file and line, for each pattern that matched no event
+ * @param dayless its times have no date, and have been put on the first days of 1970
  */
-public record Log(Trace trace, int eventCount, List<String> gaps, List<String> unmatched) {
+public record Log(
+    Trace trace, int eventCount, List<String> gaps, List<String> unmatched, boolean dayless) {
   /**
    * Reads one file, or several that each have some of the events.
    *
@@ -59,7 +61,12 @@ public record Log(Trace trace, int eventCount, List<String> gaps, List<String> u
         Midnight.pass(order, watches.stream().anyMatch(w -> w.condition().wallKeyword() != null));
       }
       order.forEach(playback::play);
-      return new Log(playback.finish(), reader.events().size(), causality.gaps(), unmatched);
+      return new Log(
+          playback.finish(),
+          reader.events().size(),
+          causality.gaps(),
+          unmatched,
+          reader.hasDaylessTimes());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cutwatch.cli.options;
 
 import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.Units;
 import io.cutwatch.shiviz.FlagRule;
 import io.cutwatch.shiviz.FlagsFile;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -55,8 +57,12 @@ public final class LogOptions {
               + " 'yyyy-MM-dd HH:mm:ss.SSS'.")
   public @Nullable String timeFormat;
 
-  public Trace read(List<Path> files, List<Watch> watches, IntConsumer progress)
+  public Trace read(
+      List<Path> files, List<Watch> watches, @Nullable Long sinceMicros, IntConsumer progress)
       throws IOException {
+    if (sinceMicros != null && timeFormat == null) {
+      throw new BadInputException("--since needs the log's times: give --time-format");
+    }
     Map<String, FlagRule> rules = FlagsFile.read(flagsFile);
     List<LogText> texts = new ArrayList<>();
     for (Path file : files) {
@@ -67,6 +73,11 @@ public final class LogOptions {
     }
     LogFormat format = new LogFormat(regex, delimiter, execution, timeFormat);
     Log log = Log.read(texts, format, rules, watches, progress);
+    if (sinceMicros != null && log.dayless() && sinceMicros >= TimeUnit.DAYS.toMicros(2)) {
+      throw new BadInputException(
+          "--since has a date, and the log's times have none: write it as 1970-01-01T12:30:00Z,"
+              + " or with 1970-01-02 after the log's midnight");
+    }
     Terminal.tell(
         "events: "
             + Units.number(log.eventCount())
