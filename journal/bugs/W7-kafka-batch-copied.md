@@ -12,4 +12,6 @@ Found by the tester of `adapters`, a model.
 
 **Cost.** An object for each record. A batch that is handed to another thread is still accepted early.
 
+**Why that stays open.** A pool's thread that reads record 4, raises a flag and reads record 5 makes the same calls whether the flag belongs to 4 or to 5. In the first case the overlap is real, and in the second it would be a false alarm.
+
 **Test.** `KafkaStampsTest`. `aBatchThatIsHandedToAnotherThreadDoesNotHideAnOverlap` is expected to fail.

@@ -4,6 +4,6 @@ Found by the tester of `adapters`, a model. [Accepting a record when it is read]
 
 **Cause.** Up to 10,000 unread records were kept, with their values, until the probe was next used.
 
-**Fix.** Each new batch accepts what is left of the one before.
+**Fix.** Only their stamps are kept. The first fix, by which each new batch accepted what was left of the one before, [hid overlaps](kafka-buffer-across-polls-hides-overlap.md).
 
 **Test.** `UnreadRecordsTest`.

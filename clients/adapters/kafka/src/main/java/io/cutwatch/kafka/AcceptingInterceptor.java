@@ -13,8 +13,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.Headers;
 
 /**
  * Accepts a record's stamp when the application reads the record. To accept them all in {@code
@@ -38,7 +36,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
-    unread = new UnreadRecords(probe);
+    unread = UnreadRecords.of(probe);
     waitsForCommits =
         String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
             .trim()
@@ -49,28 +47,23 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> batch) {
     Map<TopicPartition, List<ConsumerRecord<K, V>>> partitions = new LinkedHashMap<>();
     boolean isEmpty = true;
-    unread.acceptAll();
     for (TopicPartition partition : batch.partitions()) {
       List<AcceptingRecord<K, V>> records =
           batch.records(partition).stream()
-              .map(record -> new AcceptingRecord<>(record, this::acceptStampIn, unread))
+              .map(record -> new AcceptingRecord<>(record, stampOf(record), unread))
               .toList();
       // That the batch is not empty is already news of its first record.
       if (isEmpty && !records.isEmpty()) {
         isEmpty = false;
-        records.get(0).accept();
+        records.get(0).takeInHand();
       }
       partitions.put(partition, new TakingList<>(records));
     }
     return withOffsetsOf(batch, partitions);
   }
 
-  private void acceptStampIn(Headers headers) {
-    Header stamp = headers.lastHeader(Probe.STAMP_HEADER);
-    probe.accept(stamp == null ? null : stamp.value());
-    if (waitsForCommits && headers.lastHeader(StampingInterceptor.IN_TRANSACTION) != null) {
-      probe.acceptText(null); // The commit, which let this record through, had no stamp.
-    }
+  private RecordStamp stampOf(ConsumerRecord<K, V> record) {
+    return new RecordStamp(probe, record.headers(), waitsForCommits);
   }
 
   @SuppressWarnings({"deprecation", "removal"})
@@ -85,11 +78,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
 
   @Override
-  public void close() {
-    if (unread != null) { // Kafka also closes an interceptor that it could not configure.
-      unread.close();
-    }
-  }
+  public void close() {}
 
   /** Every way to read an {@code AbstractList} goes through {@link #get}. */
   private static final class TakingList<K, V> extends AbstractList<ConsumerRecord<K, V>>
@@ -102,7 +91,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
 
     @Override
     public ConsumerRecord<K, V> get(int index) {
-      return records.get(index).taken();
+      return records.get(index).leavingBatch();
     }
 
     @Override

@@ -1,11 +1,12 @@
 package io.cutwatch.kafka;
 
 import java.lang.reflect.InvocationTargetException;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record whose stamp is accepted when anything but its topic or partition is first read. It
@@ -14,51 +15,39 @@ import org.apache.kafka.common.record.TimestampType;
  */
 final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
   private final ConsumerRecord<K, V> record;
-  private final Consumer<Headers> acceptStampIn;
+  private final RecordStamp stamp;
   private final UnreadRecords unread;
-  private boolean accepted;
-  private boolean wasTaken;
+  private volatile boolean leftBatch;
   private volatile boolean wasRead;
-  private volatile boolean copied;
+  private volatile UnreadRecords.@Nullable Taken taken;
 
-  AcceptingRecord(
-      ConsumerRecord<K, V> record, Consumer<Headers> acceptStampIn, UnreadRecords unread) {
+  AcceptingRecord(ConsumerRecord<K, V> record, RecordStamp stamp, UnreadRecords unread) {
     super(record.topic(), record.partition(), record.offset(), record.key(), record.value());
     this.record = record;
-    this.acceptStampIn = acceptStampIn;
+    this.stamp = stamp;
     this.unread = unread;
   }
 
-  /** No thread gets past this while another is still accepting the stamp. */
-  void accept() {
+  /** Call this when the application knows of the record, and so may act on it unread. */
+  void takeInHand() {
     synchronized (unread) {
-      if (!accepted) {
-        acceptStampIn.accept(record.headers());
-        accepted = true;
-      }
+      taken = unread.take(this, stamp, taken);
     }
   }
 
-  /** Call this as the record leaves its batch. */
-  AcceptingRecord<K, V> taken() {
-    synchronized (unread) {
-      if (!wasTaken) {
-        wasTaken = true;
-        unread.taken(this);
-      }
+  AcceptingRecord<K, V> leavingBatch() {
+    if (!leftBatch) {
+      takeInHand();
+      leftBatch = true;
     }
     return this;
   }
 
-  void wasCopied() {
-    copied = true;
-  }
-
   /** A look at where a copy's record came from takes it in hand again. */
   private ConsumerRecord<K, V> glanced() {
-    if (copied && !wasRead) {
-      copied = false;
-      unread.taken(this);
+    UnreadRecords.Taken last = taken;
+    if (!wasRead && last != null && last.wasOnlyCopied()) {
+      takeInHand();
     }
     return record;
   }
@@ -75,8 +64,8 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
 
   private ConsumerRecord<K, V> read() {
     if (!wasRead) {
-      accept();
-      unread.read(this);
+      stamp.accept();
+      unread.read(Objects.requireNonNull(taken, "the record has not left its batch"));
       wasRead = true;
     }
     return record;

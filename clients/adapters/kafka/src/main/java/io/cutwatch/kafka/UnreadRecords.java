@@ -1,69 +1,120 @@
 package io.cutwatch.kafka;
 
 import io.cutwatch.probe.Probe;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.ref.WeakReference;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The records that one consumer's application has taken out of their batches, and may not have
- * read. To be handed a record can itself be the news, so they are accepted before the process next
- * changes a flag or stamps. But a thread that takes several and then goes back to read one was only
- * copying them: each is then accepted as it is read. Thread-safe.
+ * The records that a process has taken out of their batches, and may not have read. To be handed a
+ * record can itself be the news, so they are accepted before the process next changes a flag or
+ * stamps. But a thread that takes several and then goes back to read one was only copying them:
+ * each is then accepted as it is read. Thread-safe.
  */
-final class UnreadRecords implements AutoCloseable {
-  private static final int MOST_KEPT = 10_000;
+final class UnreadRecords {
+  private static final int BETWEEN_SWEEPS = 10_000;
 
-  private record Taken(AcceptingRecord<?, ?> record, Thread by) {}
+  /** A copy can outlive its consumer, so each probe has one of these, and keeps it alive. */
+  private static final Map<Probe, WeakReference<UnreadRecords>> OF_PROBE = new WeakHashMap<>();
 
-  private final List<Taken> taken = new ArrayList<>();
-  private final Runnable stopListening;
-  private volatile boolean any;
+  /** One taking of a record. It keeps the stamp, and not the record's key and value. */
+  static final class Taken {
+    private final WeakReference<Object> record;
+    private final RecordStamp stamp;
+    private final long thread;
+    private final long turn;
+    private volatile boolean copied;
 
-  UnreadRecords(Probe probe) {
-    stopListening = probe.beforeEachUse(this::acceptAll);
+    private Taken(Object record, RecordStamp stamp, long thread, long turn) {
+      this.record = new WeakReference<>(record);
+      this.stamp = stamp;
+      this.thread = thread;
+      this.turn = turn;
+    }
+
+    boolean wasOnlyCopied() {
+      return copied;
+    }
   }
 
-  synchronized void taken(AcceptingRecord<?, ?> record) {
-    if (taken.size() == MOST_KEPT) {
-      acceptAll();
+  private final NavigableSet<Taken> inHand =
+      new TreeSet<>(
+          Comparator.<Taken>comparingLong(taken -> taken.thread)
+              .thenComparingLong(taken -> taken.turn));
+  private long turns;
+  private int sweepAt = BETWEEN_SWEEPS;
+  private volatile boolean any;
+
+  private UnreadRecords() {}
+
+  static UnreadRecords of(Probe probe) {
+    synchronized (OF_PROBE) {
+      WeakReference<UnreadRecords> known = OF_PROBE.get(probe);
+      UnreadRecords unread = known == null ? null : known.get();
+      if (unread == null) {
+        unread = new UnreadRecords();
+        probe.beforeEachUse(unread::acceptAll);
+        OF_PROBE.put(probe, new WeakReference<>(unread));
+      }
+      return unread;
     }
-    taken.add(new Taken(record, Thread.currentThread()));
+  }
+
+  /**
+   * @param earlier the same record's last taking, which this one replaces
+   */
+  synchronized Taken take(Object record, RecordStamp stamp, @Nullable Taken earlier) {
+    if (earlier != null) {
+      inHand.remove(earlier);
+    }
+    if (inHand.size() >= sweepAt) {
+      acceptDiscarded();
+    }
+    Taken taken = new Taken(record, stamp, Thread.currentThread().getId(), turns++);
+    inHand.add(taken);
     any = true;
+    return taken;
   }
 
   /** Call this once the record has been accepted for its first reading. */
-  synchronized void read(AcceptingRecord<?, ?> record) {
-    int last = taken.size() - 1;
-    for (int i = last; i >= 0; i--) {
-      if (taken.get(i).record().equals(record)) {
-        Thread taker = taken.remove(i).by();
-        if (taker.equals(Thread.currentThread())) {
-          List<Taken> later = taken.subList(i, last);
-          later.stream()
-              .filter(each -> each.by().equals(taker))
-              .forEach(each -> each.record().wasCopied());
-          later.removeIf(each -> each.by().equals(taker));
-        }
-        break;
+  synchronized void read(Taken taken) {
+    inHand.remove(taken);
+    if (taken.thread == Thread.currentThread().getId()) {
+      for (Taken later = inHand.higher(taken);
+          later != null && later.thread == taken.thread;
+          later = inHand.higher(taken)) {
+        later.copied = true;
+        inHand.remove(later);
       }
     }
-    any = !taken.isEmpty();
+    any = !inHand.isEmpty();
   }
 
-  /** Call this for each new batch too, so that no more than one is kept. */
-  void acceptAll() {
+  /** Nobody can read these any more, and a process that only skips records must not fill up. */
+  private void acceptDiscarded() {
+    for (Iterator<Taken> all = inHand.iterator(); all.hasNext(); ) {
+      Taken taken = all.next();
+      if (taken.record.refersTo(null)) {
+        taken.stamp.accept();
+        all.remove();
+      }
+    }
+    sweepAt = inHand.size() + BETWEEN_SWEEPS;
+  }
+
+  private void acceptAll() {
     if (any) {
       synchronized (this) {
-        taken.forEach(each -> each.record().accept());
-        taken.clear();
+        inHand.forEach(taken -> taken.stamp.accept());
+        inHand.clear();
+        sweepAt = BETWEEN_SWEEPS;
         any = false;
       }
     }
-  }
-
-  @Override
-  public void close() {
-    acceptAll();
-    stopListening.run();
   }
 }

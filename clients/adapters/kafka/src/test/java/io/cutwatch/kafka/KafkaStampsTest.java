@@ -63,6 +63,30 @@ class KafkaStampsTest {
     assertOutcome(handover -> copied(handover, takenAt, Runnable::run), verdict, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"record 4, DETECTED", "record 5, NEVER_HELD"})
+  void aBufferThatOutlivesItsPollsAndItsConsumerIsAcceptedAsItIsRead(
+      String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(
+        handover -> {
+          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+          try (var consumer =
+              broker.consumer(handover.taker(), partition, Map.of("max.poll.records", 3))) {
+            while (buffer.size() < 10) {
+              poll(consumer).forEach(buffer::add);
+            }
+          }
+          for (ConsumerRecord<String, String> record : buffer) {
+            if (record.value().equals(takenAt)) {
+              handover.take();
+            }
+          }
+        },
+        verdict,
+        0);
+  }
+
   @Test
   @ExpectedToFail(
       value = "a pool's thread may act on a record before it reads it, so all are accepted then",

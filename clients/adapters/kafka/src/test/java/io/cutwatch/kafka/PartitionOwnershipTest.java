@@ -166,7 +166,10 @@ class PartitionOwnershipTest {
     try (TestRun run = start()) {
       ConsumerRebalanceListener a = listener(run.probe("a"));
       a.onPartitionsAssigned(first);
-      OffsetAndMetadata nearlyFull = new OffsetAndMetadata(0, "held:" + "x".repeat(4080));
+      // Sound stamps, since anything else would be a gap by itself.
+      String sound = run.probe("c").stampText() + " ";
+      OffsetAndMetadata nearlyFull =
+          new OffsetAndMetadata(0, sound.repeat(4096 / sound.length()).trim());
       broker
           .admin()
           .alterConsumerGroupOffsets(topic + ".cutwatch", Map.of(first.get(0), nearlyFull))

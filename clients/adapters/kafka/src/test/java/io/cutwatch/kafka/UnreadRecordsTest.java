@@ -1,18 +1,27 @@
 package io.cutwatch.kafka;
 
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
 import io.cutwatch.probe.Probe;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+@Timeout(120)
 class UnreadRecordsTest {
   @Test
   void aSkippedRecordIsNotKeptPastTheNextBatch(@TempDir Path spool) {
@@ -28,12 +37,119 @@ class UnreadRecordsTest {
     }
   }
 
-  @SuppressWarnings("deprecation") // The one constructor that every version has.
+  @ParameterizedTest
+  @CsvSource({"2, 0, DETECTED", "2, 1, NEVER_HELD", "30000, 0, DETECTED", "30000, 1, NEVER_HELD"})
+  void aBufferOfAnyLengthIsAcceptedAsItIsRead(int length, int takenAt, Verdict verdict)
+      throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+          poll(consumer, handover).forEach(buffer::add);
+          handover.release();
+          while (buffer.size() < length) {
+            poll(consumer, handover).forEach(buffer::add);
+          }
+          System.gc();
+          poll(consumer, handover).forEach(buffer::add);
+          buffer.subList(0, takenAt + 1).forEach(UnreadRecordsTest::read);
+          handover.take();
+        },
+        verdict,
+        0);
+  }
+
+  @Test
+  void aBufferThatIsToppedUpAsItIsReadDoesNotHideAnOverlap() throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+          poll(consumer, handover).forEach(buffer::add);
+          poll(consumer, handover).forEach(buffer::add);
+          read(buffer.get(0));
+          handover.release();
+          poll(consumer, handover).forEach(buffer::add);
+          read(buffer.get(1));
+          handover.take();
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  @Test
+  void aRecordThatWasSkippedBeforeItsConsumerClosedIsAccepted() throws Exception {
+    assertOutcome(
+        handover -> {
+          try (var consumer = consumer(handover)) {
+            handover.release();
+            poll(consumer, handover).forEach(record -> {});
+          }
+          System.gc();
+          handover.take();
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  void theStampsOfSkippedRecordsAreAcceptedAndLetGo() throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          byte[] before = requireNonNull(handover.giver()).stamp();
+          handover.release();
+          var skipped = new WeakReference<>(stampOfSkipped(consumer, handover));
+          while (!skipped.refersTo(null)) {
+            for (int i = 0; i < 10_000; i++) {
+              poll(consumer, before).forEach(record -> {});
+            }
+            System.gc();
+          }
+          handover.take();
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  private static byte[] stampOfSkipped(
+      AcceptingInterceptor<String, String> consumer, Handover handover) {
+    byte[] stamp = requireNonNull(handover.giver()).stamp().clone();
+    poll(consumer, stamp).forEach(record -> {});
+    return stamp;
+  }
+
+  private static void read(ConsumerRecord<String, String> record) {
+    assertThat(record.value()).isEqualTo("value");
+  }
+
+  private static AcceptingInterceptor<String, String> consumer(Handover handover) {
+    var interceptor = new AcceptingInterceptor<String, String>();
+    interceptor.configure(KafkaStamps.consumer(requireNonNull(handover.taker()), Map.of()));
+    return interceptor;
+  }
+
+  private static ConsumerRecords<String, String> poll(
+      AcceptingInterceptor<String, String> consumer, Handover handover) {
+    return poll(consumer, requireNonNull(handover.giver()).stamp());
+  }
+
+  private static ConsumerRecords<String, String> poll(
+      AcceptingInterceptor<String, String> consumer, byte[] stamp) {
+    var record = new ConsumerRecord<>("t", 0, 0, "key", "value");
+    record.headers().add(Probe.STAMP_HEADER, stamp);
+    return consumer.onConsume(batchOf(record));
+  }
+
+  @SuppressWarnings({"deprecation", "removal"}) // The one constructor that every version has.
+  private static <V> ConsumerRecords<String, V> batchOf(ConsumerRecord<String, V> record) {
+    return new ConsumerRecords<>(Map.of(new TopicPartition("t", 0), List.of(record)));
+  }
+
   private static WeakReference<byte[]> skipOne(AcceptingInterceptor<String, byte[]> interceptor) {
     byte[] value = new byte[1];
     var record = new ConsumerRecord<>("t", 0, 0, "key", value);
-    var batch = new ConsumerRecords<>(Map.of(new TopicPartition("t", 0), List.of(record)));
-    interceptor.onConsume(batch).forEach(each -> assertThat(each.topic()).isEqualTo("t"));
+    interceptor.onConsume(batchOf(record)).forEach(each -> assertThat(each.topic()).isEqualTo("t"));
     return new WeakReference<>(value);
   }
 }

@@ -1,0 +1,13 @@
+# A buffer of several Kafka batches hid an overlap
+
+Found by the tester of `adapters`, a model. [The fix for skipped records](kafka-skipped-records-fill-heap.md) had caused it.
+
+**How it showed.** A consumer collected records over several polls and then worked on them. A planted overlap was never held.
+
+**Cause.** Each poll accepted what was unread of the batch before, to let go of its values. Its twins: a poll accepted its batch's first record, a consumer's close accepted everything, and so did the 10,001st unread record.
+
+**Fix.** None of these accepts. The process keeps each unread record's stamp, and only a weak reference to the record. Beyond 10,000, those that the application has discarded are accepted and dropped.
+
+**Cost.** Three small objects for each record. A record that is known only by its topic, and is followed by the reading of an older one, is taken for part of a copy and is not accepted. That was so within a batch, and is now so across polls.
+
+**Test.** `UnreadRecordsTest`, and `KafkaStampsTest.aBufferThatOutlivesItsPollsAndItsConsumerIsAcceptedAsItIsRead`.
