@@ -4,6 +4,6 @@ Found by the tester of `adapters`, a model. [Holding the headers for the body](W
 
 **Cause.** The held headers were let go only through the wrapper, and a filter has the real exchange.
 
-**Fix.** They are let go when the handler returns. A body that another thread goes on with is then counted as unfinished.
+**Fix.** Behind a filter or another handler, they are let go when the handler returns. A body that another thread goes on with is then counted as unfinished.
 
 **Test.** `ResponseBodyTest.aResponseLeavesThoughAnOuterHandlerClosesTheExchange`.

@@ -4,6 +4,6 @@ Found by the tester of `adapters`, a model. [The body's stamp](W5-http-streamed-
 
 **Cause.** It was accepted as bytes arrived, and the JDK fetches ahead for `ofInputStream`.
 
-**Fix.** For that handler it is accepted at the first read. A mapping subscriber, as of `ofLines`, may hide such a stream, so there the stamp is only counted.
+**Fix.** For that handler it is accepted at the first read. So it is [behind a mapping](http-body-stamp-skipped-false-alarm.md), as of `ofLines`.
 
-**Test.** `ResponseBodyTest.aStreamsStampIsAcceptedWhenItIsRead`.
+**Test.** `BodyReadersTest.aBodyThatWasOnlyFetchedHidesNoOverlap`.

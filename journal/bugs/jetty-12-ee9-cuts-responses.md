@@ -6,4 +6,4 @@ Found by the tester of `adapters`, a model.
 
 **Fix.** That refusal is passed over.
 
-**Test.** None: the build has no such Jetty. The finder's script shows it.
+**Test.** `JettyTest`, which the build also runs on that release. Three of its tests fail without the fix.

@@ -15,6 +15,8 @@
     <!-- Its jar holds Servlet 5.0, the first in the package jakarta. -->
     <tomcat.oldest>10.0.27</tomcat.oldest>
     <jetty.oldest>11.0.26</jetty.oldest>
+    <!-- Its Servlet 5 environment makes header fields read-only once they have left. -->
+    <jetty.ee9>12.0.16</jetty.ee9>
   </properties>
 
   <dependencies>
@@ -109,6 +111,38 @@
                   <groupId>org.eclipse.jetty</groupId>
                   <artifactId>jetty-servlet</artifactId>
                   <version>${jetty.oldest}</version>
+                  <exclusions>
+                    <exclusion>
+                      <groupId>org.slf4j</groupId>
+                      <artifactId>*</artifactId>
+                    </exclusion>
+                  </exclusions>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+          <execution>
+            <id>jetty-ee9</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>ee9</reportNameSuffix>
+              <includes>
+                <include>JettyTest</include>
+              </includes>
+              <excludedGroups>servlet-6.1</excludedGroups>
+              <classpathDependencyExcludes>
+                <exclude>jakarta.servlet:*</exclude>
+                <exclude>org.apache.tomcat.embed:*</exclude>
+                <exclude>org.eclipse.jetty:*</exclude>
+                <exclude>org.eclipse.jetty.ee11:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.eclipse.jetty.ee9</groupId>
+                  <artifactId>jetty-ee9-servlet</artifactId>
+                  <version>${jetty.ee9}</version>
                   <exclusions>
                     <exclusion>
                       <groupId>org.slf4j</groupId>

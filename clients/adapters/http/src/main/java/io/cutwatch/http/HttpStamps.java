@@ -1,9 +1,7 @@
 package io.cutwatch.http;
 
 import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpsExchange;
 import io.cutwatch.probe.Probe;
-import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.concurrent.Executor;
 
@@ -32,22 +30,6 @@ public final class HttpStamps {
   }
 
   static HttpHandler handler(Probe probe, HttpHandler handler, Executor afterAWhile) {
-    if (!probe.isEnabled()) {
-      return handler;
-    }
-    return exchange -> {
-      probe.acceptText(exchange.getRequestHeaders().getFirst(Probe.STAMP_HEADER));
-      StampedExchange stamped = new StampedExchange(probe, exchange, afterAWhile);
-      try {
-        handler.handle(
-            exchange instanceof HttpsExchange secure
-                ? new StampedSecureExchange(stamped, secure.getSSLSession())
-                : stamped);
-      } catch (IOException | RuntimeException | Error e) {
-        stamped.handlerEnded(true);
-        throw e;
-      }
-      stamped.handlerEnded(false);
-    };
+    return probe.isEnabled() ? new StampedHandler(probe, handler, afterAWhile) : handler;
   }
 }

@@ -25,11 +25,9 @@ final class StampedExchange extends HttpExchange {
     this.body = headers.responseBody();
   }
 
-  /**
-   * Whoever called the handler has the real exchange, and may close it. After a failure it will.
-   */
-  void handlerEnded(boolean failed) {
-    headers.releaseQuietly(failed);
+  /** Call this before the real exchange may be closed behind this one's back. */
+  void releaseHeaders(boolean bodyIsWhole) {
+    headers.releaseQuietly(bodyIsWhole);
   }
 
   @Override

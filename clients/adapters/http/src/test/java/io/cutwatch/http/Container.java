@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.catalina.core.StandardContext;
@@ -30,14 +31,18 @@ enum Container {
     Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
       // By name, since each version of Jetty has its own package.
       String servlets =
-          Server.getVersion().startsWith("11.") ? "jetty.servlet" : "jetty.ee11.servlet";
+          switch (Server.getVersion().substring(0, 4)) {
+            case "11.0" -> "jetty.servlet";
+            case "12.0" -> "jetty.ee9.servlet";
+            default -> "jetty.ee11.servlet";
+          };
       Class<?> type = Class.forName("org.eclipse." + servlets + ".ServletContextHandler");
-      Handler context = (Handler) type.getConstructor().newInstance();
+      Object context = type.getConstructor().newInstance();
       ServletContainerInitializer initializer = (types, at) -> register(at, probe, servlet);
       type.getMethod("addServletContainerInitializer", ServletContainerInitializer.class)
           .invoke(context, initializer);
       Server server = new Server(Site.ANY_PORT);
-      server.setHandler(context);
+      server.setHandler((Handler) (context instanceof Supplier<?> ee9 ? ee9.get() : context));
       server.start();
       return new Site(server.getURI(), server::stop);
     }

@@ -5,15 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledForJreRange;
+import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,7 +34,7 @@ class ResponseBodyTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 5})
-  void aBodyThatIsWrittenAtOnceIsStamped(int declaredLength) throws Exception {
+  void aBodyThatIsWrittenWhileTheHeadersWaitIsStamped(int declaredLength) throws Exception {
     assertThat(Handover.verdictOf(readingAll(declaredLength, false))).isEqualTo(Verdict.NEVER_HELD);
   }
 
@@ -59,30 +68,90 @@ class ResponseBodyTest {
     assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStreamsStampIsAcceptedWhenItIsRead(boolean readsFirst) throws Exception {
-    Handover.Program program =
+  @Test
+  void aBodyThatAnotherThreadWritesAfterTheHandlerReturnedIsStamped() throws Exception {
+    assertOutcome(
         handover -> {
+          BlockingQueue<HttpExchange> waiting = new LinkedBlockingQueue<>();
           HttpHandler handler =
-              HttpStamps.handler(
-                  requireNonNull(handover.giver()), giving(handover, 5, false), timeout -> {});
-          try (Site site = Site.jdk(null, handler);
-              InputStream body =
-                  Site.client(handover.taker())
-                      .send(site.request(), HttpResponse.BodyHandlers.ofInputStream())
-                      .body()) {
-            while (body.available() == 0) {
-              Thread.sleep(5);
+              exchange -> {
+                if (exchange.getRequestURI().getPath().equals("/next")) {
+                  exchange.sendResponseHeaders(204, -1);
+                  exchange.close();
+                } else {
+                  exchange.sendResponseHeaders(200, 0);
+                  waiting.add(exchange);
+                }
+              };
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), handler)) {
+            var response =
+                Site.client(handover.taker()).sendAsync(site.request(), BodyHandlers.ofString());
+            try (HttpExchange exchange = waiting.take()) {
+              // The server has one thread, so by this answer the first call has returned.
+              new Site(site.uri().resolve("/next"), site).get(Site.client(null));
+              handover.release();
+              exchange.getResponseBody().write(YOURS);
             }
-            if (readsFirst) {
-              assertThat(body.readAllBytes()).isEqualTo(YOURS);
-            }
+            assertThat(response.get().body()).isEqualTo("yours");
             handover.take();
           }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  @EnabledForJreRange(max = JRE.JAVA_22)
+  void headersWait100MsForTheBodyAndALaterOneIsCounted() throws Exception {
+    assertOutcome(
+        handover -> {
+          CountDownLatch heard = new CountDownLatch(1);
+          AtomicLong sentNs = new AtomicLong();
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  sentNs.set(System.nanoTime());
+                  exchange.sendResponseHeaders(200, 0);
+                  Handover.await(heard);
+                  handover.release();
+                  exchange.getResponseBody().write(YOURS);
+                }
+              };
+          try (Site site = Site.jdk(handover.giver(), handler);
+              InputStream body =
+                  Site.client(handover.taker())
+                      .send(site.request(), BodyHandlers.ofInputStream())
+                      .body()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - sentNs.get()))
+                .isGreaterThanOrEqualTo(Duration.ofMillis(100));
+            heard.countDown();
+            assertThat(body.readAllBytes()).isEqualTo(YOURS);
+            handover.take();
+          }
+        },
+        Verdict.DETECTED,
+        1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a future does not show who has looked at it, so it is accepted on arrival",
+      withExceptions = AssertionError.class)
+  void aResponseThatNobodyHasJoinedHidesNoOverlap() throws Exception {
+    Handover.Program program =
+        handover -> {
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), giving(handover, 5, false))) {
+            CountDownLatch arrived = new CountDownLatch(1);
+            var response =
+                Site.client(handover.taker())
+                    .sendAsync(
+                        site.request(), BodyHandlers.ofByteArrayConsumer(b -> arrived.countDown()));
+            Handover.await(arrived); // Stands for other work, which tells the program nothing.
+            handover.take();
+            response.join();
+          }
         };
-    assertThat(Handover.verdictOf(program))
-        .isEqualTo(readsFirst ? Verdict.NEVER_HELD : Verdict.DETECTED);
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
   }
 
   @Test
@@ -146,13 +215,8 @@ class ResponseBodyTest {
 
   private static Handover.Program readingAll(int declaredLength, boolean flushFirst) {
     return handover -> {
-      // With no timer, so that a handler that is descheduled still beats the headers.
-      HttpHandler handler =
-          HttpStamps.handler(
-              requireNonNull(handover.giver()),
-              giving(handover, declaredLength, flushFirst),
-              timeout -> {});
-      try (Site site = Site.jdk(null, handler)) {
+      try (Site site =
+          Site.jdkWithNoTimer(handover.giver(), giving(handover, declaredLength, flushFirst))) {
         if (!site.get(Site.client(handover.taker())).body().equals("yours")) {
           throw new IllegalStateException("the body was changed");
         }

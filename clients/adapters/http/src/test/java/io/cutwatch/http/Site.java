@@ -23,6 +23,11 @@ record Site(URI uri, AutoCloseable server) implements AutoCloseable {
         URI.create("http://127.0.0.1:" + server.getAddress().getPort()), () -> server.stop(0));
   }
 
+  /** Its headers wait for the body without limit, so that a descheduled handler is not late. */
+  static Site jdkWithNoTimer(@Nullable Probe probe, HttpHandler handler) throws IOException {
+    return jdk(null, probe == null ? handler : HttpStamps.handler(probe, handler, timeout -> {}));
+  }
+
   static HttpClient client(@Nullable Probe probe) {
     return client(probe, HttpClient.newBuilder());
   }
