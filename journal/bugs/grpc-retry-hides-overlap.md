@@ -8,6 +8,6 @@ Found by the tester of `adapters`, a model.
 
 **Fix.** The headers keep the stream's first stamp. Another header lists the stamp of each run of steps, and the server accepts each with its step.
 
-**Cost.** The list stops at 1 KB, since headers have a limit. Later steps of a replay are counted, and can give a false alarm.
+**Cost.** The list stops at 1 KB, since headers have a limit. Later requests of a replay [leave a gap](grpc-lost-request-stamp-false-alarm.md). A server of 0.3.0 does not read the list, and counts what is replayed.
 
 **Test.** `RetryTest.eachReplayedStepHasItsOwnStamp`.

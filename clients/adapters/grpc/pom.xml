@@ -69,6 +69,7 @@
                 <include>BlockingIteratorTest</include>
                 <include>LargeMessageTest</include>
                 <include>RetryTest</include>
+                <include>SoleResponseTest</include>
                 <include>WaitingTest</include>
               </includes>
               <systemPropertyVariables>

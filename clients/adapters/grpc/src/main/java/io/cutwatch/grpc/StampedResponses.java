@@ -22,6 +22,8 @@ final class StampedResponses<R> {
   private final @Nullable Stub blocking;
   private byte @Nullable [] stampAhead;
   private boolean headersCoverMessage;
+  private boolean responseLeavesAtClose;
+  private @Nullable Runnable heldResponse;
   private boolean countedUnstamped;
   private boolean closed;
 
@@ -49,6 +51,7 @@ final class StampedResponses<R> {
 
   synchronized void headers(Metadata received) {
     byte[] stamp = Headers.takeStamp(received);
+    responseLeavesAtClose = SoleResponse.leavesAtClose(received);
     if (closed) {
       return;
     }
@@ -73,12 +76,18 @@ final class StampedResponses<R> {
         return false;
       }
     }
-    if (stamp != null || !headersCoverMessage) {
+    if (stamp != null || !(headersCoverMessage || responseLeavesAtClose)) {
       countedUnstamped |= stamp == null;
       accept(stamp);
     }
     R response = (R) message;
-    deliver(ListenerMethod.MESSAGE, () -> application.onMessage(response));
+    Runnable delivery =
+        () -> deliver(ListenerMethod.MESSAGE, () -> application.onMessage(response));
+    if (responseLeavesAtClose) {
+      heldResponse = delivery;
+    } else {
+      delivery.run();
+    }
     return true;
   }
 
@@ -101,6 +110,19 @@ final class StampedResponses<R> {
     if (stamp != null || !(endedHere || countedUnstamped)) {
       accept(stamp);
     }
+    try {
+      if (heldResponse != null && !cancelled) {
+        heldResponse.run();
+      }
+    } catch (RuntimeException | Error e) {
+      // As gRPC answers a listener that throws.
+      end(Status.CANCELLED.withCause(e).withDescription("Failed to read message."), new Metadata());
+      return;
+    }
+    end(status, trailers);
+  }
+
+  private void end(Status status, Metadata trailers) {
     if (blocking != null) {
       blocking.queue().streamEnded(status.isOk());
     }

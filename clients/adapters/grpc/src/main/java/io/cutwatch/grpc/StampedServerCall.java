@@ -144,7 +144,11 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     Metadata headers = waitingHeaders;
     if (headers != null) {
       waitingHeaders = null;
-      wire.sendHeaders(Headers.stamped(headers, probe.stamp()));
+      Metadata stamped = Headers.stamped(headers, probe.stamp());
+      if (tag != null) {
+        SoleResponse.announce(wire, stamped);
+      }
+      wire.sendHeaders(stamped);
     }
   }
 
@@ -184,7 +188,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
         return;
       }
       if (!coveredByHeaders) {
-        probe.accept(announced != null ? announced : replayed.of(step));
+        acceptBare(announced != null ? announced : replayed.of(step));
       }
       deliver(() -> application.onMessage((Q) received));
     }
@@ -192,10 +196,20 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     @Override
     public void onHalfClose() {
       if (!coveredByHeaders) {
+        // Only counted if missing: a graceful shutdown of either end refuses its notice.
         byte[] announced = halfCloseStamp;
         probe.accept(announced != null ? announced : replayed.of(messagesReceived));
       }
       deliver(application::onHalfClose);
+    }
+
+    /** A client with the adapter stamps every request, so a stamp that is not here was lost. */
+    private void acceptBare(byte @Nullable [] stamp) {
+      if (stamp == null && tag != null) {
+        Headers.recordLost(probe);
+      } else {
+        probe.accept(stamp);
+      }
     }
 
     @Override

@@ -6,6 +6,7 @@ import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static io.grpc.MethodDescriptor.MethodType.UNARY;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The token is released just before one step of a call, and taken as that step arrives. */
 class GrpcVerdictsTest {
@@ -181,8 +183,8 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aStreamWhoseNoticeIsNeverAnsweredGoesOnAndIsCounted() throws Exception {
-    assertOutcome(
+  void aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap() throws Exception {
+    Handover.Program program =
         handover -> {
           ServerCallHandler<String, String> server = closingServer(on("two", handover::take));
           try (Loopback link =
@@ -190,9 +192,38 @@ class GrpcVerdictsTest {
                   handover.giver(), handover.taker(), BIDI_STREAMING, server, 1, SWALLOW_NOTICES)) {
             talk(link.newCall(), BIDI_STREAMING, on("two", handover::release), event -> {});
           }
-        },
-        Verdict.DETECTED,
-        List.of("one", "two", "half-close").size());
+        };
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.INCOMPLETE);
+  }
+
+  @Test
+  void aHalfCloseAfterAGracefulShutdownIsCountedAndLeavesNoGap() throws Exception {
+    assertOutcome(handover -> halfCloseAfterShutdown(handover, "two"), Verdict.NEVER_HELD, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a channel that is shutting down takes no notice",
+      withExceptions = AssertionError.class)
+  void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
+    assertThat(Handover.verdictOf(handover -> halfCloseAfterShutdown(handover, "half-close")))
+        .isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  private static void halfCloseAfterShutdown(Handover handover, String releasedBefore)
+      throws Exception {
+    CountDownLatch heardBoth = new CountDownLatch(1);
+    ServerCallHandler<String, String> server =
+        closingServer(on("two", heardBoth::countDown).andThen(on("half-close", handover::take)));
+    try (Loopback link = new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
+      Runnable shutDown =
+          () -> {
+            Handover.await(heardBoth);
+            link.channel().shutdown();
+          };
+      Consumer<String> steps = on(releasedBefore, handover::release);
+      talk(link.newCall(), BIDI_STREAMING, steps.andThen(on("half-close", shutDown)), event -> {});
+    }
   }
 
   @Test

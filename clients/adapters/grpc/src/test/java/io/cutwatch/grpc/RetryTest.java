@@ -2,9 +2,11 @@ package io.cutwatch.grpc;
 
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.CLIENT_STREAMING;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import io.grpc.CallOptions;
@@ -60,7 +62,7 @@ class RetryTest {
   @Test
   void aServerWithoutTheAdapterGetsNoEnvelope() throws Exception {
     try (TestRun run = TestRun.start(List.of())) {
-      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, "one");
+      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, "one", 0);
     }
   }
 
@@ -81,7 +83,8 @@ class RetryTest {
                 handover.taker(),
                 Script.on(releasedBefore, handover::release),
                 Script.on(takenAt, handover::take),
-                "one"),
+                "one",
+                0),
         verdict,
         0);
   }
@@ -103,9 +106,27 @@ class RetryTest {
                 handover.taker(),
                 Script.on(releasedBefore, handover::release),
                 Script.on(takenAt, handover::take),
-                "half-close"),
+                "half-close",
+                0),
         verdict,
         0);
+  }
+
+  @Test
+  void aReplayThatOutgrowsItsHeaderLeavesAGap() throws Exception {
+    Handover.Program program =
+        handover -> {
+          Probe giver = requireNonNull(handover.giver());
+          upload(
+              giver,
+              giver,
+              handover.taker(),
+              Script.on("two", handover::release),
+              Script.on("two", handover::take),
+              "half-close",
+              100);
+        };
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.INCOMPLETE);
   }
 
   @Test
@@ -130,7 +151,8 @@ class RetryTest {
       @Nullable Probe secondServer,
       Consumer<String> beforeStep,
       Consumer<String> atSecond,
-      String failsAt)
+      String failsAt,
+      int fillers)
       throws Exception {
     BlockingQueue<String> heard = new LinkedBlockingQueue<>();
     ServerServiceDefinition second =
@@ -176,13 +198,18 @@ class RetryTest {
       while (failsAt.equals("one") && steps.size() < 2) {
         steps.add(heard.take());
       }
+      for (int i = 0; i < fillers; i++) {
+        client.flag("busy").set(i % 2 == 0); // So that each has a stamp of its own.
+        call.sendMessage("filler");
+      }
       beforeStep.accept("two");
       call.sendMessage("two");
       beforeStep.accept("half-close");
       call.halfClose();
-      while (steps.size() < 4) {
+      while (steps.size() < 4 + fillers) {
         steps.add(heard.take());
       }
+      steps.removeIf("filler"::equals);
       assertThat(steps).containsExactly("headers", "one", "two", "half-close");
       call.cancel("done", null);
       assertThat(heard.take()).isEqualTo("cancel");
