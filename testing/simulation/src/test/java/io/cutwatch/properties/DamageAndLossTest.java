@@ -134,9 +134,6 @@ class DamageAndLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a prelude does not say what a gap held",
-      withExceptions = AssertionError.class)
   void aGapThatDroppedNoDamageHidesNothingOnceItIsTrimmed() {
     overlapAcrossAGap(false);
     int beforeTheLastStart = steps.size() - 3;
@@ -147,6 +144,28 @@ class DamageAndLossTest {
     Scenario scenario = bothUp();
     var recording = new Recording(scenario, StampKind.VECTOR, faults::get);
     assertThat(withARetention(scenario, recording, 0)).hasSize(1);
+  }
+
+  /** The stamp that b got from within the gap is trimmed before b starts. */
+  @ParameterizedTest
+  @EnumSource
+  void damageThatAGapDroppedStillCountsOnceItIsTrimmed(StampKind kind) {
+    tell("b", "a", Fault.BAD_STAMP);
+    tell("a", "b");
+    for (int i = 0; i < 20; i++) {
+      pulse("a", "busy");
+    }
+    pulse("a", "up");
+    lose(Fault.SPOOL_FULL);
+    tell("a", "lost", Fault.BAD_STAMP);
+    tell("lost", "b");
+    pulse("b", "busy");
+    pulse("lost", "busy");
+    add("lost", new Step.SetFlag(new FlagId("busy", null), true), Fault.SPOOL_FREED);
+    pulse("lost", "busy");
+    pulse("b", "busy");
+    pulse("b", "up");
+    requireDetections(kind, 0);
   }
 
   /** All are tainted. Only b, before it starts, hears from the process that is in a gap. */

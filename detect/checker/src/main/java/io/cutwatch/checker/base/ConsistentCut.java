@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -150,6 +151,10 @@ final class ConsistentCut implements Cut {
     final Replay replay;
     final List<Edge> peers = new ArrayList<>();
     final DamageHeard suspects = new DamageHeard();
+
+    /** By a hole's last time, the first at which it may hide damage. */
+    final NavigableMap<Long, Long> suspectHoles = new TreeMap<>();
+
     final long limit;
     final long preludeBytes;
     String name;
@@ -166,6 +171,7 @@ final class ConsistentCut implements Cut {
     int waiting = INCOMPLETE;
 
     boolean inHole;
+    long holeStart;
     boolean ended;
 
     Edge(long history, long length, int bufferBytes, long limit, long preludeBytes) {
@@ -242,9 +248,26 @@ final class ConsistentCut implements Cut {
       } else {
         suspects.heardEntry(sender.suspects, sentAt, record.heardAt(), replay.offset());
       }
-      if (sentAt > sender.time) {
+      if (sentAt > sender.time || sender.droppedDamageBy(sentAt)) {
         suspects.heardLost(sender.suspects, sentAt, record.heardAt(), replay.offset());
       }
+    }
+
+    /** Whether this time is in a hole, at or after a record that may have been damage. */
+    private boolean droppedDamageBy(long at) {
+      Map.Entry<Long, Long> hole = suspectHoles.ceilingEntry(at);
+      return hole != null && hole.getValue() <= at;
+    }
+
+    private void endHole(HistoryDecoder skip) {
+      // Dropped receives of direct stamps may lead to the damage of others.
+      long suspectFrom = Math.max(holeStart + 1, skip.direct() ? 0 : skip.argument());
+      suspectHoles.put(skip.time(), suspectFrom);
+      if (skip.direct() || skip.argument() <= skip.time()) {
+        suspects.addOwn(skip.time());
+      }
+      // A vector stamp brings its whole clock, so a hole elsewhere hides none of its causes.
+      hiddenThrough = Math.max(hiddenThrough, skip.direct() ? skip.time() : 1);
     }
 
     private void take(int type) {
@@ -258,11 +281,10 @@ final class ConsistentCut implements Cut {
         peers.add(edgeOf(replay.record.id()));
       } else if (type == GAP) {
         inHole = true;
+        holeStart = replay.record.time();
       } else if (type == SKIP && inHole) {
         inHole = false;
-        suspects.addOwn(replay.record.time());
-        // A vector stamp brings its whole clock, so a hole elsewhere hides none of its causes.
-        hiddenThrough = Math.max(hiddenThrough, replay.record.direct() ? replay.record.time() : 1);
+        endHole(replay.record);
       }
       // A note stays with its event, and a gap with its end.
       if (type != NOTE && !inHole) {

@@ -100,8 +100,11 @@ record Contents(
       WatchEntry watch = watch(in, version);
       watches.put(watch.coverage().watch(), watch);
     }
+    // Before format 4, preludes left out who had heard from within a gap.
+    if (version == 1 || (version < 4 && hiddenThrough > 0)) {
+      histories.forEach((id, h) -> untraced.merge(id, h.cutoff().time(), Math::max));
+    }
     if (version == 1) {
-      histories.forEach((id, history) -> untraced.put(id, history.cutoff().time()));
       counts = new Counts(formatOne.size(), List.of(), formatOne);
     }
     return new Contents(

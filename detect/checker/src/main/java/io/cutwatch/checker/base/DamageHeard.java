@@ -32,7 +32,7 @@ final class DamageHeard {
     learn(this, time, time, 0);
   }
 
-  /** The receive that ends at this offset names a time that the sender's part of the cut lacks. */
+  /** The receive that ends at this offset names a time that is lost, or that a gap dropped. */
   void heardLost(DamageHeard sender, long sentAt, long heardAt, long offset) {
     learn(sender, sentAt, heardAt, offset);
   }

@@ -228,7 +228,7 @@ final class Prelude {
     }
     HistoryDecoder last = replay.record;
     head(MARK, MARK_ALIVE).number(last.wall() - wall);
-    skipTo(last.time(), last.position());
+    skipTo(0, last.time(), last.position());
     if (endMark != MARK_ALIVE) {
       head(MARK, endMark).number(0);
     }
@@ -238,7 +238,9 @@ final class Prelude {
   private void write(Kept kept) {
     int events = isEvent(kept.type()) ? 1 : 0;
     if (kept.type() == SKIP || kept.time() - events > time) {
-      skipTo(kept.time() - events, kept.position() - events);
+      // The argument of a gap's SKIP says from when the gap may hide damage.
+      long argument = kept.type() == SKIP ? kept.argument() : 0;
+      skipTo(argument, kept.time() - events, kept.position() - events);
     }
     if (kept.type() == HEARD) {
       out.number(2 * kept.argument()).signed(kept.number() - kept.time());
@@ -270,8 +272,8 @@ final class Prelude {
     }
   }
 
-  private void skipTo(long toTime, long toPosition) {
-    head(SKIP, 0).number(toTime).number(toPosition);
+  private void skipTo(long argument, long toTime, long toPosition) {
+    head(SKIP, argument).number(toTime).number(toPosition);
   }
 
   private Packing head(int type, long argument) {

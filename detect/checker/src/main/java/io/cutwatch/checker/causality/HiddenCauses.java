@@ -81,7 +81,7 @@ public final class HiddenCauses {
       suspects.add(new Suspect(timeline, damaged, false));
     }
     long dropped =
-        timeline.breaks().lastMissingDamage(read, run.base().cutoff(timeline.history()).time());
+        timeline.breaks().lastMissingDamage(read, 0);
     if (dropped > damaged) {
       suspects.add(new Suspect(timeline, dropped, true));
     }

@@ -27,12 +27,22 @@ class ContentsTest {
 
   @Test
   void formatThreeOpensWholeAndKnowsNoFirstIntervals() {
-    byte[] three = {3, 0, 0, 0, 0, 0, 1, 5, 1, 'a', 40, 30, 20, 2, 9, 0, 0, 0, 1, 7, 0};
     var cutoff = new Cutoff(5, "a", 40, 30, 20, 1, 9);
-    assertThat(read(Arrays.copyOf(three, three.length + Long.BYTES)).histories())
+    assertThat(read(formatThree(0)).histories())
         .usingRecursiveComparison()
         .isEqualTo(
             Map.of(5L, new Contents.HistoryEntry(cutoff, 0, 0, Map.of(), new long[] {7}, null)));
+  }
+
+  @Test
+  void formatThreeIsTakenToTraceNoDamageOnceItHasAGap() {
+    assertThat(read(formatThree(0)).untraced()).isEmpty();
+    assertThat(read(formatThree(1)).untraced()).isEqualTo(Map.of(5L, 30L));
+  }
+
+  private static byte[] formatThree(int hiddenThrough) {
+    byte[] contents = {3, (byte) hiddenThrough, 0, 0, 0, 0, 1, 5, 1, 'a', 40, 30, 20, 2, 9, 0, 0, 0, 1, 7, 0};
+    return Arrays.copyOf(contents, contents.length + Long.BYTES);
   }
 
   private static byte[] formatOne(int hiddenThrough) {
