@@ -41,9 +41,7 @@ Only wall clocks tell them apart, and a detection must not rest on those. A new 
 
 **Test.** `OpenLimitsTest.aProcessThatStartsAfterAHostWasLostMatchesAtOnce`, expected to fail.
 
-## With a retention: open
+## With a retention: mended for a gap under `vector` stamps
 
-A prelude has no receives, and its SKIP has no argument. So lost records in trimmed history are taken to precede every later start, and a match that the whole history
-would have proved can be passed over, under a gap. A prelude that kept the argument would also have to keep how far into the gap each process had heard.
-
-**Test.** `DamageAndLossTest.aGapThatDroppedNoDamageHidesNothingOnceItIsTrimmed`, expected to fail.
+[A prelude now says](trimmed-gap-hides-damage.md) what a gap held, and who heard how much of it. With `direct` stamps, and for a lost host, lost records in trimmed history are still taken to precede every later start.
+Telling which starts follow them takes the chains of receives that were trimmed. That was not built.

@@ -80,8 +80,7 @@ public final class HiddenCauses {
     if (damaged > 0) {
       suspects.add(new Suspect(timeline, damaged, false));
     }
-    long dropped =
-        timeline.breaks().lastMissingDamage(read, 0);
+    long dropped = timeline.breaks().lastMissingDamage(read);
     if (dropped > damaged) {
       suspects.add(new Suspect(timeline, dropped, true));
     }

@@ -159,13 +159,11 @@ public final class Breaks {
   /**
    * As {@link #lastMissing}, of the records that may be, or may follow, a damaged stamp that was
    * dropped.
-   *
-   * @param trimmedThrough a base does not keep who heard how much of a hole that ends by this time
    */
-  public long lastMissingDamage(long time, long trimmedThrough) {
+  public long lastMissingDamage(long time) {
     for (long hole = time <= firstHole ? -1 : holes.countBy(time - 1) - 1; hole >= 0; hole--) {
       long last = Math.min(time, holes.value(hole));
-      if (last >= soundBefore.value(hole) || holes.value(hole) <= trimmedThrough) {
+      if (last >= soundBefore.value(hole)) {
         return last;
       }
     }

@@ -41,7 +41,9 @@ class ContentsTest {
   }
 
   private static byte[] formatThree(int hiddenThrough) {
-    byte[] contents = {3, (byte) hiddenThrough, 0, 0, 0, 0, 1, 5, 1, 'a', 40, 30, 20, 2, 9, 0, 0, 0, 1, 7, 0};
+    byte[] contents = {
+      3, (byte) hiddenThrough, 0, 0, 0, 0, 1, 5, 1, 'a', 40, 30, 20, 2, 9, 0, 0, 0, 1, 7, 0
+    };
     return Arrays.copyOf(contents, contents.length + Long.BYTES);
   }
 
