@@ -84,12 +84,14 @@ final class LocalSpools implements Spools {
   private final class LocalRun implements Run {
     private final SpoolRun run;
     private final DirectoryWatch watch;
+    private final DeliveredFile delivered;
     private final Map<Long, SpoolEntry> entries = new HashMap<>();
     private List<Long> ids = List.of();
 
     LocalRun(SpoolRun run) {
       this.run = run;
       this.watch = new DirectoryWatch(run.directory());
+      this.delivered = new DeliveredFile(run.directory());
     }
 
     @Override
@@ -106,6 +108,7 @@ final class LocalSpools implements Spools {
     public void disown() throws IOException {
       remove(Mark.FINISHED);
       remove(Mark.LISTED);
+      delivered.delete();
       run.deleteArchived();
       Claims.withdraw(run.directory());
     }
@@ -156,6 +159,16 @@ final class LocalSpools implements Spools {
     @Override
     public List<Long> archived() throws IOException {
       return run.archivedIds();
+    }
+
+    @Override
+    public Map<Long, Long> delivered() throws IOException {
+      return delivered.read();
+    }
+
+    @Override
+    public void noteDelivered(Map<Long, Long> lengths) throws IOException {
+      delivered.write(lengths);
     }
 
     @Override
@@ -245,6 +258,11 @@ final class LocalSpools implements Spools {
     @Override
     public boolean isEndedAndReleased() {
       return reader.isEndedAndReleased();
+    }
+
+    @Override
+    public boolean hasUnrecorded() {
+      return reader.hasUnrecorded();
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A host's part in one run: it finds the histories, and tells the ledger about them. */
@@ -35,6 +36,7 @@ final class RunShipping {
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
+  private @Nullable Map<Long, Long> delivered;
   private long listByMillis;
   private boolean behind;
   private boolean marked;
@@ -105,6 +107,7 @@ final class RunShipping {
   }
 
   private Shipment open(long id) throws IOException {
+    Long end = delivered().get(id);
     Spools.History spool = spools.open(id);
     Shipment shipment;
     try {
@@ -112,6 +115,9 @@ final class RunShipping {
     } catch (IOException e) {
       spool.close();
       throw e;
+    }
+    if (end != null) {
+      shipment.wasDeliveredAt(end);
     }
     shipments.put(id, shipment);
     if (shipment.isShippable() && dispatcher.streams.add(shipment, spools)) {
@@ -121,6 +127,27 @@ final class RunShipping {
       reportLoss(shipment, REBOOT);
     }
     return shipment;
+  }
+
+  private Map<Long, Long> delivered() throws IOException {
+    delivered = delivered == null ? spools.delivered() : delivered;
+    return delivered;
+  }
+
+  /** It comes before the listing that lets a verdict be final, which a later loss would undo. */
+  private void noteDelivered() throws IOException {
+    Map<Long, Long> lengths =
+        shipments.values().stream()
+            .filter(each -> each.isDelivered() && !each.isLost() && each.length > 0)
+            .collect(Collectors.toMap(each -> each.id, each -> each.length));
+    if (!delivered().entrySet().containsAll(lengths.entrySet())) {
+      delivered = lengths;
+      try {
+        spools.noteDelivered(lengths);
+      } catch (IOException e) {
+        dispatcher.noteTrouble(e); // A full disk must not hold up the list, which frees it.
+      }
+    }
   }
 
   private void reportLoss(Shipment shipment, String cause) {
@@ -178,6 +205,7 @@ final class RunShipping {
         return;
       }
     }
+    noteDelivered();
     list(List.copyOf(shipments.values()), true, () -> {});
     listed = true;
     behind = false;
@@ -246,7 +274,8 @@ final class RunShipping {
     }
   }
 
-  private boolean listDelivered() {
+  private boolean listDelivered() throws IOException {
+    noteDelivered();
     List<Shipment> unlisted =
         shipments.values().stream()
             .filter(shipment -> shipment.isDelivered() && shipment.listedLength < shipment.length)

@@ -38,16 +38,31 @@ final class Shipment {
     this.spool = spool;
     state = spool.state();
     foundEnded = state == State.ENDED || state == State.DEAD;
-    released = spool.released();
-    confirmed = released;
-    paged = released;
-    length = released;
+    startAt(spool.released());
     if (state == State.EARLIER_BOOT) {
       // Whatever else a power loss did to the spool, what it had released was confirmed.
       lost = !spool.isEndedAndReleased();
     } else {
       state = State.CHANGING;
     }
+  }
+
+  /**
+   * Takes an earlier shipper's word that the history ended at this length and was confirmed. A
+   * restart since then would show, as it syncs its spool.
+   */
+  void wasDeliveredAt(long end) {
+    if (lost && spool.length() <= end && !spool.hasUnrecorded()) {
+      lost = false;
+      startAt(end);
+    }
+  }
+
+  private void startAt(long offset) {
+    released = offset;
+    confirmed = offset;
+    paged = offset;
+    length = offset;
   }
 
   /**

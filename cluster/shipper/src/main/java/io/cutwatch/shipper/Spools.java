@@ -4,6 +4,7 @@ import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolScan;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A host's spools, as its shipper sees them. */
@@ -83,6 +84,14 @@ public interface Spools {
       return List.of();
     }
 
+    /** The lengths by history that {@link #noteDelivered} was last given. */
+    default Map<Long, Long> delivered() throws IOException {
+      return Map.of();
+    }
+
+    /** Makes it survive a loss of power that these histories have ended, and are confirmed. */
+    default void noteDelivered(Map<Long, Long> lengths) throws IOException {}
+
     History open(long id) throws IOException;
 
     /** Takes histories that {@link #open} gave. It is good until one of them is closed. */
@@ -135,6 +144,10 @@ public interface Spools {
     SpoolReader.State state() throws IOException;
 
     boolean isEndedAndReleased();
+
+    default boolean hasUnrecorded() {
+      return false;
+    }
 
     /** Only a real process can be paused between timing a record and publishing it. */
     default boolean hasTimedBeyond(long length) {

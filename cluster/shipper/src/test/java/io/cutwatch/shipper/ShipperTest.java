@@ -63,12 +63,12 @@ class ShipperTest {
       assertThat(cluster.lengths(0)).as("the run has not started").isEmpty();
 
       cluster.setRun(RunState.FINISHED, "host");
-      await("the list", () -> !listed(cluster).isEmpty());
+      await("the list", () -> !cluster.listed().isEmpty());
 
-      assertThat(listed(cluster))
+      assertThat(cluster.listed())
           .extracting(RunFacts.Listed::process)
           .containsExactlyInAnyOrder("a", "b");
-      for (RunFacts.Listed history : listed(cluster)) {
+      for (RunFacts.Listed history : cluster.listed()) {
         assertThat(expected.get(history.history())).hasSize((int) history.length());
       }
       awaitCopies(cluster, expected, 0, 1, 2);
@@ -89,7 +89,7 @@ class ShipperTest {
       }
       assertThat(cluster.requests)
           .endsWith(new HostRequest.Retire(cluster.host(), List.of(RUN), false));
-      assertThat(listed(cluster)).hasSize(1);
+      assertThat(cluster.listed()).hasSize(1);
 
       cluster.restart(2);
       awaitCopies(cluster, expected, 2);
@@ -153,10 +153,10 @@ class ShipperTest {
         cluster.setRun(RunState.FINISHED, "host");
         await("the finish mark", () -> !files(spool(), SpoolRun.FINISHED_FILE).isEmpty());
         Thread.sleep(RunShipping.CONFIRMATION_PATIENCE_MILLIS + 2_000);
-        assertThat(listed(cluster)).isEmpty();
+        assertThat(cluster.listed()).isEmpty();
 
         restart.release();
-        await("the list", () -> !listed(cluster).isEmpty());
+        await("the list", () -> !cluster.listed().isEmpty());
       }
     }
   }
@@ -184,7 +184,7 @@ class ShipperTest {
 
       assertThat(shipper.retire(PATIENCE)).isTrue();
 
-      assertThat(listed(cluster)).singleElement().matches(h -> h.length() > unsealedLength);
+      assertThat(cluster.listed()).singleElement().matches(h -> h.length() > unsealedLength);
     }
   }
 
@@ -302,7 +302,7 @@ class ShipperTest {
         Shipper shipper = Shipper.ofRecorded("host", cluster.addresses, null, RUN, histories)) {
       cluster.setRun(RunState.FINISHED, "host");
       assertThat(shipper.retire(PATIENCE)).isTrue();
-      assertThat(listed(cluster)).hasSameSizeAs(histories).allMatch(h -> h.aliveMicros() == 0);
+      assertThat(cluster.listed()).hasSameSizeAs(histories).allMatch(h -> h.aliveMicros() == 0);
       await(
           "three copies of each",
           () -> IntStream.range(0, 5).map(node -> cluster.lengths(node).size()).sum() == 7_500);
@@ -376,14 +376,6 @@ class ShipperTest {
       }
     }
     return histories;
-  }
-
-  private static List<RunFacts.Listed> listed(TestCluster cluster) {
-    return cluster.requests.stream()
-        .filter(HostRequest.ListHistories.class::isInstance)
-        .flatMap(request -> ((HostRequest.ListHistories) request).histories().stream())
-        .distinct()
-        .toList();
   }
 
   private static void awaitCopies(TestCluster cluster, Map<Long, byte[]> expected, int... nodes)

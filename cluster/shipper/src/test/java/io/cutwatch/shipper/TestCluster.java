@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;
@@ -64,6 +65,14 @@ final class TestCluster implements AutoCloseable {
         List.of(
             new ClusterView.Run(RUN, state, Stream.of(awaitedHosts).map(HostId::named).toList()));
     publish();
+  }
+
+  List<RunFacts.Listed> listed() {
+    return requests.stream()
+        .filter(HostRequest.ListHistories.class::isInstance)
+        .flatMap(request -> ((HostRequest.ListHistories) request).histories().stream())
+        .distinct()
+        .toList();
   }
 
   /** The readable length of each history on a node. */

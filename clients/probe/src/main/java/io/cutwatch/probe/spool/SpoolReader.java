@@ -178,6 +178,11 @@ public final class SpoolReader implements AutoCloseable {
     return isEnded() && released() == length();
   }
 
+  /** Whether a change went unrecorded, of which the history does not yet tell. */
+  public boolean hasUnrecorded() {
+    return file.hasUnrecorded();
+  }
+
   /**
    * Ends the history of a dead process, which makes it whole. Returns whether it is now ended; it
    * is not if a successor has taken it, or if the disk is full and nothing has been released.

@@ -1,0 +1,162 @@
+package io.cutwatch.shipper;
+
+import static io.cutwatch.shipper.TestCluster.RUN;
+import static io.cutwatch.shipper.TestCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.wire.ClusterView.RunState;
+import io.cutwatch.wire.HostRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A host loses power, and a spool comes back as it was when it was last written to the disk. */
+class PowerLossTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int BOOT_TEXT_AT = 516;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private Probe probe;
+  private Path file;
+  private byte[] onDisk;
+
+  @BeforeEach
+  void openProbe() throws IOException {
+    cluster = new TestCluster(directory, 1, null);
+    cluster.setRun(RunState.RUNNING);
+    probe = open();
+    file = spoolFile();
+    writeBack();
+    probe.flag("x").set(true);
+  }
+
+  @AfterEach
+  void stop() {
+    probe.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHistoryThatWasListedWholeIsNotLost(boolean endsBeforeTheFinish) throws Exception {
+    if (endsBeforeTheFinish) {
+      probe.close();
+    }
+    cluster.setRun(RunState.FINISHED, "host");
+    try (Shipper unused = ship()) {
+      await("the list", () -> !cluster.listed().isEmpty());
+      cluster.setRun(RunState.FINISHED);
+      probe.close();
+      await("the spool to be deleted", () -> Files.notExists(file));
+    }
+    assertWholeAfterALossOfPower();
+  }
+
+  @Test
+  void norIsOneWhoseHostHadRetired() throws Exception {
+    probe.close();
+    shipAndRetire();
+    assertWholeAfterALossOfPower();
+  }
+
+  @Test
+  void oneThatRestartedSinceIsLost() throws Exception {
+    probe.close();
+    shipAndRetire();
+    probe = open();
+    writeBack(); // A restart syncs the header.
+    probe.close();
+    losePower();
+    shipAndRetire();
+    assertThat(losses()).hasSize(1);
+  }
+
+  @Test
+  void soIsOneWhoseFlagChangedAfterItsClose() throws Exception {
+    probe.close();
+    shipAndRetire();
+    probe.flag("x").set(false);
+    writeBack();
+    losePower();
+    shipAndRetire();
+    assertThat(losses()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a probe does not wait for its spool to be synced",
+      withExceptions = AssertionError.class)
+  void aHistoryThatWasNotYetShippedIsNotLost() throws Exception {
+    probe.close();
+    losePower();
+    shipAndRetire();
+    assertThat(losses()).isEmpty();
+  }
+
+  private void assertWholeAfterALossOfPower() throws Exception {
+    long length = cluster.lengths(0).values().iterator().next();
+    losePower();
+    cluster.requests.clear();
+    shipAndRetire();
+    assertThat(losses()).isEmpty();
+    assertThat(cluster.listed()).isNotEmpty().allMatch(history -> history.length() == length);
+  }
+
+  private void writeBack() throws IOException {
+    onDisk = Files.readAllBytes(file);
+  }
+
+  private void losePower() throws IOException {
+    Files.deleteIfExists(file);
+    Files.write(file, ByteBuffer.wrap(onDisk).put(BOOT_TEXT_AT, "earlier".getBytes(UTF_8)).array());
+  }
+
+  private void shipAndRetire() throws InterruptedException {
+    try (Shipper shipper = ship()) {
+      if (!shipper.retire(PATIENCE)) {
+        throw new IllegalStateException("the shipper has not retired");
+      }
+    }
+  }
+
+  private Shipper ship() {
+    return Shipper.start(new ShipperConfig("host", spool(), cluster.addresses, null, null));
+  }
+
+  private Probe open() {
+    return Probe.builder("a").run(RUN).spool(spool()).open();
+  }
+
+  private Path spool() {
+    return directory.resolve("spool");
+  }
+
+  private Path spoolFile() throws IOException {
+    return Directories.list(new Spool(spool()).run(RUN).directory()).stream()
+        .filter(each -> each.toString().endsWith(".spool"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private List<HostRequest> losses() {
+    return cluster.requests.stream()
+        .filter(HostRequest.ReportLoss.class::isInstance)
+        .distinct()
+        .toList();
+  }
+}
