@@ -158,13 +158,14 @@ public final class Node implements AutoCloseable {
                 metrics)));
     ViewerAccess viewers = config.viewers();
     if (viewers != null) {
+      RequestMemory ofViewers = memory.partForViewers();
       resources.add(
           HttpServer.forViewers(
               config.listen().host(),
               viewers,
               List.of(
-                  api.withoutChanges(),
-                  new DetectionStream(debugger, memory, inTouch),
+                  new ApiRoutes(debugger, ofViewers, serving::get).withoutChanges(),
+                  new DetectionStream(debugger, ofViewers, inTouch),
                   new LivePage(self, /* readOnly= */ true),
                   metrics)));
     }

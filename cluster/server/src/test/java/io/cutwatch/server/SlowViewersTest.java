@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Viewers ask for long stretches of history and stop reading, until one is refused. */
 @Tag("slow")
@@ -73,9 +72,6 @@ class SlowViewersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both ports draw on one pool of memory for requests",
-      withExceptions = AssertionError.class)
   void theMainPortStillAnswers() {
     assertThat(statusOnMainPort).isEqualTo(200);
   }

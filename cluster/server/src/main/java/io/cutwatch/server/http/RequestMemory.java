@@ -7,6 +7,7 @@ import io.cutwatch.node.waiting.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants requests their heap before they use it. One that finds no room waits a moment, and is then
@@ -26,6 +27,7 @@ public final class RequestMemory {
 
   private final long allBytes;
   private final Duration patience;
+  private final @Nullable RequestMemory whole;
   private long grantedBytes;
 
   /** The pool has a quarter of this JVM's heap. */
@@ -34,8 +36,18 @@ public final class RequestMemory {
   }
 
   RequestMemory(long allBytes, Duration patience) {
+    this(allBytes, patience, null);
+  }
+
+  private RequestMemory(long allBytes, Duration patience, @Nullable RequestMemory whole) {
     this.allBytes = allBytes;
     this.patience = patience;
+    this.whole = whole;
+  }
+
+  /** Draws on this pool, but only so far that viewers who stop reading leave room for others. */
+  public RequestMemory partForViewers() {
+    return new RequestMemory(allBytes * 3 / 8, patience, this);
   }
 
   /** What a page of a run's detections may need, before it is read. */
@@ -52,14 +64,25 @@ public final class RequestMemory {
 
   /** No request is counted as more than half of all, so each can be served. */
   Grant grant(long bytes) {
-    return grant(bytes, bytes <= SMALL_BYTES ? allBytes : allBytes - allBytes / 4);
+    return grant(bytes, bytes > SMALL_BYTES);
   }
 
   Grant grantToStream(long bytes) {
-    return grant(bytes, allBytes);
+    return grant(bytes, false);
   }
 
-  private synchronized Grant grant(long wanted, long ceiling) {
+  private Grant grant(long wanted, boolean large) {
+    Grant grant = take(wanted, large ? allBytes - allBytes / 4 : allBytes);
+    try {
+      grant.ofWhole = whole == null ? null : whole.grant(wanted, large);
+    } catch (RuntimeException e) {
+      grant.close();
+      throw e;
+    }
+    return grant;
+  }
+
+  private synchronized Grant take(long wanted, long ceiling) {
     long bytes = Math.min(wanted, allBytes / 2);
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     try {
@@ -87,12 +110,16 @@ public final class RequestMemory {
   /** For one thread. */
   final class Grant implements AutoCloseable {
     private long bytes;
+    private @Nullable Grant ofWhole;
 
     private Grant(long bytes) {
       this.bytes = bytes;
     }
 
     void shrinkTo(long needed) {
+      if (ofWhole != null) {
+        ofWhole.shrinkTo(needed);
+      }
       if (needed < bytes) {
         giveBack(bytes - needed);
         bytes = needed;

@@ -15,6 +15,22 @@ class RequestMemoryTest {
   private static final long MIB = 1 << 20;
 
   @Test
+  void viewersHaveOnlyAPartOfThePoolAndGiveItAllBack() {
+    var memory = new RequestMemory(80 * MIB, Duration.ZERO);
+    RequestMemory viewers = memory.partForViewers();
+    RequestMemory.Grant held = viewers.grant(30 * MIB);
+    assertThatThrownBy(() -> viewers.grant(30 * MIB)).isInstanceOf(UnavailableException.class);
+    RequestMemory.Grant main = memory.grant(30 * MIB);
+    assertThatThrownBy(() -> viewers.grant(2 * MIB)).isInstanceOf(UnavailableException.class);
+
+    held.close();
+    main.close();
+    viewers.grant(11 * MIB);
+    viewers.grant(11 * MIB);
+    memory.grant(38 * MIB);
+  }
+
+  @Test
   void largeRequestsAreRefusedWhileSmallOnesAndStreamsStillFit() {
     var memory = new RequestMemory(100 * MIB, Duration.ZERO);
     RequestMemory.Grant first = memory.grant(50 * MIB);
