@@ -23,6 +23,8 @@ it is done once a part can no longer start in time, and with variables it does n
 It holds back trimming only for processes that have not got past its end. The ledger applies the same rule to what it is sent,
 because a checker that is cut off has not heard of the re-arming.
 
+When ended armings outgrow the heap, they [take turns](bugs/rearm-without-roster-stops-watch.md) in it.
+
 ## Trim gaps
 
 A gap for trimmed history that is all older than an arming's `since` is no gap of that arming. It used to be dropped from the earlier armings too,

@@ -6,6 +6,7 @@ Found by the tester of `limits`, a model. [The charge for ended armings](rearmin
 
 **Fix.** A re-arming is held against all that open watches take.
 
-**Still open.** It sizes every open watch each time, which takes seconds beside a run with thousands of globs.
+That holds for a run with a retention. In any other, ended armings [get only what no watch needs](rearm-without-roster-stops-watch.md), and nothing is sized.
+Sizing every open watch each time took seconds beside a run with thousands of globs, so `RunSizes` remembers the sizes.
 
 **Test.** `ExpansionLimitTest.aRearmingLeavesOtherWatchesTheirCursors`.

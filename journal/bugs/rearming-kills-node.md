@@ -4,10 +4,9 @@ Found by the tester of `watches`, a model. After 170 re-armings of each of 20 wa
 
 **Cause.** An ended arming is checked for the rest of the run, since history of its time may come late. It keeps about 400 bytes a term, and nothing charged for that.
 
-**Fix.** `ArmingSizes` gives the charge. `ExpansionLimit` refuses the re-arming that would pass the limit on terms, and `WatchAdmission` makes a stored watch wait if its armings do not fit.
-Freeing ended armings would not have been enough: while a process is silent, each arming must remember where it stands in that history.
+**Fix.** `ArmingSizes` gives the charge. At first a re-arming that passed the limit on terms was refused, which [had faults of its own](rearm-without-roster-stops-watch.md).
+Now ended armings take turns in the heap, and only a run with a retention refuses.
 
-**Cost.** Wide watches may be refused before their 1,000th re-arming. With 1 GiB, one watch of 600 terms still gets all 1,000, and the 20 above get about 24 each.
-Removing the watch and adding it with `since` frees the heap. A re-arming now waits for the node's ledger to catch up, and reads the clock after that.
+**Cost.** With a retention and 1 GiB, one watch of 600 terms gets all 1,000 re-armings, and the 20 above about 24 each.
 
-**Test.** `ExpansionLimitTest.endedArmingsCountTowardsTheLimit`.
+**Test.** `ArmingTurnsTest`, and `ExpansionLimitTest.endedArmingsCountTowardsTheLimitUnderARetention`.

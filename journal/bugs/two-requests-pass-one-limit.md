@@ -5,10 +5,9 @@ Found by a model that read the code. Two requests that each fit were both accept
 **Cause.** The node checks the limit before it commits. It cannot be a rule of the ledger, since heaps differ and old logs must replay.
 
 **Fix.** The node wraps the command in `IfRoom`, with the terms that it adds and the room that it saw. The ledger keeps a running sum of such terms, and refuses a command whose room has gone.
-Requests that fit together never get in each other's way, so nothing is retried.
+If a run's roster and its watches are given at the same moment, neither request sees any terms. So each also carries `NoRosterYet`: the ledger refuses the one that comes second,
+and the node checks it again, up to ten times.
 
 **Cost.** A new command and a new field in version 6 of the ledger's format.
 
-**Still open.** If a run's roster and its watches are given at the same moment, neither request sees any terms. The watches that do not fit then wait.
-
-**Tests.** `ExpansionLimitTest.ofRequestsThatWereCheckedAtOnceOnlyThoseThatFitTogetherAreAccepted`, and `aRosterAndWatchesGivenAtOnceDoNotPassTheLimit`, which is expected to fail.
+**Tests.** `ExpansionLimitTest.ofRequestsThatWereCheckedAtOnceOnlyThoseThatFitTogetherAreAccepted`, `aRosterAndWatchesGivenAtOnceDoNotPassTheLimit` and `watchesThatARosterHasOvertakenAreCheckedAgain`.

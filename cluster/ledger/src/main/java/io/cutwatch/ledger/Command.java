@@ -84,8 +84,13 @@ public sealed interface Command {
    * taken that room since.
    *
    * @param ceiling the most that {@link LedgerView#termsEverAdded} may be afterwards
+   * @param premise null if the room does not depend on one
    */
-  record IfRoom(Command command, long terms, long ceiling) implements Command {}
+  record IfRoom(Command command, long terms, long ceiling, @Nullable NoRosterYet premise)
+      implements Command {}
+
+  /** That a run has no roster, and that no watch with a glob was added after this id was given. */
+  record NoRosterYet(String run, long lastWatchId) {}
 
   /** Deletes a run with its detections. */
   record DeleteRun(String run) implements Command {}
@@ -103,9 +108,20 @@ public sealed interface Command {
    * stay, and its arming so far is still checked up to {@code nowMicros}.
    *
    * @param nowMicros null in logs before version 5, whose re-arming gave up the arming so far
+   * @param detectionsThen how many the run had at {@code nowMicros}. One that overtook this command
+   *     is not recorded again for the new arming. Null in logs before version 6, where it was
    */
-  record RearmWatch(String run, String watch, long sinceMicros, @Nullable Long nowMicros)
-      implements Command {}
+  record RearmWatch(
+      String run,
+      String watch,
+      long sinceMicros,
+      @Nullable Long nowMicros,
+      @Nullable Long detectionsThen)
+      implements Command {
+    public RearmWatch(String run, String watch, long sinceMicros, @Nullable Long nowMicros) {
+      this(run, watch, sinceMicros, nowMicros, null);
+    }
+  }
 
   /** A change to the list of hosts, which may reach any run. */
   sealed interface OfHost extends Command {}

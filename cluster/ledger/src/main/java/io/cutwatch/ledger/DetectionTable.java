@@ -48,6 +48,7 @@ final class DetectionTable {
     final List<Encoded> fresh = new ArrayList<>();
 
     private final long watchId;
+    private final @Nullable WatchRecord overtaken;
     private final List<Encoded> detections;
     private final List<byte[]> keys;
 
@@ -56,6 +57,7 @@ final class DetectionTable {
       this.watch = watch;
       watchId = command.watchId();
       detections = watch.arming(watchId).whileArmed(command.detections());
+      overtaken = watch.overtakenBefore(watchId);
       keys = new ArrayList<>(detections.size());
       int largest = 0;
       for (Encoded found : detections) {
@@ -78,8 +80,12 @@ final class DetectionTable {
       for (int i = 0; i < part.keys.size(); i++) {
         byte[] key = part.keys.get(i);
         if (table.get(key) == null && seen.add(ByteBuffer.wrap(key))) {
-          part.fresh.add(part.detections.get(i));
-          entries.add(Map.entry(key, bytes(sequence + part.fresh.size())));
+          long recorded = sequenceUnderArmingBefore(part, part.detections.get(i));
+          if (recorded == 0) {
+            part.fresh.add(part.detections.get(i));
+          }
+          entries.add(
+              Map.entry(key, bytes(recorded == 0 ? sequence + part.fresh.size() : recorded)));
         }
       }
       addBlocks(part, sequence, ordinal, entries);
@@ -87,6 +93,20 @@ final class DetectionTable {
       ordinals.put(part.watch, ordinal + part.fresh.size());
     }
     table.putAll(entries);
+  }
+
+  /** 0 unless this very match was recorded while the re-arming was on its way to the ledger. */
+  private long sequenceUnderArmingBefore(Part part, Encoded found) {
+    WatchRecord before = part.overtaken;
+    if (before == null) {
+      return 0;
+    }
+    long sequence = sequenceOfInstance(part.run.id, before.id(), found.instance());
+    boolean same =
+        before.wasOvertakenBy(sequence)
+            && pageOfRun(part.run.id, sequence - 1, sequence, 1).stream()
+                .anyMatch(recorded -> before.tookFromNext(recorded.detection(), found));
+    return same ? sequence : 0;
   }
 
   private static void addBlocks(

@@ -129,6 +129,9 @@ public final class LedgerState implements LedgerView {
       }
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.IfRoom adding) {
+      if (adding.premise() != null) {
+        catalog.run(adding.premise().run()).require(adding.premise());
+      }
       Refusals.checkRoom(catalog.termsEverAdded + adding.terms(), adding.ceiling());
       change(adding.command(), news);
       catalog.termsEverAdded += adding.terms();
@@ -178,7 +181,7 @@ public final class LedgerState implements LedgerView {
       catalog.run(remove.run()).removeWatches(remove.names());
       return remove.run();
     } else if (command instanceof Command.RearmWatch rearm) {
-      catalog.run(rearm.run()).rearm(rearm.watch(), rearm.sinceMicros(), rearm.nowMicros());
+      catalog.run(rearm.run()).rearm(rearm);
       return rearm.run();
     } else if (command instanceof Command.ListHistories list) {
       var host = new HostId(list.host(), list.spool());

@@ -9,11 +9,15 @@ public final class Refusals {
   static final int MAX_WATCHES = WatchesFile.MAX_WATCHES;
   static final int MAX_ROSTER = 100_000;
 
-  /** Of one watch. Each earlier arming stays with its checkers, if mostly idle. */
+  /** Of one watch. Each earlier arming stays in the catalog, and is still checked. */
   static final int MAX_REARMINGS = 1_000;
 
   /** Thousands of refusals are remembered, and one may quote megabytes of its request. */
   static final int MAX_REFUSAL_CHARS = 1_000;
+
+  /** For a command whose {@link Command.NoRosterYet} no longer holds. */
+  public static final String OVERTAKEN =
+      "another request has just changed this run's roster or watches; ask again";
 
   private static final String OMISSION = " [...] ";
 

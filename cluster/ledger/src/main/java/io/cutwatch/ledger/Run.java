@@ -32,6 +32,11 @@ public record Run(
     return findWatch(watch).orElseThrow(() -> Refusals.noSuchWatch(name, watch));
   }
 
+  /** Whether more of its history may yet be trimmed. */
+  public boolean isTrimming() {
+    return retention != null && !facts.finished();
+  }
+
   /** The run is finished, and every watch has been checked against all that it has so far. */
   public boolean concluded() {
     return facts.finished() && watches.stream().allMatch(watch -> watch.conclusion() != null);

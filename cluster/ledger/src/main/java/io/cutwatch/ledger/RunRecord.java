@@ -143,13 +143,23 @@ final class RunRecord {
     watchesById = null;
   }
 
-  void rearm(String watchName, long sinceMicros, @Nullable Long nowMicros) {
-    WatchRecord watch = watch(watchName);
-    var spec = new WatchSpec(watchName, watch.spec.condition(), sinceMicros);
+  void require(Command.NoRosterYet premise) {
+    if (roster != null
+        || watches.values().stream()
+            .anyMatch(
+                w -> w.series() > premise.lastWatchId() && w.spec.condition().contains("*"))) {
+      throw new BadInputException(Refusals.OVERTAKEN);
+    }
+  }
+
+  void rearm(Command.RearmWatch command) {
+    WatchRecord watch = watch(command.watch());
+    var spec = new WatchSpec(command.watch(), watch.spec.condition(), command.sinceMicros());
     if (!spec.equals(watch.spec)) {
-      if (nowMicros != null) {
-        Refusals.checkRearmings(watchName, watch.earlier.size() + 1);
-        watch.endArming(nowMicros);
+      if (command.nowMicros() != null) {
+        Refusals.checkRearmings(command.watch(), watch.earlier.size() + 1);
+        Long then = command.detectionsThen();
+        watch.endArming(command.nowMicros(), then == null ? detections : then, detections);
       }
       watch.arm(++lastWatchId, spec);
       watchesById = null;

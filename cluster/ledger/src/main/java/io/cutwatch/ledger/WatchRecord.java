@@ -6,6 +6,7 @@ import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
 import io.cutwatch.model.WatchSpec;
@@ -13,7 +14,9 @@ import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the state machine keeps of a watch. Its fields are a stored format. */
@@ -37,6 +40,11 @@ final class WatchRecord {
   /** Only in the record of an arming that has ended. */
   private @Nullable Long untilMicros;
 
+  /** There too: the run's detections in this range were recorded while its end was on its way. */
+  private long overtakenAfter;
+
+  private long overtakenThrough;
+
   @JsonCreator
   WatchRecord(@JsonProperty("spec") WatchSpec spec) {
     this.spec = spec;
@@ -57,10 +65,12 @@ final class WatchRecord {
   }
 
   /** Keeps the current arming as one that has ended. Call it just before {@link #arm}. */
-  void endArming(long nowMicros) {
+  void endArming(long nowMicros, long detectionsThen, long detectionsNow) {
     var ended = new WatchRecord(spec);
     ended.ids.add(id());
     ended.untilMicros = nowMicros;
+    ended.overtakenAfter = detectionsThen;
+    ended.overtakenThrough = detectionsNow;
     ended.conclusion = conclusion;
     earlier.add(ended);
   }
@@ -70,13 +80,41 @@ final class WatchRecord {
     return id == id() ? this : earlier.stream().filter(e -> e.id() == id).findFirst().orElseThrow();
   }
 
-  /** A checker that has yet to hear of a re-arming also finds matches that came after it. */
-  List<Encoded> whileArmed(List<Encoded> detections) {
-    return untilMicros == null ? detections : detections.stream().filter(this::isArmedFor).toList();
+  /** The arming just before this one, if any detection overtook its end. */
+  @Nullable WatchRecord overtakenBefore(long id) {
+    int place = id == id() ? earlier.size() : earlier.indexOf(arming(id));
+    WatchRecord before = place == 0 ? null : earlier.get(place - 1);
+    return before != null && before.overtakenAfter < before.overtakenThrough ? before : null;
   }
 
-  private boolean isArmedFor(Encoded found) {
-    return DetectionCodec.decode(found.instance(), found.bytes()).cut().stream()
+  boolean wasOvertakenBy(long sequence) {
+    return overtakenAfter < sequence && sequence <= overtakenThrough;
+  }
+
+  /** Whether this ended arming was given, too late for it, the match that the next has found. */
+  boolean tookFromNext(Detection recorded, Encoded found) {
+    return !isArmedFor(recorded) && intervalsOf(recorded).equals(intervalsOf(decode(found)));
+  }
+
+  private static Set<Map.Entry<String, Long>> intervalsOf(Detection detection) {
+    return detection.cut().stream()
+        .map(entry -> Map.entry(entry.history(), entry.from()))
+        .collect(Collectors.toSet());
+  }
+
+  private static Detection decode(Encoded found) {
+    return DetectionCodec.decode(found.instance(), found.bytes());
+  }
+
+  /** A checker that has yet to hear of a re-arming also finds matches that came after it. */
+  List<Encoded> whileArmed(List<Encoded> detections) {
+    return untilMicros == null
+        ? detections
+        : detections.stream().filter(found -> isArmedFor(decode(found))).toList();
+  }
+
+  private boolean isArmedFor(Detection found) {
+    return found.cut().stream()
         .map(CutEntry::startMicros)
         .noneMatch(start -> start != null && toArming().endedBefore(start));
   }

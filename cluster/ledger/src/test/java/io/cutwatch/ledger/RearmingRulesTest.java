@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
@@ -42,6 +44,54 @@ class RearmingRulesTest {
         .extracting(
             RecordedDetection::sequence, RecordedDetection::watchId, RecordedDetection::detection)
         .containsExactly(tuple(1L, 2L, found));
+  }
+
+  @Test
+  void aMatchThatOvertookTheRearmingIsRecordedOnceEvenAfterARestore() {
+    var state = new LedgerState(new MemoryTable());
+    state.apply(UUID.randomUUID(), new Command.StartRun("r", null, List.of(), List.of(WATCH), 1));
+    Detection found = Findings.of("w", 1, 1, true);
+    state.apply(UUID.randomUUID(), recording(1, found));
+    state.apply(UUID.randomUUID(), new Command.RearmWatch("r", "w", 5, 5L, 0L));
+    state.restore(state.saveCatalog(), () -> {});
+    state.apply(UUID.randomUUID(), recording(2, found));
+
+    assertThat(state.run("r").detections()).isOne();
+    assertThat(state.isSettled("r", 2, found.instance())).isTrue();
+  }
+
+  @Test
+  void anotherMatchOfTheInstanceThatOvertookItIsRecorded() {
+    Detection first = Findings.of("w", 1, 1, true);
+    List<CutEntry> cut = Findings.of("w", 1, 2, true).cut();
+    var other = new Detection("w", first.instance(), first.bindings(), cut, null, true, List.of());
+
+    assertThat(countAround(first, new Command.RearmWatch("r", "w", 5, 5L, 0L), other)).isEqualTo(2);
+  }
+
+  @Test
+  void aMatchThatBeganBeforeTheRearmingIsRecordedForBothArmings() {
+    Detection found = Findings.of("w", 1, 1, true);
+    long start = Objects.requireNonNull(found.cut().get(0).startMicros());
+
+    assertThat(countAround(found, new Command.RearmWatch("r", "w", start, start, 0L), found))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aRearmingFromAnOlderLogStillRecordsItTwice() {
+    Detection found = Findings.of("w", 1, 1, true);
+
+    assertThat(countAround(found, new Command.RearmWatch("r", "w", 5, 5L), found)).isEqualTo(2);
+  }
+
+  private long countAround(Detection before, Command rearming, Detection after) {
+    List.of(recording(1, before), rearming, recording(2, after)).forEach(this::commit);
+    return watch().detections();
+  }
+
+  private static Command recording(long arming, Detection found) {
+    return new Command.RecordDetections("r", arming, List.of(Encoded.of(found)));
   }
 
   @Test

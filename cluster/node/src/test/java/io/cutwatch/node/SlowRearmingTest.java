@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An overlap begins, ends and is reported while a re-arming is on its way to the ledger. */
 @Timeout(120)
@@ -44,9 +43,6 @@ class SlowRearmingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a re-arming's clock is read before its commit",
-      withExceptions = AssertionError.class)
   void theNewArmingDoesNotReportItAgain() {
     assertThat(reported).isOne();
   }

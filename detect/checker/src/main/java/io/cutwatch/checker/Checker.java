@@ -260,6 +260,18 @@ public final class Checker {
     return !busy && !run.hasBacklog();
   }
 
+  /** Whether the watch has handed over all that it can find, in a finished run its verdict too. */
+  public boolean isSettled(String watch) {
+    SharedWatch asked = watches.get(watch);
+    return !run.hasBacklog()
+        && (run.facts().finished() ? asked.hasConcludedOn(run.version()) : asked.isSettled());
+  }
+
+  /** It changes whenever a watch might find more. */
+  public long version() {
+    return run.version();
+  }
+
   private void concludeWhatIsSettled() {
     List<SharedWatch> due = watches.all().filter(w -> w.isDue(run.version())).toList();
     if (!due.isEmpty()

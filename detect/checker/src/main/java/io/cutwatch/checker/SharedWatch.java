@@ -48,7 +48,15 @@ final class SharedWatch {
 
   /** Whether the watch is settled, and has yet to conclude on this version of the index. */
   boolean isDue(long version) {
-    return concludedVersion != version && shares.stream().allMatch(WatchChecker::isSettled);
+    return !hasConcludedOn(version) && isSettled();
+  }
+
+  boolean isSettled() {
+    return shares.stream().allMatch(WatchChecker::isSettled);
+  }
+
+  boolean hasConcludedOn(long version) {
+    return concludedVersion == version;
   }
 
   boolean hasConcluded() {

@@ -12,13 +12,10 @@ public final class ArmingSizes {
 
   private ArmingSizes() {}
 
-  /** Cursors count in full, since one late history wakes all ended armings at once. */
-  public static long of(int ended, WatchSpec watch, WatchSizes sizes, int processes) {
-    if (ended == 0) {
-      return 0;
-    }
+  /** Of one. Cursors count in full, since one late history wakes all ended armings at once. */
+  public static long of(WatchSpec watch, WatchSizes sizes, int processes) {
     long globTerms = sizes.ofGlobs(watch);
     long otherTerms = sizes.of(watch, processes) - globTerms;
-    return ended * (FIXED_TERMS + otherTerms + globTerms * PERCENT_KEPT / 100);
+    return FIXED_TERMS + otherTerms + globTerms * PERCENT_KEPT / 100;
   }
 }

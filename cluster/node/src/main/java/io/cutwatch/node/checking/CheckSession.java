@@ -18,10 +18,11 @@ import io.cutwatch.node.waiting.UnavailableException;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a checker: it is kept in step with the ledger, fed, and asked. For one thread. */
@@ -34,6 +35,7 @@ final class CheckSession {
   private final LossSurvey losses;
   private final Stopwatch stopwatch;
   private final WatchAdmission admission;
+  private final ArmingTurns turns;
   private @Nullable Run run;
   private boolean searching;
   private boolean rebased;
@@ -53,6 +55,7 @@ final class CheckSession {
     this.resumption = resumption;
     this.checker = checker;
     this.outbox = outbox;
+    turns = new ArmingTurns(checker, outbox);
     losses = new LossSurvey(checker, () -> context.census().apply(job.run()));
   }
 
@@ -86,11 +89,13 @@ final class CheckSession {
     if (!searching) {
       stopwatch.searchBegins();
     }
+    turns.resize(admission.roomForEndedArmings());
     boolean busy = checker.step(nowNanos);
     searching = busy;
     boolean more = outbox.pump(context.scheduler().nanoTime());
     more |= resumption.step(run, busy, nowNanos);
-    return questions.work(this) || more || busy;
+    more |= questions.work(this);
+    return turns.step(isFinished(), nowNanos) || more || busy;
   }
 
   /** The run has more histories, or the node more memory for watches. */
@@ -102,18 +107,22 @@ final class CheckSession {
 
   private void follow(Run state) {
     Map<String, Long> checked = outbox.watchIds();
-    Map<String, Long> current = new HashMap<>(Split.armingIds(job, state));
+    Map<String, Long> current = Split.armingIds(job, state);
     admission.review(state, checker.histories());
-    state.watches().stream()
-        .filter(watch -> !admission.admits(watch))
-        .forEach(watch -> watch.armings().forEach(arming -> current.remove(arming.key())));
+    Set<String> admitted = new HashSet<>();
+    state.watches().stream().filter(admission::admits).forEach(watch -> admitted.add(watch.name()));
+    admission.endedArmings().forEach(ended -> admitted.add(ended.share().key()));
     checked.forEach(
         (name, id) -> {
           if (!id.equals(current.get(name))) {
             checker.removeWatch(name);
             outbox.discard(name);
+          } else if (!admitted.contains(name)) {
+            checker.removeWatch(name);
+            outbox.retire(name);
           }
         });
+    turns.follow(admission.endedArmings(), admission.roomForEndedArmings());
     if (run == null || state.facts().version() != run.facts().version()) {
       checker.factsChanged(state.facts());
       losses.factsChanged(state.facts());
@@ -138,10 +147,11 @@ final class CheckSession {
     }
   }
 
+  /** Its ended armings are left to the {@link #turns}. */
   private void add(RunWatch watch) {
     for (Assignment share : Split.sharesOf(job, watch)) {
       Arming arming = share.arming();
-      if (!outbox.isOpen(arming.key())) {
+      if (arming.untilMicros() == null && !outbox.isOpen(arming.key())) {
         outbox.open(arming.key(), arming.id());
         checker.addWatch(share);
       }
@@ -182,6 +192,7 @@ final class CheckSession {
   /** Whether the session would do nothing more unless input came. */
   boolean isIdle() {
     return admission.problem() == null
+        && turns.isIdle()
         && outbox.isEmpty()
         && !losses.isOpen()
         && resumption.isIdle();

@@ -1,7 +1,9 @@
 package io.cutwatch.node.checking;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -29,6 +31,7 @@ public final class MemoryAccount {
   private long termsLeft;
   private final Set<Grant> admitted = new LinkedHashSet<>();
   private final Set<Grant> waiting = new LinkedHashSet<>();
+  private final Set<Grant> borrowers = new LinkedHashSet<>();
 
   /** {@code totalBytes} are for caches. The watches themselves may take half as much again. */
   public MemoryAccount(long totalBytes) {
@@ -75,6 +78,26 @@ public final class MemoryAccount {
     }
   }
 
+  /**
+   * Shares out the terms that no watch has, first to those who need all that they ask. The others
+   * can take turns, so they share only half of the rest.
+   */
+  private void lend() {
+    long left = termsLeft;
+    for (Grant grant : borrowers) {
+      left -= grant.needsAll ? grant.lendUpTo(left) : 0;
+    }
+    List<Grant> modestFirst =
+        borrowers.stream()
+            .filter(grant -> !grant.needsAll)
+            .sorted(Comparator.comparingLong(grant -> grant.wantedTerms))
+            .toList();
+    left /= 2;
+    for (int i = 0; i < modestFirst.size(); i++) {
+      left -= modestFirst.get(i).lendUpTo(left / (modestFirst.size() - i));
+    }
+  }
+
   /** One checker's part. */
   final class Grant {
     private final Runnable changed;
@@ -84,6 +107,9 @@ public final class MemoryAccount {
     /** With so many terms free, a watch that had to wait would fit. */
     private long awaitedTerms = NOT_WAITING;
 
+    private long wantedTerms;
+    private boolean needsAll;
+    private volatile long lentTerms;
     private volatile long bytes;
 
     private Grant(Runnable changed) {
@@ -131,8 +157,39 @@ public final class MemoryAccount {
         if (terms < before) {
           admitted.stream().filter(Grant::couldHaveMoreTerms).forEach(other -> other.changed.run());
         }
+        if (terms != before) {
+          lend();
+        }
         return fitting;
       }
+    }
+
+    /** Asks for so many terms in all for ended armings. Any run's watches may take them back. */
+    void borrowTerms(long wanted, boolean needsAllAtOnce) {
+      synchronized (MemoryAccount.this) {
+        wantedTerms = wanted;
+        needsAll = needsAllAtOnce;
+        if (wanted > 0) {
+          borrowers.add(this);
+        } else {
+          borrowers.remove(this);
+          lentTerms = 0;
+        }
+        lend();
+      }
+    }
+
+    private long lendUpTo(long most) {
+      long lent = Math.min(wantedTerms, most);
+      if (lent != lentTerms) {
+        lentTerms = lent;
+        changed.run();
+      }
+      return lent;
+    }
+
+    long lentTerms() {
+      return lentTerms;
     }
 
     /** Whether other checkers have given back enough terms for a watch that waits. */
@@ -145,6 +202,7 @@ public final class MemoryAccount {
     void giveBack() {
       synchronized (MemoryAccount.this) {
         bytes = 0;
+        borrowTerms(0, false);
         reserveTerms();
         if (admitted.remove(this) || waiting.remove(this)) {
           divide();

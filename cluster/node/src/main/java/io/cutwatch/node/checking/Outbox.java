@@ -121,6 +121,11 @@ public final class Outbox implements Findings, AutoCloseable {
     }
   }
 
+  /** Takes no more for a watch, but still sends what waits: a snapshot may count on that. */
+  void retire(String watch) {
+    byWatch.remove(watch);
+  }
+
   public Map<String, Long> watchIds() {
     Map<String, Long> ids = new HashMap<>();
     byWatch.forEach((watch, waiting) -> ids.put(watch, waiting.watchId));
@@ -218,7 +223,11 @@ public final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public void close() {
-    byWatch.values().forEach(Waiting::discard);
+    List<Waiting> all;
+    synchronized (this) {
+      all = List.copyOf(pending);
+    }
+    all.forEach(Waiting::discard);
   }
 
   private Waiting waiting(String watch) {

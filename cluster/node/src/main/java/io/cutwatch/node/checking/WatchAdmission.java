@@ -1,14 +1,17 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.node.peers.Job;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +19,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which of a job's watches have heap. A request for too many is refused, but a run that is stored
  * may have more: an earlier release took it, or the heap was larger then. Those that do not fit
- * wait until others have concluded or been removed. For the checker's thread alone.
+ * wait until others have concluded or been removed. Ended armings get only what no watch needs. For
+ * the checker's thread alone.
  */
 final class WatchAdmission {
   private final Job job;
   private final MemoryAccount.Grant memory;
 
+  /** Of a watch, and of each of its ended armings. */
+  private record Size(long current, long ended) {}
+
   /** By the watch's id. */
-  private final Map<Long, Long> sizes = new HashMap<>();
+  private final Map<Long, Size> sizes = new HashMap<>();
 
   private final Set<Long> admitted = new HashSet<>();
   private @Nullable List<String> roster;
   private WatchSizes sizer = new WatchSizes(null);
   private int processes;
   private int waiting;
+  private List<ArmingTurns.Ended> ended = List.of();
+
+  /** A base is made with all armings at once. */
+  private long termsToTrim;
 
   WatchAdmission(Job job, MemoryAccount.Grant memory) {
     this.job = job;
@@ -50,7 +61,8 @@ final class WatchAdmission {
         run.watches().stream()
             .sorted(Comparator.comparing(watch -> !JobPlacement.needsChecking(watch)))
             .toList();
-    BitSet fitting = memory.reserveTerms(watches.stream().mapToLong(this::sizeOf).toArray());
+    BitSet fitting =
+        memory.reserveTerms(watches.stream().mapToLong(watch -> sizeOf(watch).current()).toArray());
     admitted.clear();
     waiting = 0;
     for (int i = 0; i < watches.size(); i++) {
@@ -60,35 +72,77 @@ final class WatchAdmission {
         waiting++;
       }
     }
+    borrowForEndedArmings(run);
     if (sizes.size() > 2 * run.watches().size()) {
       sizes.clear();
     }
   }
 
-  private long sizeOf(RunWatch watch) {
+  private void borrowForEndedArmings(Run run) {
+    ended = new ArrayList<>();
+    for (RunWatch watch : run.watches()) {
+      if (admits(watch) && JobPlacement.needsChecking(watch)) {
+        long terms = sizeOf(watch).ended();
+        for (Assignment share : Split.sharesOf(job, watch)) {
+          if (share.arming().untilMicros() != null) {
+            ended.add(new ArmingTurns.Ended(share, terms));
+          }
+        }
+      }
+    }
+    long wanted = ended.stream().mapToLong(ArmingTurns.Ended::terms).sum();
+    termsToTrim = run.isTrimming() ? wanted : 0;
+    memory.borrowTerms(wanted, run.isTrimming());
+  }
+
+  private Size sizeOf(RunWatch watch) {
     return sizes.computeIfAbsent(
         watch.id(),
         id ->
             Split.sharesOf(job, watch).isEmpty()
-                ? 0
-                : sizer.of(watch.spec(), processes)
-                    + ArmingSizes.of(watch.earlier().size(), watch.spec(), sizer, processes));
+                ? new Size(0, 0)
+                : new Size(
+                    sizer.of(watch.spec(), processes),
+                    ArmingSizes.of(watch.spec(), sizer, processes)));
+  }
+
+  /** Those of the admitted watches that need checking. */
+  List<ArmingTurns.Ended> endedArmings() {
+    return ended;
+  }
+
+  /** It may change at any time. */
+  long roomForEndedArmings() {
+    return memory.lentTerms();
   }
 
   boolean admits(RunWatch watch) {
     return admitted.contains(watch.id());
   }
 
-  /** Whether a snapshot with these armings has none of a watch that must wait. */
+  /**
+   * Whether a snapshot with these armings fits: no watch in it must wait, and its ended armings
+   * have room.
+   */
   boolean admitsAll(Run run, Collection<Long> armingIds) {
     Set<Long> saved = Set.copyOf(armingIds);
-    return run.watches().stream().allMatch(watch -> admits(watch) || !saved.contains(watch.id()));
+    LongSummaryStatistics terms =
+        ended.stream()
+            .filter(each -> saved.contains(each.share().arming().id()))
+            .mapToLong(ArmingTurns.Ended::terms)
+            .summaryStatistics();
+    return terms.getSum() - Math.max(0, terms.getMax()) <= roomForEndedArmings()
+        && run.watches().stream().allMatch(watch -> admits(watch) || !saved.contains(watch.id()));
   }
 
-  /** For {@code status}; null if no watch waits. */
+  /** For {@code status}; null if nothing waits. */
   @Nullable String problem() {
-    return waiting == 0
-        ? null
-        : waiting + " of its watches wait for memory: remove some, or raise CUTWATCH_NODE_HEAP";
+    if (waiting > 0) {
+      return waiting + " of its watches wait for memory: remove some, or raise CUTWATCH_NODE_HEAP";
+    }
+    return ended.size() > 1 && termsToTrim > roomForEndedArmings()
+        ? "trimming waits for memory for its earlier armings: remove a re-armed watch and add it"
+            + " again with \"since\", or raise CUTWATCH_NODE_HEAP"
+        : null;
   }
 }

@@ -6,7 +6,6 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.checking.ArmingSizes;
 import io.cutwatch.node.checking.WatchSizes;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.RosterCheck;
@@ -28,15 +27,20 @@ final class ExpansionLimit {
 
   private final Supplier<LedgerView> caughtUp;
   private final long limit;
+  private final RunSizes sizes = new RunSizes();
 
   /**
    * What a check has found, for the ledger to hold against requests that were checked meanwhile.
+   *
+   * @param premise null unless the run had no roster
    */
-  record Room(long terms, long ceiling) {
-    static final Room NONE_NEEDED = new Room(0, 0);
+  record Room(long terms, long ceiling, Command.@Nullable NoRosterYet premise) {
+    static final Room NONE_NEEDED = new Room(0, 0, null);
 
     Command takenBy(Command command) {
-      return terms == 0 ? command : new Command.IfRoom(command, terms, ceiling);
+      return terms == 0 && premise == null
+          ? command
+          : new Command.IfRoom(command, terms, terms == 0 ? Long.MAX_VALUE : ceiling, premise);
     }
   }
 
@@ -59,35 +63,50 @@ final class ExpansionLimit {
     Set<String> names =
         known.stream().map(RunWatch::name).collect(Collectors.toCollection(HashSet::new));
     List<WatchSpec> fresh = added.stream().filter(watch -> names.add(watch.name())).toList();
+    Stream<WatchSpec> unsized =
+        knownRoster == null ? known.stream().map(RunWatch::spec) : Stream.of();
+    List<WatchSpec> unchecked = Stream.concat(unsized, fresh.stream()).toList();
     if (roster != null) {
-      Stream<WatchSpec> unchecked =
-          knownRoster == null ? known.stream().map(RunWatch::spec) : Stream.of();
-      checkEffort(Stream.concat(unchecked, fresh.stream()).toList(), roster);
+      checkEffort(unchecked, roster);
     }
-    long own =
-        terms(known, roster) + fresh.stream().mapToLong(new WatchSizes(roster)::ofGlobs).sum();
-    long more = own - terms(known, knownRoster);
+    var sizer = new WatchSizes(roster);
+    long more = unchecked.stream().mapToLong(sizer::ofGlobs).sum();
+    var premise = run == null || knownRoster != null ? null : premiseOf(run, givenRoster != null);
     if (more == 0) {
-      return Room.NONE_NEEDED;
+      return new Room(0, 0, premise);
     }
+    long own = more + (run == null || knownRoster == null ? 0 : heldTerms(run));
     long spare = spareBeside(ledger, name, own, "Use fewer watches or narrower globs");
-    return new Room(more, addedBefore + more + spare);
+    return new Room(more, addedBefore + more + spare, premise);
   }
 
-  /** Throws if one more ended arming of this watch is beyond the limit. */
+  /** Watches that come without a roster are sized along with it, so it must see them all. */
+  private static Command.NoRosterYet premiseOf(Run run, boolean bringsRoster) {
+    long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
+    return new Command.NoRosterYet(run.name(), bringsRoster ? lastWatchId : Long.MAX_VALUE);
+  }
+
+  /**
+   * Throws if one more ended arming of this watch would stop the run's trimming, which needs them
+   * all in the heap at once. In any other run they take turns.
+   */
   Room checkRearming(String name, String watch) {
     LedgerView ledger = caughtUp.get();
     long addedBefore = ledger.termsEverAdded();
     Run run = ledger.run(name);
-    List<String> roster = run.facts().roster();
-    long more = ArmingSizes.of(1, run.watch(watch).spec(), new WatchSizes(roster), sizeOf(roster));
+    if (!run.isTrimming()) {
+      return Room.NONE_NEEDED;
+    }
+    long more = sizes.oneEndedArming(run, run.watch(watch));
+    long besideGlobs = openRuns(ledger).stream().mapToLong(sizes::rest).sum();
     long spare =
         spareBeside(
             ledger,
             name,
-            terms(run.watches(), roster) + more + uncounted(ledger),
-            "Earlier armings count too: remove the watch and add it again with \"since\"");
-    return new Room(more, addedBefore + more + spare);
+            heldTerms(run) + more + besideGlobs,
+            "With a retention earlier armings count too: remove the watch and add it again with"
+                + " \"since\"");
+    return new Room(more, addedBefore + more + spare, null);
   }
 
   /** The ledger makes the same check as it applies the request, and all runs wait meanwhile. */
@@ -110,9 +129,9 @@ final class ExpansionLimit {
   /** How many terms are left if the run has so many of its own. Throws if they do not fit. */
   private long spareBeside(LedgerView ledger, String name, long own, String advice) {
     long others =
-        ledger.runs().stream()
-            .filter(other -> !other.name().equals(name) && !other.concluded())
-            .mapToLong(other -> terms(other.watches(), other.facts().roster()))
+        openRuns(ledger).stream()
+            .filter(other -> !other.name().equals(name))
+            .mapToLong(this::heldTerms)
             .sum();
     if (own + others > limit) {
       throw new BadInputException(
@@ -125,33 +144,17 @@ final class ExpansionLimit {
     return limit - own - others;
   }
 
-  /** What open watches take beside their globs. An ended arming must not take that from them. */
-  private static long uncounted(LedgerView ledger) {
-    long sum = 0;
-    for (Run run : ledger.runs()) {
-      var noGlobs = new WatchSizes(null);
-      for (RunWatch watch : run.concluded() ? List.<RunWatch>of() : run.watches()) {
-        sum += noGlobs.of(watch.spec(), sizeOf(run.facts().roster()));
-      }
-    }
-    return sum;
+  private List<Run> openRuns(LedgerView ledger) {
+    List<Run> open = ledger.runs().stream().filter(run -> !run.concluded()).toList();
+    sizes.keepOnly(open);
+    return open;
   }
 
-  private static int sizeOf(@Nullable List<String> roster) {
-    return roster == null ? 0 : roster.size();
+  private long heldTerms(Run run) {
+    return sizes.globs(run) + (run.isTrimming() ? sizes.endedArmings(run) : 0);
   }
 
   private static boolean mayHaveGlob(WatchSpec watch) {
     return watch.condition().contains("*");
-  }
-
-  private static long terms(List<RunWatch> watches, @Nullable List<String> roster) {
-    var sizes = new WatchSizes(roster);
-    long sum = 0;
-    for (RunWatch watch : watches) {
-      sum += sizes.ofGlobs(watch.spec());
-      sum += ArmingSizes.of(watch.earlier().size(), watch.spec(), sizes, sizeOf(roster));
-    }
-    return sum;
   }
 }

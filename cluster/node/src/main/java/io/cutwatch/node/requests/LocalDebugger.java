@@ -33,7 +33,6 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
-import io.cutwatch.node.requests.ExpansionLimit.Room;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
@@ -71,21 +70,26 @@ public class LocalDebugger implements Debugger {
   private final Ledger ledger;
   private final Peers peers;
   private final Reports reports;
-  private final ExpansionLimit expansion;
+  private final WatchRequests watchRequests;
   private final Supplier<UUID> requestIds;
 
   public LocalDebugger(Parts parts, Supplier<UUID> requestIds) {
+    this(parts, requestIds, null);
+  }
+
+  private LocalDebugger(Parts parts, Supplier<UUID> requestIds, @Nullable WatchRequests shared) {
     this.parts = parts;
     this.requestIds = requestIds;
     ledger = parts.ledger();
     peers = parts.peers();
     reports = new Reports(ledger.view(), peers);
-    expansion = new ExpansionLimit(this::caughtUp, Runtime.getRuntime().maxMemory());
+    watchRequests =
+        shared != null ? shared : new WatchRequests(ledger.view(), this::caughtUp, this::commit);
   }
 
   /** For one change that its client may send again, to this node or another. */
   public LocalDebugger forRequest(UUID id) {
-    return new LocalDebugger(parts, () -> id);
+    return new LocalDebugger(parts, () -> id, watchRequests);
   }
 
   @Override
@@ -94,17 +98,16 @@ public class LocalDebugger implements Debugger {
     int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
     List<String> roster = Inputs.roster(start.roster());
     List<WatchSpec> watches = Inputs.watches(start.watches());
-    Room room = expansion.check(run, roster, watches);
-    commit(
-        room.takenBy(
-            new Command.StartRun(
-                run,
-                roster,
-                start.hosts(),
-                watches,
-                Clock.SYSTEM.wallMicros(),
-                start.onlyTheseHosts(),
-                start.retainMillis())));
+    watchRequests.start(
+        requestIds.get(),
+        new Command.StartRun(
+            run,
+            roster,
+            start.hosts(),
+            watches,
+            Clock.SYSTEM.wallMicros(),
+            start.onlyTheseHosts(),
+            start.retainMillis()));
     if (spread > 1) {
       Threads.await(ledger.submit(new Command.RaiseSpread(run, spread)), WRITE_PATIENCE);
     }
@@ -124,11 +127,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void finishRun(String run, RunFinish finish) {
-    List<String> roster = Inputs.roster(finish.roster());
-    Room room = expansion.check(run, roster, List.of());
-    commit(
-        room.takenBy(
-            new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros())));
+    watchRequests.finish(requestIds.get(), run, finish);
   }
 
   @Override
@@ -143,8 +142,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void addWatches(String run, List<WatchSpec> watches) {
-    List<WatchSpec> added = Inputs.watches(watches);
-    commit(expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added)));
+    watchRequests.add(requestIds.get(), run, watches);
   }
 
   @Override
@@ -160,14 +158,7 @@ public class LocalDebugger implements Debugger {
   @Override
   public void rearmWatch(String run, String watch, @Nullable Long sinceMicros) {
     String name = Inputs.watchName(watch);
-    commitOnce(
-        () -> {
-          Room room = expansion.checkRearming(run, name);
-          long nowMicros = Clock.SYSTEM.wallMicros();
-          return room.takenBy(
-              new Command.RearmWatch(
-                  run, name, sinceMicros == null ? nowMicros : sinceMicros, nowMicros));
-        });
+    commitOnce(() -> watchRequests.rearming(run, name, sinceMicros));
   }
 
   @Override
@@ -387,13 +378,17 @@ public class LocalDebugger implements Debugger {
     UUID request = requestIds.get();
     Optional<String> outcome = caughtUp().outcome(request);
     if (outcome.isEmpty()) {
-      Threads.await(ledger.submit(request, command.get()), WRITE_PATIENCE);
+      commit(request, command.get());
     } else if (!outcome.get().isEmpty()) {
       throw new BadInputException(outcome.get());
     }
   }
 
   public void commit(Command command) {
-    Threads.await(ledger.submit(requestIds.get(), command), WRITE_PATIENCE);
+    commit(requestIds.get(), command);
+  }
+
+  private void commit(UUID request, Command command) {
+    Threads.await(ledger.submit(request, command), WRITE_PATIENCE);
   }
 }

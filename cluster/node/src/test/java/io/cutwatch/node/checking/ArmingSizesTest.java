@@ -12,6 +12,6 @@ class ArmingSizesTest {
   void anEndedArmingThatChoosesProcessesCostsWhatItDoesOnceItWakes(String condition) {
     var watch = new WatchSpec("w", condition, null);
     var sizes = new WatchSizes(null);
-    assertThat(ArmingSizes.of(10, watch, sizes, 600)).isGreaterThan(10 * sizes.of(watch, 600));
+    assertThat(ArmingSizes.of(watch, sizes, 600)).isGreaterThan(sizes.of(watch, 600));
   }
 }

@@ -12,14 +12,17 @@ import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.Patience;
 import io.cutwatch.node.checking.WatchSizes;
+import io.cutwatch.node.waiting.Threads;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpansionLimitTest {
   private static final List<String> ROSTER = roster(600);
@@ -66,16 +69,16 @@ class ExpansionLimitTest {
   }
 
   @Test
-  void endedArmingsCountTowardsTheLimit() {
+  void endedArmingsCountTowardsTheLimitUnderARetention() {
     Ledger ledger = LocalLedger.inMemory();
     var limit = new ExpansionLimit(ledger::view, 1_200 * WatchSizes.HEAP_BYTES_PER_TERM);
-    ledger.submit(new Command.StartRun("one", ROSTER, List.of(), watches(1), 1)).join();
+    ledger.submit(trimmedRun()).join();
     for (long now = 1; now <= 2; now++) {
       limit.checkRearming("one", "w0");
       ledger.submit(new Command.RearmWatch("one", "w0", now, now)).join();
     }
     assertThatThrownBy(() -> limit.checkRearming("one", "w0"))
-        .hasMessageContainingAll("1332 terms", "Earlier armings count too");
+        .hasMessageContainingAll("1332 terms", "earlier armings count too");
     assertThatThrownBy(() -> limit.check("two", ROSTER, watches(1)))
         .hasMessageContaining("other open runs stand for 1088");
   }
@@ -84,7 +87,7 @@ class ExpansionLimitTest {
   void aRearmingLeavesOtherWatchesTheirCursors() {
     Ledger ledger = LocalLedger.inMemory();
     var limit = new ExpansionLimit(ledger::view, 900 * WatchSizes.HEAP_BYTES_PER_TERM);
-    ledger.submit(new Command.StartRun("one", ROSTER, List.of(), watches(1), 1)).join();
+    ledger.submit(trimmedRun()).join();
     limit.checkRearming("one", "w0");
 
     var pair = new WatchSpec("pair", "f@$a AND f@$b", null);
@@ -133,9 +136,6 @@ class ExpansionLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "neither request adds a term without the other",
-      withExceptions = AssertionError.class)
   void aRosterAndWatchesGivenAtOnceDoNotPassTheLimit() {
     Ledger ledger = LocalLedger.inMemory();
     var limit = new ExpansionLimit(ledger::view, 6_000 * WatchSizes.HEAP_BYTES_PER_TERM);
@@ -157,6 +157,48 @@ class ExpansionLimitTest {
       assertThatThrownBy(() -> node.forgetHost("h".repeat(257)))
           .hasMessage("a host's name has 1 to 256 characters, not 257");
     }
+  }
+
+  @Test
+  void withoutARetentionEndedArmingsRefuseNeitherARearmingNorALateRoster() {
+    Ledger ledger = LocalLedger.inMemory();
+    var limit = new ExpansionLimit(ledger::view, 1_200 * WatchSizes.HEAP_BYTES_PER_TERM);
+    ledger.submit(new Command.StartRun("known", ROSTER, List.of(), watches(1), 1)).join();
+    ledger.submit(new Command.StartRun("late", null, List.of(), watches(1), 1)).join();
+    for (long now = 1; now <= 1_000; now++) {
+      for (String run : List.of("known", "late")) {
+        var rearm = new Command.RearmWatch(run, "w0", now, now);
+        ledger.submit(limit.checkRearming(run, "w0").takenBy(rearm)).join();
+      }
+    }
+    assertThat(limit.check("late", ROSTER, List.of()).terms()).isEqualTo(600);
+  }
+
+  @Test
+  void watchesThatARosterHasOvertakenAreCheckedAgain() {
+    Ledger ledger = LocalLedger.inMemory();
+    ledger.submit(new Command.StartRun("r", null, List.of(), List.of(), 1)).join();
+    List<Command> sent = new ArrayList<>();
+    var requests =
+        new WatchRequests(
+            ledger.view(),
+            ledger::view,
+            (id, command) -> {
+              sent.add(command);
+              ledger.submit(new Command.FinishRun("r", ROSTER, List.of(), 2)).join();
+              Command stored = Codec.decode(Codec.encode(command), Command.class);
+              Threads.await(ledger.submit(id, stored), Patience.PATIENCE);
+            });
+
+    requests.add(UUID.randomUUID(), "r", watches(2));
+
+    assertThat(sent).hasSize(2);
+    assertThat(ledger.view().termsEverAdded()).isEqualTo(1_200);
+    assertThat(ledger.view().run("r").watches()).hasSize(2);
+  }
+
+  private static Command trimmedRun() {
+    return new Command.StartRun("one", ROSTER, List.of(), watches(1), 1, false, 60_000L);
   }
 
   private static List<String> roster(int size) {

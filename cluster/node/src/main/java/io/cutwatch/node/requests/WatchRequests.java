@@ -1,0 +1,88 @@
+package io.cutwatch.node.requests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Refusals;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.requests.ExpansionLimit.Room;
+import io.cutwatch.wire.Clock;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that bring watches, armings or a roster, held to the limits on a node's heap. */
+final class WatchRequests {
+  private static final int MAX_TRIES = 10;
+
+  private final LedgerView view;
+  private final ExpansionLimit expansion;
+  private final CatalogLimit catalog;
+  private final BiConsumer<UUID, Command> commit;
+
+  WatchRequests(LedgerView view, Supplier<LedgerView> caughtUp, BiConsumer<UUID, Command> commit) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    this.view = view;
+    this.commit = commit;
+    expansion = new ExpansionLimit(caughtUp, heapBytes);
+    catalog = new CatalogLimit(view, heapBytes);
+  }
+
+  void start(UUID request, Command.StartRun start) {
+    catalog.checkStart(start.run());
+    commit.accept(
+        request, expansion.check(start.run(), start.roster(), start.watches()).takenBy(start));
+  }
+
+  void finish(UUID request, String run, RunFinish finish) {
+    List<String> roster = Inputs.roster(finish.roster());
+    if (roster != null) {
+      catalog.checkLateRoster(run);
+    }
+    commitChecked(
+        request,
+        () ->
+            expansion
+                .check(run, roster, List.of())
+                .takenBy(
+                    new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros())));
+  }
+
+  void add(UUID request, String run, List<WatchSpec> watches) {
+    List<WatchSpec> added = Inputs.watches(watches);
+    commitChecked(
+        request,
+        () -> expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added)));
+  }
+
+  Command rearming(String run, String watch, @Nullable Long sinceMicros) {
+    catalog.checkRearming();
+    Room room = expansion.checkRearming(run, watch);
+    long detections = view.extent(run).count();
+    long nowMicros = Clock.SYSTEM.wallMicros();
+    return room.takenBy(
+        new Command.RearmWatch(
+            run, watch, sinceMicros == null ? nowMicros : sinceMicros, nowMicros, detections));
+  }
+
+  /** Checks again if the run changed meanwhile. A client's repeat comes to the same ids. */
+  private void commitChecked(UUID request, Supplier<Command> checked) {
+    UUID id = request;
+    for (int tries = 1; ; tries++) {
+      try {
+        commit.accept(id, checked.get());
+        return;
+      } catch (BadInputException e) {
+        if (!Refusals.OVERTAKEN.equals(e.getMessage()) || tries == MAX_TRIES) {
+          throw e;
+        }
+      }
+      id = UUID.nameUUIDFromBytes(id.toString().getBytes(UTF_8));
+    }
+  }
+}
