@@ -43,7 +43,7 @@ final class DecodedHistory {
       String record = next(head);
       boolean ended = previous.equals("closed") || previous.equals("sealed");
       boolean sealsAgain =
-          ended && record.equals("gap") && head / 32 == HistoryFormat.GAP_UNRECORDED;
+          ended && record.equals("gap") && head / 32 == HistoryFormat.GAP_AT_END;
       if (previous.isEmpty() != record.startsWith("open")
           || previous.equals("gap") != record.equals("skip")
           || (ended && !record.equals("restart") && !sealsAgain)) {
