@@ -10,7 +10,6 @@ import io.cutwatch.probe.internal.ScriptedProbe;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long work is spread over turns, and counted. */
 class BoundedTurnsTest {
@@ -108,9 +107,6 @@ class BoundedTurnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each term with a literal key is counted by a scan of its own",
-      withExceptions = AssertionError.class)
   void theWorkOfCountingLiteralKeysGrowsWithTheirNumberAndNotItsSquare() {
     int terms = 3_000;
     var run =

@@ -1,10 +1,6 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
-import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -20,75 +16,26 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Counts how often one term came to hold. Only a term with a literal key needs its own scan. */
+/** Counts how often one term came to hold. */
 final class Tally {
-  /** The changes of a literal key on one process. A roster that comes late may leave it out. */
-  private static final class Scan {
-    final Timeline process;
-    final EventCursor cursor;
-    long changes;
-
-    Scan(RunIndex.FirstRaise first) {
-      process = first.timeline();
-      cursor = EventCursor.after(process, first.time() - 1);
-    }
-  }
-
   private final RunIndex run;
-  private final Effort effort;
+  private final KeyCounts keys;
   private final Condition condition;
   private final Term term;
   private final List<Timeline> processes = new ArrayList<>();
-  private final List<Scan> scans = new ArrayList<>();
   private int processesSeen;
   private @Nullable String suggested;
   private long suggestedAmong = -1;
-  private int firstRaisesSeen;
 
   /** The changes in trimmed history that the index cannot count. */
   private long uncounted;
 
-  Tally(Shard shard, Condition condition, Term term, long uncounted) {
+  Tally(RunIndex run, KeyCounts keys, Condition condition, Term term, long uncounted) {
     this.uncounted = uncounted;
     this.condition = condition;
-    run = shard.run();
-    effort = shard.effort();
+    this.run = run;
+    this.keys = keys;
     this.term = term;
-  }
-
-  /** Returns whether the effort ran out before the count was up to date. */
-  boolean step() {
-    if (!(term.key() instanceof Name key)) {
-      return false;
-    }
-    if (firstRaisesSeen < run.firstRaises().size() && effort.exhausted()) {
-      return true;
-    }
-    effort.spend((long) run.firstRaises().size() - firstRaisesSeen);
-    Key wanted = Key.of(key.text());
-    follow(run.firstRaises().size());
-    for (Scan scan : scans) {
-      EventCursor cursor = scan.cursor;
-      int flag = cursor.hasNext() ? flag() : FlagNames.NONE;
-      for (; cursor.hasNext(); cursor.skip()) {
-        if (effort.exhausted()) {
-          return true;
-        }
-        effort.spend(1);
-        if (cursor.flag() == flag
-            && cursor.raises() != term.negated()
-            && cursor.key().equals(wanted)) {
-          scan.changes++;
-        }
-      }
-    }
-    return false;
-  }
-
-  boolean hasPassed(Base base) {
-    return !(term.key() instanceof Name)
-        || (run.flagsFirstRaisedIn(base, firstRaisesSeen).noneMatch(flag -> flag == flag())
-            && scans.stream().allMatch(scan -> scan.cursor.hasPassed(base)));
   }
 
   /**
@@ -98,10 +45,7 @@ final class Tally {
   TermCount count(boolean blind, boolean suggest) {
     admit(run.opened().size());
     Set<String> roster = run.roster();
-    long held = uncounted;
-    for (Scan scan : scans) {
-      held += term.leavesOut(scan.process.process(), roster) ? 0 : scan.changes;
-    }
+    long held = uncounted + keys.of(term);
     for (Timeline process : processes) {
       if (term.leavesOut(process.process(), roster)) {
         continue;
@@ -168,27 +112,11 @@ final class Tally {
     }
   }
 
-  private void follow(int firstRaises) {
-    int flag = flag();
-    for (; firstRaisesSeen < firstRaises; firstRaisesSeen++) {
-      RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen);
-      if (first.flag() == flag && condition.applies(term, first.timeline().process())) {
-        scans.add(new Scan(first));
-      }
-    }
-  }
-
   void save(Saver out) {
-    out.put(firstRaisesSeen).put(uncounted);
-    scans.forEach(scan -> scan.cursor.save(out.put(scan.changes)));
+    out.put(uncounted);
   }
 
   void load(Loader in) {
-    follow(in.nextInt());
     uncounted = in.nextLong();
-    for (Scan scan : scans) {
-      scan.changes = in.nextLong();
-      scan.cursor.load(in);
-    }
   }
 }

@@ -53,6 +53,7 @@ public final class WatchChecker {
   private final Effort effort;
   private final Origin origin;
   private final WatchContext context;
+  private final KeyCounts keyCounts;
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
   private final Map<List<Timeline>, LatecomerMatcher> latecomerMatchers = new HashMap<>();
@@ -77,9 +78,10 @@ public final class WatchChecker {
     boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
     List<Term> counted = counts ? condition.terms() : List.of();
     long[] uncounted = origin.uncounted();
+    keyCounts = new KeyCounts(shard, condition, counted);
     tallies =
         IntStream.range(0, counted.size())
-            .mapToObj(i -> new Tally(shard, condition, counted.get(i), uncounted[i]))
+            .mapToObj(i -> new Tally(run, keyCounts, condition, counted.get(i), uncounted[i]))
             .toList();
   }
 
@@ -106,10 +108,7 @@ public final class WatchChecker {
       }
     }
     effort.allow(allowedEffort);
-    counting = false;
-    for (Tally tally : tallies) {
-      counting |= tally.step();
-    }
+    counting = keyCounts.step();
     if (context.hasEnded() && !busy) {
       freeIfDormant();
     }
@@ -178,7 +177,7 @@ public final class WatchChecker {
   /** Whether the watch can go on when the history in the base's cut has been trimmed. */
   public boolean hasPassed(Base base) {
     return matchers.values().stream().allMatch(matcher -> matcher.hasPassed(base))
-        && tallies.stream().allMatch(tally -> tally.hasPassed(base));
+        && keyCounts.hasPassed(base);
   }
 
   Origin origin() {
@@ -350,6 +349,7 @@ public final class WatchChecker {
 
   public void save(Saver out) {
     context.save(out.put(origin.base().number()));
+    keyCounts.save(out);
     tallies.forEach(tally -> tally.save(out));
     out.put(matchers.size());
     matchers.forEach(
@@ -362,6 +362,7 @@ public final class WatchChecker {
   public void load(Loader in) {
     boolean rebased = in.nextLong() < origin.base().number();
     context.load(in);
+    keyCounts.load(in);
     tallies.forEach(tally -> tally.load(in));
     for (int left = in.nextInt(); left > 0; left--) {
       List<Timeline> cast = Arrays.stream(in.nextInts()).mapToObj(run::numbered).toList();
