@@ -106,6 +106,30 @@ class OpenLimitsTest {
     assertThat(run.detections).hasSize(1);
   }
 
+  @Test
+  void upTo64CombinationsOfNamesakesAreEachReported() {
+    assertThat(detectionsAmongNamesakes(8)).isEqualTo(64);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "past 64 combinations, the choice among namesakes is no part of an instance",
+      withExceptions = AssertionError.class)
+  void eachFurtherCombinationOfNamesakesIsReportedToo() {
+    assertThat(detectionsAmongNamesakes(9)).isEqualTo(81);
+  }
+
+  private static int detectionsAmongNamesakes(int ofEachName) {
+    var run = new ScriptedRun(16 << 20, "up@a AND up@b");
+    ScriptedProbe[] all = new ScriptedProbe[2 * ofEachName];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = run.open(i % 2 == 0 ? "a" : "b");
+      all[i].probe().flag("up").set(true);
+    }
+    run.conclude(all);
+    return run.detections.size();
+  }
+
   private static List<String> countedCut(boolean secondIsLate) {
     var run = new ScriptedRun("AT LEAST 2 up@*");
     ScriptedProbe[] all = {run.openLive("a"), run.openLive("b"), run.openLive("c")};

@@ -236,6 +236,13 @@ class AtLeastTest {
               .map(detection -> answer.instanceOf(detection.bindings()))
               .collect(Collectors.toSet());
       assertThat(reported).as("instances of %s", watch).isEqualTo(answer.instances());
+      assertThat(
+              found.stream()
+                  .filter(d -> d.watch().equals(watch))
+                  .map(Detection::instance)
+                  .distinct())
+          .as("ids of %s", watch)
+          .hasSameSizeAs(reported);
       neverHeld.add(reported.isEmpty() ? 1 : 0);
     }
   }

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The set of terms that one binding gives. Its id is a 128-bit hash of that set. */
 final class Instance {
@@ -33,8 +35,12 @@ final class Instance {
 
   /** One that needs no processes chosen. */
   Instance(List<Literal> literals) {
+    this(literals, List.of());
+  }
+
+  private Instance(List<Literal> literals, List<Quota> quotas) {
     this.literals = literals;
-    quotas = List.of();
+    this.quotas = quotas;
     idHigh = hash(HIGH_SEED);
     idLow = hash(LOW_SEED) | 1;
   }
@@ -45,6 +51,16 @@ final class Instance {
     quotas = List.of();
     idHigh = open.idHigh;
     idLow = open.idLow;
+  }
+
+  /** Bindings whose terms differ only in those that a quota has too are reported as this one. */
+  Instance withoutImplied(@Nullable Set<String> roster) {
+    List<Literal> own = literals.stream().filter(each -> !implies(each, roster)).toList();
+    return own.size() == literals.size() ? this : new Instance(own, quotas);
+  }
+
+  boolean implies(Literal literal, @Nullable Set<String> roster) {
+    return quotas.stream().anyMatch(quota -> quota.implies(literal, roster));
   }
 
   private long hash(long seed) {

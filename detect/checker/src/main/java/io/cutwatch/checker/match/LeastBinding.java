@@ -21,14 +21,17 @@ final class LeastBinding {
 
   private final Pattern pattern;
   private final Set<Object> terms = new HashSet<>();
+  private final Set<Literal> implied;
   private final List<Timeline> processes;
   private final List<String> keys;
   private final Binding binding;
   private int tries;
 
-  private LeastBinding(Pattern pattern, Instance instance) {
+  private LeastBinding(Pattern pattern, Instance instance, List<Literal> implied) {
     this.pattern = pattern;
+    this.implied = new HashSet<>(implied);
     Set<Timeline> sortedProcesses = new TreeSet<>(BY_NAME);
+    implied.forEach(literal -> sortedProcesses.add(literal.process()));
     Set<String> sortedKeys = new TreeSet<>();
     for (Literal literal : instance.literals()) {
       terms.add(literal);
@@ -45,8 +48,14 @@ final class LeastBinding {
   }
 
   static Map<String, String> of(Pattern pattern, Instance instance, Binding known) {
+    return of(pattern, instance, List.of(), known);
+  }
+
+  /** {@code implied}: terms that a binding may give as well, since the instance's quotas do. */
+  static Map<String, String> of(
+      Pattern pattern, Instance instance, List<Literal> implied, Binding known) {
     Map<String, String> values = new LinkedHashMap<>();
-    LeastBinding search = new LeastBinding(pattern, instance);
+    LeastBinding search = new LeastBinding(pattern, instance, implied);
     Binding least = search.extend(0) ? search.binding : known;
     for (String variable : pattern.variables()) {
       values.put(variable, Objects.requireNonNull(least.text(values.size())));
@@ -61,6 +70,7 @@ final class LeastBinding {
         given.add(binding.ground(atom));
       }
     }
+    given.removeAll(implied);
     for (Atom atom : pattern.looseAtoms()) {
       if (binding.keyOf(atom) != null) {
         given.add(binding.quota(atom));

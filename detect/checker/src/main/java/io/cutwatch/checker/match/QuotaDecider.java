@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +166,7 @@ final class QuotaDecider implements Decisions {
   /** Null if there is nothing to do now. */
   private @Nullable Sweep begin(long pendingInstance, Instance instance) {
     proof = null;
-    if (watch.yieldsToRival(instance)) {
+    if (watch.isDetected(instance) || watch.yieldsToRival(instance) || yieldsToTwin(instance)) {
       pendingInstances.close(pendingInstance);
       return null;
     }
@@ -177,6 +178,17 @@ final class QuotaDecider implements Decisions {
       return null;
     }
     return new Sweep(tools, candidateSources, from, counts, positive);
+  }
+
+  /** Notes the instance as detected if another binding that gives the same terms was. */
+  private boolean yieldsToTwin(Instance instance) {
+    Instance reported = instance.withoutImplied(watch.run().roster());
+    boolean yields =
+        reported != instance && (watch.isDetected(reported) || watch.yieldsToRival(reported));
+    if (yields) {
+      watch.markDetected(instance);
+    }
+    return yields;
   }
 
   /** Reports the sweep's match, if it is time to. Returns false if the effort ran out first. */
@@ -200,11 +212,20 @@ final class QuotaDecider implements Decisions {
     if (done.passedOver()) {
       watch.skippedCandidate();
     }
+    Set<String> roster = watch.run().roster();
+    Instance reported = instance.withoutImplied(roster);
+    List<Literal> implied =
+        reported == instance
+            ? List.of()
+            : literals.stream().filter(each -> instance.implies(each, roster)).toList();
     watch.report(
-        new Instance(instance, literals),
-        LeastBinding.of(pattern, instance, binding),
+        new Instance(reported, literals),
+        LeastBinding.of(pattern, reported, implied, binding),
         begun,
         done.candidateSources().gapsBefore(match.parts()));
+    if (reported != instance) {
+      watch.markDetected(instance);
+    }
     return true;
   }
 
