@@ -131,13 +131,7 @@ public final class EmbeddedNode extends LocalDebugger {
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(
-                ledger.view(),
-                histories,
-                data.checkers(),
-                Donors.NONE,
-                scheduler,
-                Runnable::run,
-                false));
+                ledger, histories, data.checkers(), Donors.NONE, scheduler, Runnable::run, false));
     var context =
         new NodeContext(
             scheduler, ledger, histories, saved, MemoryAccount.ofGuest(), NodeContext::noCensus);

@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(
-                ledger.view(),
+                ledger,
                 store,
                 data.checkers(),
                 (job, worst) -> Donors.among(peers(), plans.likelyDonors(job), job, worst),

@@ -11,6 +11,7 @@ import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Resumption;
 import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.snapshots.LedgerMark;
 import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.SnapshotWriter;
 import java.io.UncheckedIOException;
@@ -184,7 +185,7 @@ final class SimulatedResumption implements Resumption {
         .writer()
         .begin(
             new SnapshotWriter.Order(
-                0,
+                () -> LedgerMark.NONE,
                 0,
                 current.supplies().outbox().watchIds(),
                 current.checker().snapshot(),

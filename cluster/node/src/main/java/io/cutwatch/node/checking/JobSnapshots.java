@@ -1,6 +1,6 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Ledger;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
@@ -27,7 +27,7 @@ public final class JobSnapshots implements Resumption.Keeper {
    * @param saves false on a node that never restarts
    */
   public record Config(
-      LedgerView ledger,
+      Ledger ledger,
       Histories histories,
       Path directory,
       Donors donors,
@@ -70,7 +70,12 @@ public final class JobSnapshots implements Resumption.Keeper {
 
   private void eraseIfUnwanted(Job job) {
     try {
-      if (config.ledger().findRun(job.run()).filter(r -> r.spread() == job.shares()).isEmpty()) {
+      if (config
+          .ledger()
+          .view()
+          .findRun(job.run())
+          .filter(r -> r.spread() == job.shares())
+          .isEmpty()) {
         new Workspace(job.directory(config.directory())).erase();
       }
     } catch (IOException e) {
@@ -86,7 +91,7 @@ public final class JobSnapshots implements Resumption.Keeper {
   /** As {@link Peer#offer}. */
   public CompletableFuture<Offer> offer(Job job) {
     SnapshotResumption found = open.get(job);
-    return found == null ? CompletableFuture.completedFuture(Offer.NONE) : found.donor().offer();
+    return found == null ? CompletableFuture.completedFuture(Offer.NONE) : found.offer();
   }
 
   /** As {@link Peer#chunk}. */

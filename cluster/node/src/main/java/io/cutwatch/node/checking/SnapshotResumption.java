@@ -9,12 +9,15 @@ import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.scratch.DamagedSnapshotException;
 import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.snapshots.DiskPageFile;
 import io.cutwatch.node.snapshots.Donor;
+import io.cutwatch.node.snapshots.LedgerMark;
 import io.cutwatch.node.snapshots.Manifest;
+import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.SnapshotWriter;
 import io.cutwatch.node.snapshots.StateTransfer;
 import io.cutwatch.node.snapshots.Workspace;
@@ -47,6 +50,7 @@ final class SnapshotResumption implements Resumption {
   private record Open(Checker checker, Outbox outbox, SnapshotWriter writer) {}
 
   private final Job job;
+  private final LedgerView ledger;
   private final BaseCache bases;
   private final JobSnapshots.Config config;
   private final Runnable wake;
@@ -59,6 +63,12 @@ final class SnapshotResumption implements Resumption {
   private CompletableFuture<Void> background = CompletableFuture.completedFuture(null);
   private long pagesNumber;
 
+  /** Tells a ledger that has been set back from one that this node has yet to catch up with. */
+  private @Nullable CompletableFuture<Void> catchingUp;
+
+  /** Until then the stored snapshot may be of a later ledger, and no other node gets it. */
+  private volatile boolean examined;
+
   /** The page file of the stored snapshot. */
   private long storedPages;
 
@@ -70,7 +80,8 @@ final class SnapshotResumption implements Resumption {
 
   SnapshotResumption(Job job, JobSnapshots.Config config, Runnable wake) {
     this.job = job;
-    bases = new BaseCache(config.ledger(), job.run());
+    ledger = config.ledger().view();
+    bases = new BaseCache(ledger, job.run());
     this.config = config;
     this.wake = wake;
     workspace = new Workspace(job.directory(config.directory()));
@@ -80,6 +91,10 @@ final class SnapshotResumption implements Resumption {
 
   Donor donor() {
     return donor;
+  }
+
+  CompletableFuture<Offer> offer() {
+    return examined ? donor.offer() : CompletableFuture.completedFuture(Offer.NONE);
   }
 
   CompletableFuture<Peer.Survey> survey(long base, long goneAfterMicros) {
@@ -93,11 +108,22 @@ final class SnapshotResumption implements Resumption {
   }
 
   @Override
-  public Checker open(Supplies supplies, long nowNanos) throws IOException {
+  public @Nullable Checker open(Supplies supplies, long nowNanos) throws IOException {
     donor.revoke();
-    Run run = config.ledger().findRun(job.run()).orElse(null);
-    KeptBases start = bases.get();
     Manifest own = ownSnapshot();
+    if (own != null && !examined && !fitsLedger(own)) {
+      if (!hasCaughtUp()) {
+        return null;
+      } else if (!fitsLedger(own)) {
+        LOG.log(
+            Level.INFO, "The snapshot of {0} is of another ledger, or a later one", job.describe());
+        workspace.erase();
+        own = null;
+      }
+    }
+    examined = true;
+    Run run = ledger.findRun(job.run()).orElse(null);
+    KeptBases start = bases.get();
     boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
     Donors.Found other = suspect || run == null ? null : findBetter(run, own);
     other =
@@ -143,12 +169,32 @@ final class SnapshotResumption implements Resumption {
       LOG.log(Level.INFO, "The snapshot of {0} is of another release", job.describe());
       own = null;
     }
-    if (own == null || own.cluster() != config.ledger().clusterId()) {
+    if (own == null) {
       workspace.erase();
       return null;
     }
     workspace.keepOnly(own);
     return own;
+  }
+
+  private boolean fitsLedger(Manifest saved) {
+    return ledger
+        .findRun(job.run())
+        .filter(run -> saved.ledger().isReachedBy(ledger, run))
+        .isPresent();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
+  private boolean hasCaughtUp() {
+    if (catchingUp == null || catchingUp.isCompletedExceptionally()) {
+      catchingUp = config.ledger().barrier();
+      catchingUp.whenComplete((ignored, failure) -> wake.run());
+    }
+    return catchingUp.isDone() && !catchingUp.isCompletedExceptionally();
+  }
+
+  private LedgerMark markLedger() {
+    return ledger.findRun(job.run()).map(run -> LedgerMark.of(ledger, run)).orElse(LedgerMark.NONE);
   }
 
   /** A node that is behind may be no further than this one's own snapshot. */
@@ -222,7 +268,7 @@ final class SnapshotResumption implements Resumption {
         .writer()
         .begin(
             new SnapshotWriter.Order(
-                config.ledger().clusterId(),
+                this::markLedger,
                 pagesNumber,
                 current.outbox().watchIds(),
                 current.checker().snapshot(),
@@ -239,8 +285,7 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean leave(long nowNanos) {
     Open current = requireNonNull(open);
-    boolean wanted =
-        config.ledger().findRun(job.run()).filter(r -> r.spread() == job.shares()).isPresent();
+    boolean wanted = ledger.findRun(job.run()).filter(r -> r.spread() == job.shares()).isPresent();
     if (!config.saves() || !wanted || transfer != null) {
       return true;
     }

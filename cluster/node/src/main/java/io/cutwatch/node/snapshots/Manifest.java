@@ -9,4 +9,4 @@ import java.util.Map;
  * @param pages which of the workspace's page files it rests on
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Manifest(long cluster, Map<String, Long> watchIds, byte[] state, long pages) {}
+public record Manifest(LedgerMark ledger, Map<String, Long> watchIds, byte[] state, long pages) {}

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,12 @@ public final class SnapshotWriter implements AutoCloseable {
   /**
    * A snapshot that has been begun.
    *
+   * @param ledger asked once {@code mayStore} is true
    * @param mayStore whether all that was found before the snapshot has been committed
    * @param stored called on the checker's thread
    */
   public record Order(
-      long cluster,
+      Supplier<LedgerMark> ledger,
       long pages,
       Map<String, Long> watchIds,
       Snapshot snapshot,
@@ -79,7 +81,10 @@ public final class SnapshotWriter implements AutoCloseable {
       storing = true;
       byte[] state = current.snapshot().finish();
       inBackground(
-          () -> store(new Manifest(current.cluster(), current.watchIds(), state, current.pages())));
+          () ->
+              store(
+                  new Manifest(
+                      current.ledger().get(), current.watchIds(), state, current.pages())));
     }
     return false;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Workspace {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private final Path directory;
   private final Path manifestFile;

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
@@ -48,7 +51,6 @@ class ResumptionTest {
   private static final Job JOB = Job.whole("r");
   private static final String CLASH = "lock[$k]@$x AND lock[$k]@$y";
 
-  private final Ledger ledger = new HeldLedger().real;
   private final ScriptedHistories histories = new ScriptedHistories();
   private final ManualScheduler time = new ManualScheduler();
   private final List<ScriptedProbe> probes =
@@ -57,13 +59,21 @@ class ResumptionTest {
           ScriptedProbe.open("r", "b", 2, StampKind.DIRECT, 0));
   private final Map<Long, Long> shipped = new HashMap<>();
   private final List<Node> nodes = new ArrayList<>();
+  private Ledger ledger;
   private Path root;
 
   @BeforeEach
   void startRun(@TempDir Path root) {
     this.root = root;
+    restoreLedger();
+  }
+
+  /** As it was when the run had just started. The first request gives a cluster its id. */
+  private void restoreLedger() {
+    ledger = new HeldLedger().real;
     var watches = List.of(new WatchSpec("w", CLASH, null));
-    submit(new Command.StartRun("r", List.of("a", "b"), List.of(), watches, 0, false, 60_000L));
+    var start = new Command.StartRun("r", List.of("a", "b"), List.of(), watches, 0, false, 60_000L);
+    ledger.submit(new UUID(1, 2), start).join();
   }
 
   @Test
@@ -121,6 +131,44 @@ class ResumptionTest {
 
     assertClash(7, 3);
     assertThat(second.health().failures()).isZero();
+  }
+
+  @Test
+  void aSnapshotThatIsNewerThanARestoredLedgerHidesNoDetection() {
+    saveAfterAClashAndRestoreLedger();
+
+    var restarted = new Node("n", Donors.NONE);
+    time.pass(Duration.ofSeconds(1));
+
+    assertThat(restarted.health().problem()).isNull();
+    assertThat(run().watch("w").detections()).isOne();
+  }
+
+  @Test
+  void norDoesItOnceThatLedgerHasAsManyDetectionsAgain() {
+    Detection lost = saveAfterAClashAndRestoreLedger();
+    var other = new Encoded("another instance", Encoded.of(lost).bytes());
+    submit(new Command.RecordDetections("r", run().watch("w").id(), List.of(other)));
+
+    var restarted = new Node("n", Donors.NONE);
+    time.pass(Duration.ofSeconds(1));
+
+    assertThat(restarted.health().problem()).isNull();
+    assertThat(run().watch("w").detections()).isEqualTo(2);
+  }
+
+  private Detection saveAfterAClashAndRestoreLedger() {
+    var node = new Node("n", Donors.NONE);
+    takeTurns(100);
+    assertClash(7, 2);
+    node.checks = false;
+    time.pass(Duration.ofSeconds(1));
+    assertThat(node.workspace().hasSnapshot()).isTrue();
+    Detection lost = ledger.view().detections("r", 0, 1).get(0).detection();
+    long cluster = ledger.view().clusterId();
+    restoreLedger();
+    assertThat(ledger.view().clusterId()).isEqualTo(cluster);
+    return lost;
   }
 
   @Test
@@ -343,7 +391,7 @@ class ResumptionTest {
       snapshots =
           new JobSnapshots(
               new JobSnapshots.Config(
-                  ledger.view(), store, directory, donors, time, this::inBackground, true));
+                  ledger, store, directory, donors, time, this::inBackground, true));
       var memory = new MemoryAccount(32 << 20);
       var context = new NodeContext(time, ledger, store, snapshots, memory, NodeContext::noCensus);
       new CheckerHost(checkers, context, run -> checks ? Set.of(JOB) : Set.of(), job -> true)

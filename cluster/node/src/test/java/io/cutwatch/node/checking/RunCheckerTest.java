@@ -293,8 +293,7 @@ class RunCheckerTest {
   private RunChecker open(String run, boolean first) {
     var saved =
         new JobSnapshots(
-            new JobSnapshots.Config(
-                ledger.view(), histories, root, donors, time, Runnable::run, true));
+            new JobSnapshots.Config(ledger, histories, root, donors, time, Runnable::run, true));
     var context = new NodeContext(time, ledger, histories, saved, memory, NodeContext::noCensus);
     var checker = new RunChecker(Job.whole(run), context);
     checker.runIsNow(ledger.view().run(run), first);
